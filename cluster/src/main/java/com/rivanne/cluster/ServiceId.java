@@ -1,0 +1,30 @@
+package com.rivanne.cluster;
+
+/** The services on a node port. The values are part of the protocol between nodes. */
+public final class ServiceId {
+  /** Raft votes, heartbeats and handshakes, which must not queue behind entries. */
+  public static final int RAFT_CONTROL = 1;
+
+  /** Raft entries and their acknowledgements. */
+  public static final int RAFT_ENTRIES = 2;
+
+  /** Snapshot downloads between replicas. */
+  public static final int SNAPSHOT = 3;
+
+  /** Requests, queries and reports between a gateway and a matching node. */
+  public static final int SHARD = 4;
+
+  /** Cuts and deltas between matching nodes and the ledger. */
+  public static final int SETTLEMENT = 5;
+
+  /** Reads of settled epochs from a ledger node. */
+  public static final int LEDGER = 6;
+
+  /** The operator's reads of fills from a matching node. */
+  public static final int HISTORY = 7;
+
+  /** The operator's status requests, on loop 0 of every node. */
+  public static final int STATUS = 8;
+
+  private ServiceId() {}
+}

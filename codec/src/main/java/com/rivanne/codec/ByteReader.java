@@ -1,0 +1,160 @@
+package com.rivanne.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Decodes the output of {@link ByteWriter} from a range of an array. Reusable and not thread-safe.
+ * A read past the end of the range throws {@link MalformedDataException}.
+ */
+public final class ByteReader {
+  private static final byte[] NO_BYTES = {};
+
+  private byte[] bytes = NO_BYTES;
+  private int position;
+  private int limit;
+
+  public ByteReader() {}
+
+  public ByteReader(byte[] source) {
+    wrap(source, 0, source.length);
+  }
+
+  public ByteReader(byte[] source, int offset, int length) {
+    wrap(source, offset, length);
+  }
+
+  public ByteReader wrap(byte[] source) {
+    return wrap(source, 0, source.length);
+  }
+
+  public ByteReader wrap(byte[] source, int offset, int length) {
+    position = Objects.checkFromIndexSize(offset, length, source.length);
+    limit = offset + length;
+    bytes = source;
+    return this;
+  }
+
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  /** Returns the offset in {@link #getArray()} of the next byte. */
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Consumes {@code byteCount} bytes and returns the offset of the first. */
+  public int skipBytes(int byteCount) {
+    if (byteCount < 0 || byteCount > limit - position) {
+      throw createUnderflowException(byteCount);
+    }
+    int offset = position;
+    position += byteCount;
+    return offset;
+  }
+
+  /** Reads one byte as a value from 0 to 255. */
+  public int readByte() {
+    return bytes[skipBytes(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  /** Reads two bytes as a value from 0 to 65,535. */
+  public int readShort() {
+    return LittleEndian.getUnsignedShort(bytes, skipBytes(Short.BYTES));
+  }
+
+  public int readInt() {
+    return LittleEndian.getInt(bytes, skipBytes(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return LittleEndian.getLong(bytes, skipBytes(Long.BYTES));
+  }
+
+  /** Reads a non-negative int. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException(
+          "varint " + Long.toUnsignedString(value) + " exceeds 31 bits");
+    }
+    return (int) value;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    int offset = position;
+    for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
+      byte next = bytes[offset++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        position = offset;
+        return value;
+      }
+    }
+    throw new MalformedDataException("unterminated varint at offset " + position);
+  }
+
+  public long readSignedVarLong() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /**
+   * Reads a varint count of elements that take at least one byte each. The count is checked against
+   * the remaining bytes, so it is safe to allocate by.
+   */
+  public int readCount() {
+    int count = readVarInt();
+    if (count > getRemaining()) {
+      throw createUnderflowException(count);
+    }
+    return count;
+  }
+
+  /** Reads one byte as an index into {@code constants}. */
+  public <E extends Enum<E>> E readEnum(E[] constants) {
+    int index = readByte();
+    if (index >= constants.length) {
+      String typeName = constants.getClass().getComponentType().getSimpleName();
+      throw new MalformedDataException("unknown " + typeName + " code " + index);
+    }
+    return constants[index];
+  }
+
+  public byte[] readBytes(int byteCount) {
+    int offset = skipBytes(byteCount);
+    return Arrays.copyOfRange(bytes, offset, offset + byteCount);
+  }
+
+  public void readBytes(byte[] target, int targetOffset, int byteCount) {
+    System.arraycopy(bytes, skipBytes(byteCount), target, targetOffset, byteCount);
+  }
+
+  public byte[] readByteArray() {
+    return readBytes(readVarInt());
+  }
+
+  public String readString() {
+    return new String(readByteArray(), StandardCharsets.UTF_8);
+  }
+
+  private MalformedDataException createUnderflowException(int byteCount) {
+    return new MalformedDataException(
+        "expected " + byteCount + " bytes at offset " + position + ", found " + getRemaining());
+  }
+}

@@ -1,0 +1,58 @@
+package com.rivanne.replication;
+
+import com.rivanne.transport.WorkerKind;
+import java.util.concurrent.Executor;
+
+/** A state machine's view of its Raft group. Call on the event loop unless noted otherwise. */
+public interface Replica {
+  int NO_LEADER = -1;
+  long NOT_PROPOSED = -1;
+  int MAX_ENTRY_BYTES = 1 << 20;
+
+  /** Thread-safe. */
+  int getGroupId();
+
+  /** Returns whether this replica leads and has applied every entry of earlier terms. */
+  boolean isLeader();
+
+  /** Returns the node ID of the presumed leader, or {@link #NO_LEADER}. */
+  int getLeaderId();
+
+  long getTerm();
+
+  /**
+   * Appends a non-empty {@code payload}, which the caller must not change afterwards.
+   *
+   * @return its log index, or {@link #NOT_PROPOSED} if this replica does not lead or is handing
+   *     over leadership; a handover can fail, so the same term may accept proposals again
+   */
+  long propose(byte[] payload);
+
+  /** Calls back once the state machine reflects every entry committed before this call. */
+  void confirmRead(ReadCallback callback);
+
+  /** Offers the suspended entry again; see {@link StateMachine#apply}. */
+  void resumeApply();
+
+  /** Hands leadership to another replica, if one is responsive. */
+  void transferLeadership();
+
+  /** Returns whether the disk is so full that new orders must be refused. */
+  boolean isDiskSpaceLow();
+
+  /** Stops the state machine and restores it with a peer's copy of the retained file. */
+  void reportCorruption(String fileName);
+
+  /** Returns the worker for appends to retained files, which also writes snapshots. Thread-safe. */
+  Executor getWriter();
+
+  /** Creates a worker that is drained before {@link StateMachine#closeFiles}. Thread-safe. */
+  Executor createWorker(String name, WorkerKind kind);
+
+  /** The outcome of {@link #confirmRead}. */
+  @FunctionalInterface
+  interface ReadCallback {
+    /** {@code confirmed} is false if this replica does not lead or lost leadership meanwhile. */
+    void onRead(boolean confirmed);
+  }
+}

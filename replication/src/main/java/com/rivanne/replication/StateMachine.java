@@ -1,0 +1,41 @@
+package com.rivanne.replication;
+
+/**
+ * The application of one replica. Every method runs on the replica's event loop, and never from
+ * inside a call to {@link Replica}.
+ *
+ * <p>An instance lives from {@link #onStart} to {@link #onStop}. Installing a snapshot stops it and
+ * restores a new one.
+ */
+public interface StateMachine {
+  void onStart();
+
+  /** Announces an entry that will probably be applied soon, so that cold data can be prefetched. */
+  default void onAppend(long index, byte[] payload) {}
+
+  /**
+   * Applies a committed entry. Indexes rise but skip Raft's own entries. An entry is the one that
+   * this replica proposed at {@code index} only if {@code term} is the term of that proposal.
+   *
+   * @return false to suspend; the same entry is offered again after {@link Replica#resumeApply},
+   *     and no snapshot is captured or read confirmed in between
+   */
+  boolean apply(long index, long term, byte[] payload);
+
+  /**
+   * Reports a change of {@link Replica#isLeader}, {@link Replica#getLeaderId} or {@link
+   * Replica#getTerm}. Proposals that are not applied yet may or may not commit.
+   */
+  void onLeadershipChange();
+
+  /** Copies the live state as of the last applied entry. Must not stall the event loop. */
+  CapturedSnapshot captureSnapshot();
+
+  /** Stops serving and submitting tasks to workers. Later worker results must be ignored. */
+  void onStop();
+
+  /**
+   * Closes files. Called on a worker after {@link #onStop}, once the replica's workers are idle.
+   */
+  void closeFiles();
+}

@@ -1,0 +1,39 @@
+package com.rivanne.transport;
+
+import com.rivanne.codec.ByteWriter;
+
+/** An ordered, reliable stream of frames in each direction. Owned by one event loop. */
+public interface Connection {
+  /** The peer ID of a client or an operator. */
+  int NO_NODE = -1;
+
+  /** The largest frame payload between nodes. */
+  int MAX_FRAME_BYTES = 8 << 20;
+
+  /** Returns the authenticated node ID of the peer, or {@link #NO_NODE}. */
+  int getPeerNodeId();
+
+  /**
+   * Starts a frame. The caller appends the payload to the returned writer, which may already hold
+   * earlier frames, and then calls {@link #endFrame}. Frames written while connecting are sent once
+   * the connection opens; frames written after it closed are discarded.
+   */
+  ByteWriter beginFrame();
+
+  void endFrame();
+
+  /**
+   * Returns the bytes written but not yet accepted by the socket. The transport never drops a
+   * frame, so each sender must bound this number.
+   */
+  long getQueuedBytes();
+
+  /** Stops or resumes reading from the socket. Frames already read may still be delivered. */
+  void setReadingEnabled(boolean enabled);
+
+  /**
+   * Sends queued frames if the socket accepts them at once, and closes. No further frame is
+   * delivered; {@code onClose} follows later, never during this call. Idempotent.
+   */
+  void close();
+}

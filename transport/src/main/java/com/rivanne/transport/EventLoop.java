@@ -1,0 +1,45 @@
+package com.rivanne.transport;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread with its clock, timers and connections. Code that takes time, randomness and the
+ * network only from here runs unchanged in the simulator.
+ *
+ * <p>An iteration delivers received frames, runs tasks and due timers, runs deferred tasks, and
+ * then writes each connection's new frames at once. Only {@link #execute} and {@link #getTimeNs}
+ * may be called from another thread.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time from an arbitrary origin. */
+  long getTimeNs();
+
+  RandomGenerator getRandom();
+
+  /** Queues {@code task} to run on this loop. Tasks from one thread run in order. */
+  @Override
+  void execute(Runnable task);
+
+  /**
+   * Runs {@code task} once at the end of this iteration, before frames are written. A task deferred
+   * by a deferred task also runs in this iteration. Does not allocate.
+   */
+  void defer(Runnable task);
+
+  Timer schedule(long delayNs, Runnable task);
+
+  /** Runs {@code task} repeatedly, {@code delayNs} after each run. Missed runs are not made up. */
+  Timer scheduleRepeating(long delayNs, Runnable task);
+
+  /**
+   * Starts to connect. Later, never during this call, {@code handler} gets {@code onOpen}, or
+   * {@code onClose} if the attempt fails or times out.
+   */
+  Connection connect(Endpoint endpoint, ConnectionHandler handler);
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

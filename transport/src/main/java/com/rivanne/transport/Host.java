@@ -1,0 +1,26 @@
+package com.rivanne.transport;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * The threads and listening ports of one node process. Thread-safe. An exception that escapes a
+ * task on an event loop or a worker stops the whole host.
+ */
+public interface Host {
+  List<EventLoop> getEventLoops();
+
+  /** Serves {@code serviceId} on one loop. Until then, connections to it are closed. */
+  void listen(int loopIndex, int serviceId, Acceptor acceptor);
+
+  /** Gives one loop a share of the connections to the client port. */
+  void listenForClients(int loopIndex, Acceptor acceptor);
+
+  /**
+   * Creates an executor for blocking or long tasks, which it runs one at a time in submission
+   * order. Pooled workers are cheap and need no closing.
+   */
+  Executor createWorker(String name, WorkerKind kind);
+
+  long getProcessId();
+}
