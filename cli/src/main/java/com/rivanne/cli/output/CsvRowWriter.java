@@ -1,0 +1,64 @@
+package com.rivanne.cli.output;
+
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** CSV with a header row, quoted only where necessary. */
+final class CsvRowWriter implements RowWriter {
+  private final CsvGenerator generator;
+  private final boolean marksText;
+
+  CsvRowWriter(PrintWriter out, List<String> columns, boolean marksText) {
+    this.marksText = marksText;
+    try {
+      generator =
+          CsvFactory.builder()
+              .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
+              .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+              .build()
+              .createGenerator(out);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    writeRow(columns.toArray());
+  }
+
+  @Override
+  public void writeRow(@Nullable Object... cells) {
+    try {
+      generator.writeStartArray();
+      for (Object cell : cells) {
+        String text = RowWriter.formatCell(cell);
+        generator.writeString(marksText && isAmbiguousText(cell) ? "'" + text : text);
+      }
+      generator.writeEndArray();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void flush() {
+    try {
+      generator.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    flush();
+  }
+
+  /** Returns whether {@code cell} is text that a spreadsheet could take for a formula or number. */
+  private static boolean isAmbiguousText(@Nullable Object cell) {
+    return cell instanceof String text && !text.isEmpty() && !Character.isLetter(text.charAt(0));
+  }
+}

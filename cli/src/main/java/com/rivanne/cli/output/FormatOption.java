@@ -1,0 +1,24 @@
+package com.rivanne.cli.output;
+
+import picocli.CommandLine.Option;
+
+/** The {@code --format} mixin of read commands. */
+public final class FormatOption {
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  OutputFormat format;
+
+  public FormatOption() {
+    this(OutputFormat.TABLE);
+  }
+
+  public FormatOption(OutputFormat defaultFormat) {
+    format = defaultFormat;
+  }
+
+  public OutputFormat getFormat() {
+    return format;
+  }
+}
