@@ -1,0 +1,181 @@
+package com.rivanne.protocol;
+
+/**
+ * A reusable holder of one event of one firm's order. It never names the counterparty. Not
+ * thread-safe.
+ */
+public final class ExecutionReport {
+  private final ClientOrderId clientOrderId = new ClientOrderId();
+  private ReportKind kind = ReportKind.ACCEPTED;
+  private long sequence;
+  private long epoch;
+  private int firm;
+  private int instrumentId;
+  private long orderId;
+  private Side side = Side.BUY;
+  private long price;
+  private long quantity;
+  private long remainingQuantity;
+  private long fillSequence;
+  private boolean aggressor;
+
+  /** Returns the holder of the order's most recent client order ID. */
+  public ClientOrderId getClientOrderId() {
+    return clientOrderId;
+  }
+
+  public ReportKind getKind() {
+    return kind;
+  }
+
+  public ExecutionReport setKind(ReportKind value) {
+    kind = value;
+    return this;
+  }
+
+  /** Returns the report sequence, which rises within a shard and identifies the report there. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  public ExecutionReport setSequence(long value) {
+    sequence = value;
+    return this;
+  }
+
+  /** Returns the epoch that was open when the event happened. A fill settles in this epoch. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public ExecutionReport setEpoch(long value) {
+    epoch = value;
+    return this;
+  }
+
+  public int getFirm() {
+    return firm;
+  }
+
+  public ExecutionReport setFirm(int value) {
+    firm = value;
+    return this;
+  }
+
+  public int getInstrumentId() {
+    return instrumentId;
+  }
+
+  public ExecutionReport setInstrumentId(int value) {
+    instrumentId = value;
+    return this;
+  }
+
+  public long getOrderId() {
+    return orderId;
+  }
+
+  public ExecutionReport setOrderId(long value) {
+    orderId = value;
+    return this;
+  }
+
+  public Side getSide() {
+    return side;
+  }
+
+  public ExecutionReport setSide(Side value) {
+    side = value;
+    return this;
+  }
+
+  /** Returns the trade price of a fill, or else the order's limit price, in units of 0.0001. */
+  public long getPrice() {
+    return price;
+  }
+
+  public ExecutionReport setPrice(long value) {
+    price = value;
+    return this;
+  }
+
+  /**
+   * Returns the traded quantity of a fill, the quantity removed by a cancellation, or else the
+   * order's total.
+   */
+  public long getQuantity() {
+    return quantity;
+  }
+
+  public ExecutionReport setQuantity(long value) {
+    quantity = value;
+    return this;
+  }
+
+  /** Returns the order's open quantity after this event; 0 once the order has ended. */
+  public long getRemainingQuantity() {
+    return remainingQuantity;
+  }
+
+  public ExecutionReport setRemainingQuantity(long value) {
+    remainingQuantity = value;
+    return this;
+  }
+
+  /** Returns the number of a fill within its instrument, from 1; 0 for other kinds. */
+  public long getFillSequence() {
+    return fillSequence;
+  }
+
+  public ExecutionReport setFillSequence(long value) {
+    fillSequence = value;
+    return this;
+  }
+
+  /** Returns whether this is a fill in which the order took liquidity. */
+  public boolean isAggressor() {
+    return aggressor;
+  }
+
+  public ExecutionReport setAggressor(boolean value) {
+    aggressor = value;
+    return this;
+  }
+
+  public ExecutionReport copyFrom(ExecutionReport source) {
+    clientOrderId.copyFrom(source.clientOrderId);
+    kind = source.kind;
+    sequence = source.sequence;
+    epoch = source.epoch;
+    firm = source.firm;
+    instrumentId = source.instrumentId;
+    orderId = source.orderId;
+    side = source.side;
+    price = source.price;
+    quantity = source.quantity;
+    remainingQuantity = source.remainingQuantity;
+    fillSequence = source.fillSequence;
+    aggressor = source.aggressor;
+    return this;
+  }
+
+  @Override
+  public String toString() {
+    return ("%s sequence=%s epoch=%s firm=%s instrument=%s orderId=%s id=%s %s price=%s quantity=%s"
+            + " remaining=%s fillSequence=%s aggressor=%s")
+        .formatted(
+            kind,
+            sequence,
+            epoch,
+            firm,
+            instrumentId,
+            orderId,
+            clientOrderId,
+            side,
+            price,
+            quantity,
+            remainingQuantity,
+            fillSequence,
+            aggressor);
+  }
+}

@@ -1,0 +1,33 @@
+package com.rivanne.protocol;
+
+/** The venue's limits on prices and quantities. Prices and money are in units of 0.0001. */
+public final class Limits {
+  public static final long MIN_PRICE = 1;
+  public static final long MAX_PRICE = 1_000_000 * Prices.UNITS_PER_WHOLE;
+  public static final long MAX_QUANTITY = 1_000_000_000_000L;
+
+  /** The largest price times quantity. */
+  public static final long MAX_NOTIONAL = 1_000_000_000_000L * Prices.UNITS_PER_WHOLE;
+
+  /**
+   * Stands for a price or a quantity that no long represents exactly. It is outside the limits, so
+   * the shard rejects the request.
+   */
+  public static final long UNREPRESENTABLE = -1;
+
+  private Limits() {}
+
+  public static boolean isValidPrice(long price) {
+    return price >= MIN_PRICE && price <= MAX_PRICE;
+  }
+
+  public static boolean isValidQuantity(long quantity) {
+    return quantity >= 1 && quantity <= MAX_QUANTITY;
+  }
+
+  /** Checks the product of a non-negative {@code price} and {@code quantity} without overflow. */
+  public static boolean isValidNotional(long price, long quantity) {
+    return Math.multiplyHigh(price, quantity) == 0
+        && Long.compareUnsigned(price * quantity, MAX_NOTIONAL) <= 0;
+  }
+}

@@ -1,0 +1,93 @@
+package com.rivanne.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cause of a result. Each reason implies its {@link ResultStatus}, so one byte holds both.
+ * Codes are stored on disk and never change. The range of a code gives its status: 0 accepted, 1 to
+ * 63 rejected, 64 to 95 busy, 96 to 111 unavailable, 112 to 127 unknown.
+ */
+public enum Reason {
+  /** The request was accepted. */
+  NONE(0, ResultStatus.ACCEPTED),
+
+  /** A limit price is missing, out of range, or has more than four decimals. */
+  INVALID_PRICE(1, ResultStatus.REJECTED),
+  PRICE_OFF_TICK(2, ResultStatus.REJECTED),
+  /** The quantity is missing, out of range, or not whole. */
+  INVALID_QUANTITY(3, ResultStatus.REJECTED),
+  /** Price times quantity exceeds {@link Limits#MAX_NOTIONAL}. */
+  NOTIONAL_TOO_LARGE(4, ResultStatus.REJECTED),
+  /** Type, time in force, price and post-only contradict each other. */
+  CONFLICTING_OPTIONS(5, ResultStatus.REJECTED),
+  POST_ONLY_WOULD_TRADE(6, ResultStatus.REJECTED),
+  /** The client order ID was used by a request with other content. */
+  DUPLICATE_CLIENT_ORDER_ID(7, ResultStatus.REJECTED),
+  /** A cancel of this client order ID arrived first and used the ID up. */
+  CANCELLED_BEFORE_ARRIVAL(8, ResultStatus.REJECTED),
+  /** The shard has never seen the original client order ID. */
+  UNKNOWN_ORDER(9, ResultStatus.REJECTED),
+  /** The original client order ID is not the most recent ID of a live order. */
+  ORDER_NOT_LIVE(10, ResultStatus.REJECTED),
+  /** The request's side differs from that of the order that it names. */
+  SIDE_MISMATCH(11, ResultStatus.REJECTED),
+  /** The limit on resting orders is reached. */
+  BOOK_FULL(12, ResultStatus.REJECTED),
+  UNKNOWN_INSTRUMENT(13, ResultStatus.REJECTED),
+  UNKNOWN_FIRM(14, ResultStatus.REJECTED),
+  /** The credential may not act for the firm. */
+  NOT_AUTHORIZED(15, ResultStatus.REJECTED),
+  /** The request was first sent on a trading day that is not open. */
+  TRADING_DAY_CLOSED(16, ResultStatus.REJECTED),
+
+  /** Settlement trails matching by more than 100 epochs. */
+  SETTLEMENT_LAG(64, ResultStatus.BUSY),
+  SHARD_QUEUE_FULL(65, ResultStatus.BUSY),
+  GATEWAY_QUEUE_FULL(66, ResultStatus.BUSY),
+  /** The client library holds its maximum of pending requests. */
+  CLIENT_QUEUE_FULL(67, ResultStatus.BUSY),
+  RATE_LIMITED(68, ResultStatus.BUSY),
+  /** Applying the request would break the send order of its stream. */
+  OUT_OF_ORDER(69, ResultStatus.BUSY),
+
+  NO_LEADER(96, ResultStatus.UNAVAILABLE),
+  /** The client library reached no gateway, and never sent the request. */
+  NO_GATEWAY(97, ResultStatus.UNAVAILABLE),
+
+  /** No final result arrived for an attempt that may have reached the shard. */
+  TIMEOUT(112, ResultStatus.UNKNOWN);
+
+  private static final @Nullable Reason[] BY_CODE = new Reason[128];
+
+  static {
+    for (Reason reason : values()) {
+      BY_CODE[reason.code] = reason;
+    }
+  }
+
+  private final int code;
+  private final ResultStatus status;
+
+  Reason(int code, ResultStatus status) {
+    this.code = code;
+    this.status = status;
+  }
+
+  /** Returns the constant for {@code code}, or throws {@code MalformedDataException}. */
+  public static Reason fromCode(int code) {
+    return EnumCodes.getConstant(BY_CODE, code);
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public ResultStatus getStatus() {
+    return status;
+  }
+
+  /** Returns the lower-case name that command output uses, which is empty for {@link #NONE}. */
+  public String getLabel() {
+    return this == NONE ? "" : EnumCodes.getLabel(this);
+  }
+}

@@ -1,0 +1,38 @@
+package com.rivanne.protocol;
+
+/**
+ * The outcome of one attempt of a request. The ordinal is the code on the wire and on disk, so only
+ * append constants.
+ */
+public enum ResultStatus {
+  /** Applied, and synced to disk on a majority of the shard's replicas. Final. */
+  ACCEPTED,
+  /** Refused for a reason that a retry would get again. Final. */
+  REJECTED,
+  /** The attempt did nothing, because a window or a queue is full. */
+  BUSY,
+  /** The attempt did nothing, because the shard could not be reached. */
+  UNAVAILABLE,
+  /** The request was forwarded, and may or may not have been applied. Retry or query. */
+  UNKNOWN;
+
+  private static final ResultStatus[] BY_CODE = values();
+
+  /** Returns the constant for {@code code}, or throws {@code MalformedDataException}. */
+  public static ResultStatus fromCode(int code) {
+    return EnumCodes.getConstant(BY_CODE, code);
+  }
+
+  public int getCode() {
+    return ordinal();
+  }
+
+  /** Returns the lower-case name that files and command output use. */
+  public String getLabel() {
+    return EnumCodes.getLabel(this);
+  }
+
+  public boolean isFinal() {
+    return this == ACCEPTED || this == REJECTED;
+  }
+}

@@ -1,0 +1,29 @@
+package com.rivanne.protocol;
+
+/**
+ * The side of an order. The ordinal is the code on the wire and on disk, so only append constants.
+ */
+public enum Side {
+  BUY,
+  SELL;
+
+  private static final Side[] BY_CODE = values();
+
+  /** Returns the constant for {@code code}, or throws {@code MalformedDataException}. */
+  public static Side fromCode(int code) {
+    return EnumCodes.getConstant(BY_CODE, code);
+  }
+
+  public int getCode() {
+    return ordinal();
+  }
+
+  /** Returns the lower-case name that files and command output use. */
+  public String getLabel() {
+    return EnumCodes.getLabel(this);
+  }
+
+  public Side getOpposite() {
+    return this == BUY ? SELL : BUY;
+  }
+}
