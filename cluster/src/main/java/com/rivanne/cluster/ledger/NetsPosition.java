@@ -1,0 +1,29 @@
+package com.rivanne.cluster.ledger;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * A position in the settled nets, which are ordered by epoch and then by firm. It lies just before
+ * the rows of {@code firm} in {@code epoch}.
+ */
+public record NetsPosition(long epoch, int firm) implements Comparable<NetsPosition> {
+  public static NetsPosition atStartOf(long epoch) {
+    return new NetsPosition(epoch, 0);
+  }
+
+  @Override
+  public int compareTo(NetsPosition other) {
+    int order = Long.compare(epoch, other.epoch);
+    return order != 0 ? order : Integer.compare(firm, other.firm);
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(epoch);
+    writer.writeVarInt(firm);
+  }
+
+  static NetsPosition readFrom(ByteReader reader) {
+    return new NetsPosition(reader.readVarLong(), reader.readVarInt());
+  }
+}

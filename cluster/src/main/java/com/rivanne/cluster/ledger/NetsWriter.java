@@ -1,0 +1,47 @@
+package com.rivanne.cluster.ledger;
+
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * Encodes net changes by firm. Shard deltas, ledger entries, the epoch store and pages all use this
+ * encoding:
+ *
+ * <pre>
+ * rows     = group*
+ * group    = firm:varint cash:amount positionBytes:varint position*
+ * position = instrumentId:varint change:amount
+ * amount   = a signed 128-bit integer as a zigzag varint
+ * </pre>
+ *
+ * <p>No value depends on an earlier one, so groups and positions are merged and filtered by copying
+ * their bytes. {@link NetsReader} decodes the output.
+ */
+public final class NetsWriter {
+  private NetsWriter() {}
+
+  /** Starts a group. The caller appends exactly {@code positionBytes} bytes of positions. */
+  public static void writeGroupHeader(
+      ByteWriter rows, int firm, long cashHigh, long cashLow, int positionBytes) {
+    rows.writeVarInt(firm);
+    writeAmount(rows, cashHigh, cashLow);
+    rows.writeVarInt(positionBytes);
+  }
+
+  public static void writePosition(
+      ByteWriter positions, int instrumentId, long changeHigh, long changeLow) {
+    positions.writeVarInt(instrumentId);
+    writeAmount(positions, changeHigh, changeLow);
+  }
+
+  private static void writeAmount(ByteWriter writer, long high, long low) {
+    long sign = Int128.extendSign(high);
+    long zigzagHigh = ((high << 1) | (low >>> 63)) ^ sign;
+    long zigzagLow = (low << 1) ^ sign;
+    while (zigzagHigh != 0) {
+      writer.writeByte((int) zigzagLow | 0x80);
+      zigzagLow = (zigzagLow >>> 7) | (zigzagHigh << 57);
+      zigzagHigh >>>= 7;
+    }
+    writer.writeVarLong(zigzagLow);
+  }
+}

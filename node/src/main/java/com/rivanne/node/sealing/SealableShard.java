@@ -1,0 +1,19 @@
+package com.rivanne.node.sealing;
+
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.ShardEpochs;
+
+/** What {@link Sealer} needs from a shard replica. Called on the shard's event loop. */
+public interface SealableShard {
+  Replica getReplica();
+
+  /** Returns the applied epoch state, which the caller only reads. */
+  ShardEpochs getEpochs();
+
+  /**
+   * Proposes an entry that passes the arguments to {@link ShardEpochs#seal}.
+   *
+   * @return false if the replica refused the proposal
+   */
+  boolean proposeSeal(long throughEpoch, long settledEpoch);
+}

@@ -1,0 +1,43 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ledger.NetsReader;
+
+/**
+ * A checksum of cash and position changes: their sum modulo 2^64, each multiplied by a pseudorandom
+ * odd weight of its firm and asset.
+ *
+ * <p>The checksum is linear, so netting does not change it. The digests that shards compute from
+ * single fills must therefore add up to the digest of the epoch's rows, which checks every step in
+ * between. It detects faults, not forgery.
+ */
+final class NetsDigest {
+  private static final long FIRM_SEED = 0x9E3779B97F4A7C15L;
+  private static final long ASSET_SEED = 0xD1B54A32D192ED03L;
+  private static final long CASH_WEIGHT = getAssetWeight(NetsReader.CASH);
+
+  private NetsDigest() {}
+
+  static long digestFill(int instrumentId, int buyFirm, int sellFirm, long quantity, long cash) {
+    return (getFirmWeight(buyFirm) - getFirmWeight(sellFirm))
+        * (getAssetWeight(instrumentId) * quantity - CASH_WEIGHT * cash);
+  }
+
+  static long digestRow(int firm, int asset, long changeLow) {
+    return getFirmWeight(firm) * getAssetWeight(asset) * changeLow;
+  }
+
+  private static long getFirmWeight(int firm) {
+    return mixBits(FIRM_SEED + firm) | 1;
+  }
+
+  private static long getAssetWeight(int asset) {
+    return mixBits(ASSET_SEED + asset) | 1;
+  }
+
+  /** The finalizer of SplitMix64. Digests are stored, so this function must never change. */
+  private static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

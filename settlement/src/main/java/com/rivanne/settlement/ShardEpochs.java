@@ -1,0 +1,158 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settlement state of one shard: its epoch window, the fills of the open epoch, and the sealed
+ * deltas that are not known to be settled. Owned by the shard's event loop; changed only by log
+ * entries.
+ *
+ * <p>A fill is only appended and digested here. Netting runs on a worker of the one replica that
+ * exports the delta, so it costs the order path nothing.
+ */
+public final class ShardEpochs {
+  public static final int MAX_LAG_EPOCHS = 100;
+
+  private static final int SNAPSHOT_VERSION = 1;
+
+  private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
+  private final ByteWriter openFills = new ByteWriter();
+  private int openFillCount;
+  private long openDigest;
+  private FillTotals sealedTotals = FillTotals.NONE;
+  private long sealedEpoch;
+  // Lower bound on the ledger's settled epoch, so a stale value can only cause a refusal.
+  private long settledEpoch;
+
+  /** Returns the epoch of the next fill. */
+  public long getOpenEpoch() {
+    return sealedEpoch + 1;
+  }
+
+  public long getSealedEpoch() {
+    return sealedEpoch;
+  }
+
+  public long getSettledEpoch() {
+    return settledEpoch;
+  }
+
+  /** Returns whether requests that could rest or trade must be refused. */
+  public boolean isWindowFull() {
+    return getOpenEpoch() - settledEpoch > MAX_LAG_EPOCHS;
+  }
+
+  /** Returns the number of fills since the shard was created. */
+  public long getFillCount() {
+    return sealedTotals.fillCount() + openFillCount;
+  }
+
+  /** Returns the totals of all fills through the sealed epoch. */
+  public FillTotals getSealedTotals() {
+    return sealedTotals;
+  }
+
+  /** Adds a fill to the open epoch. {@code price * quantity} must be positive and fit a long. */
+  public void addFill(int instrumentId, int buyFirm, int sellFirm, long price, long quantity) {
+    openFills.writeVarInt(instrumentId);
+    openFills.writeVarInt(buyFirm);
+    openFills.writeVarInt(sellFirm);
+    openFills.writeVarLong(price);
+    openFills.writeVarLong(quantity);
+    openFillCount++;
+    openDigest +=
+        NetsDigest.digestFill(instrumentId, buyFirm, sellFirm, quantity, price * quantity);
+  }
+
+  /**
+   * Raises the settled epoch, and then seals through {@code throughEpoch} as far as the window
+   * allows. Neither number ever falls, so any pair of arguments is valid.
+   *
+   * @param ledgerSettledEpoch an epoch that the ledger has committed, or 0
+   */
+  public void seal(long throughEpoch, long ledgerSettledEpoch) {
+    long newSettledEpoch = Math.min(ledgerSettledEpoch, sealedEpoch);
+    if (newSettledEpoch > settledEpoch) {
+      settledEpoch = newSettledEpoch;
+      unsettledDeltas.headMap(settledEpoch, true).clear();
+    }
+    long newSealedEpoch = Math.min(throughEpoch, settledEpoch + MAX_LAG_EPOCHS);
+    if (newSealedEpoch <= sealedEpoch) {
+      return;
+    }
+    if (openFillCount > 0) {
+      unsettledDeltas.put(getOpenEpoch(), copyOpenFills());
+      sealedTotals = sealedTotals.addFills(openFillCount, openDigest);
+      openFills.clear();
+      openFillCount = 0;
+      openDigest = 0;
+    }
+    sealedEpoch = newSealedEpoch;
+  }
+
+  /** Returns the delta of {@code epoch}, or null if it is open, settled or without fills. */
+  public @Nullable ShardDelta findDelta(long epoch) {
+    return unsettledDeltas.get(epoch);
+  }
+
+  /** Returns a view of the unsettled deltas after {@code epoch}, in epoch order. */
+  public Collection<ShardDelta> getDeltasAfter(long epoch) {
+    return Collections.unmodifiableCollection(unsettledDeltas.tailMap(epoch, false).values());
+  }
+
+  public Snapshot captureSnapshot() {
+    return new Snapshot(
+        settledEpoch, sealedTotals, List.copyOf(unsettledDeltas.values()), copyOpenFills());
+  }
+
+  /** Restores the output of {@link Snapshot#writeTo}. */
+  public static ShardEpochs readFrom(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != SNAPSHOT_VERSION) {
+      throw new MalformedDataException(
+          "shard epoch snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
+    }
+    ShardEpochs epochs = new ShardEpochs();
+    epochs.settledEpoch = reader.readVarLong();
+    epochs.sealedTotals = FillTotals.readFrom(reader);
+    for (ShardDelta delta : ListCodec.readList(reader, ShardDelta::readFrom)) {
+      epochs.unsettledDeltas.put(delta.epoch(), delta);
+    }
+    ShardDelta openDelta = ShardDelta.readFrom(reader);
+    epochs.sealedEpoch = openDelta.epoch() - 1;
+    epochs.openFillCount = openDelta.fillCount();
+    epochs.openDigest = openDelta.digest();
+    epochs.openFills.writeBytes(openDelta.fills());
+    return epochs;
+  }
+
+  private ShardDelta copyOpenFills() {
+    long firstFillNumber = sealedTotals.fillCount() + 1;
+    return new ShardDelta(
+        getOpenEpoch(), firstFillNumber, openFillCount, openDigest, openFills.toByteArray());
+  }
+
+  /** An immutable copy of the state, which any thread may encode. */
+  public record Snapshot(
+      long settledEpoch,
+      FillTotals sealedTotals,
+      List<ShardDelta> unsettledDeltas,
+      ShardDelta openDelta) {
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(SNAPSHOT_VERSION);
+      writer.writeVarLong(settledEpoch);
+      sealedTotals.writeTo(writer);
+      ListCodec.writeList(writer, unsettledDeltas, ShardDelta::writeTo);
+      openDelta.writeTo(writer);
+    }
+  }
+}
