@@ -4,7 +4,6 @@ import com.rivanne.cli.output.StandardOutput;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -16,9 +15,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:success", "1:failure", "2:bad usage or input"},
-    subcommands = {
-      HelpCommand.class,
-    })
+    subcommands = {})
 public final class Main {
   @Mixin ClusterOption cluster = new ClusterOption();
 

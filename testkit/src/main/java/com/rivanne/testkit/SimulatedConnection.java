@@ -1,0 +1,233 @@
+package com.rivanne.testkit;
+
+import static com.rivanne.transport.FrameEncoder.HEADER_BYTES;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.LittleEndian;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.testkit.SimulatedNetwork.Route;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.FrameEncoder;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** One end of a simulated connection. */
+final class SimulatedConnection implements Connection {
+  private static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long KEEPALIVE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  // The chance that a frame arrives later than the previous frame of the same write.
+  private static final double SPLIT_PROBABILITY = 0.125;
+  // Overwrites a delivered frame, to expose a handler that keeps a reference to its bytes.
+  private static final byte POISON = (byte) 0xDB;
+
+  private final Simulator simulator;
+  private final SimulatedEventLoop loop;
+  private final int peerNodeId;
+  private final SimulatedPipe output;
+  private final SimulatedPipe input;
+  private final FrameEncoder encoder = new FrameEncoder(MAX_FRAME_BYTES);
+  private final ByteReader reader = new ByteReader();
+  private ConnectionHandler handler = (_, _) -> {};
+  private State state = State.CONNECTING;
+  private boolean readingEnabled = true;
+  private boolean endSent;
+
+  private SimulatedConnection(
+      Simulator simulator,
+      SimulatedEventLoop loop,
+      int peerNodeId,
+      SimulatedPipe toPeer,
+      SimulatedPipe fromPeer) {
+    this.simulator = simulator;
+    this.loop = loop;
+    this.peerNodeId = peerNodeId;
+    output = toPeer;
+    input = fromPeer;
+    input.setArrivalListener(() -> loop.execute(this::deliverFrames));
+    loop.getHost().addConnection(this);
+  }
+
+  static Connection dial(
+      Simulator simulator, SimulatedEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
+    Route route = new Route(loop.getHost().getHostId(), SimulatedNetwork.getHostId(endpoint));
+    SimulatedConnection connection =
+        new SimulatedConnection(
+            simulator,
+            loop,
+            endpoint instanceof Endpoint.Service service ? service.nodeId() : NO_NODE,
+            new SimulatedPipe(simulator, route),
+            new SimulatedPipe(simulator, route.reverse()));
+    connection.handler = handler;
+    connection.transmit(route, () -> connection.requestAccept(endpoint));
+    loop.schedule(CONNECT_TIMEOUT_NS, () -> connection.failConnect("connection timed out"));
+    return connection;
+  }
+
+  @Override
+  public int getPeerNodeId() {
+    return peerNodeId;
+  }
+
+  @Override
+  public ByteWriter beginFrame() {
+    if (encoder.getLength() == 0) {
+      loop.requestFlush(this);
+    }
+    return encoder.beginFrame();
+  }
+
+  @Override
+  public void endFrame() {
+    encoder.endFrame();
+    if (state == State.CLOSED) {
+      encoder.clear();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return encoder.getLength() + output.getQueuedBytes();
+  }
+
+  @Override
+  public void setReadingEnabled(boolean enabled) {
+    if (enabled && !readingEnabled) {
+      loop.execute(this::deliverFrames);
+    }
+    readingEnabled = enabled;
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("closed locally");
+  }
+
+  Route getRoute() {
+    return output.getRoute();
+  }
+
+  void closeWithReason(String reason) {
+    if (state != State.CLOSED) {
+      flushFrames();
+      markClosed();
+      output.dropLastFrames(0);
+      sendEnd();
+      loop.execute(() -> handler.onClose(this, reason));
+    }
+  }
+
+  /** Handles the end of the owning process. */
+  void abandon() {
+    markClosed();
+    output.dropLastFrames(loop.getRandom().nextInt(output.getFrameCountInTransit() + 1));
+    if (loop.getHost().isPowered()) {
+      sendEnd();
+    } else {
+      // The peer finds out when one of its packets reaches the restarted host, or by keepalive.
+      input.setArrivalListener(this::sendEnd);
+      simulator.schedule(KEEPALIVE_TIMEOUT_NS, this::sendEnd);
+    }
+  }
+
+  void flushFrames() {
+    if (state != State.OPEN) {
+      return;
+    }
+    byte[] frames = encoder.getArray();
+    long delayNs = 0;
+    int offset = 0;
+    while (offset < encoder.getLength()) {
+      if (offset == 0 || loop.getRandom().nextDouble() < SPLIT_PROBABILITY) {
+        delayNs = simulator.getNetwork().drawDelayNs();
+      }
+      int endOffset = offset + HEADER_BYTES + LittleEndian.getInt(frames, offset);
+      output.sendFrame(Arrays.copyOfRange(frames, offset, endOffset), delayNs);
+      offset = endOffset;
+    }
+    encoder.clear();
+  }
+
+  /** Runs when the connection request reaches the target host. */
+  private void requestAccept(Endpoint endpoint) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    SimulatedHost target = simulator.getNetwork().findHost(getRoute().to());
+    SimulatedHost.Listener listener =
+        target != null && target.isAlive() ? target.findListener(endpoint) : null;
+    if (listener == null) {
+      transmit(input.getRoute(), () -> failConnect("connection refused"));
+      return;
+    }
+    int nodeId = endpoint instanceof Endpoint.Service ? loop.getHost().getNodeId() : NO_NODE;
+    SimulatedConnection accepted =
+        new SimulatedConnection(simulator, listener.loop(), nodeId, input, output);
+    accepted.loop.execute(
+        () -> {
+          if (accepted.state == State.CONNECTING) {
+            transmit(input.getRoute(), () -> loop.execute(this::completeConnect));
+            accepted.handler = listener.acceptor().accept(accepted);
+            accepted.completeConnect();
+          }
+        });
+  }
+
+  private void completeConnect() {
+    if (state == State.CONNECTING) {
+      state = State.OPEN;
+      loop.requestFlush(this);
+      handler.onOpen(this);
+      deliverFrames();
+    }
+  }
+
+  private void failConnect(String reason) {
+    if (state == State.CONNECTING) {
+      closeWithReason(reason);
+    }
+  }
+
+  private void deliverFrames() {
+    while (state == State.OPEN && readingEnabled) {
+      byte[] frame = input.pollFrame();
+      if (frame == null) {
+        break;
+      }
+      try {
+        handler.onFrame(this, reader.wrap(frame, HEADER_BYTES, frame.length - HEADER_BYTES));
+      } catch (MalformedDataException exception) {
+        encoder.discardOpenFrame();
+        closeWithReason("malformed frame: " + exception.getMessage());
+      }
+      Arrays.fill(frame, POISON);
+    }
+    if (input.isAtEnd()) {
+      closeWithReason("closed by peer");
+    }
+  }
+
+  private void transmit(Route route, Runnable delivery) {
+    simulator.getNetwork().transmit(route, simulator.getNetwork().drawDelayNs(), delivery);
+  }
+
+  private void markClosed() {
+    state = State.CLOSED;
+    loop.getHost().removeConnection(this);
+  }
+
+  private void sendEnd() {
+    if (!endSent) {
+      endSent = true;
+      output.sendEnd();
+    }
+  }
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSED
+  }
+}

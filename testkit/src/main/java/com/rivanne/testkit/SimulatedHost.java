@@ -1,0 +1,216 @@
+package com.rivanne.testkit;
+
+import com.rivanne.transport.Acceptor;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated process, from its start until it is killed. A restart is a new instance. */
+public final class SimulatedHost implements Host {
+  private static final long MAX_CLOCK_OFFSET_NS = Duration.ofDays(100).toNanos();
+
+  private final Simulator simulator;
+  private final int hostId;
+  private final int nodeId;
+  private final RandomGenerator random;
+  private final long processId;
+  private final List<SimulatedEventLoop> loops = new ArrayList<>();
+  private final Map<Endpoint.Service, Listener> serviceListeners = new HashMap<>();
+  private final List<Listener> clientListeners = new ArrayList<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final Set<WorkerKind> stalledWorkerKinds = EnumSet.noneOf(WorkerKind.class);
+  private final List<Runnable> suspendedThreads = new ArrayList<>();
+  private @Nullable Consumer<Throwable> failureHandler;
+  private long clockOffsetNs;
+  private boolean alive = true;
+  private boolean powered = true;
+  private boolean paused;
+
+  SimulatedHost(Simulator simulator, int hostId, int nodeId, int loopCount) {
+    this.simulator = simulator;
+    this.hostId = hostId;
+    this.nodeId = nodeId;
+    random = simulator.createRandom();
+    processId = random.nextInt(1, Integer.MAX_VALUE);
+    clockOffsetNs = random.nextLong(MAX_CLOCK_OFFSET_NS);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(new SimulatedEventLoop(simulator, this));
+    }
+  }
+
+  /** Returns the ID by which {@link SimulatedNetwork} names this host. */
+  public int getHostId() {
+    return hostId;
+  }
+
+  @Override
+  public List<EventLoop> getEventLoops() {
+    return List.copyOf(loops);
+  }
+
+  public EventLoop getEventLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  @Override
+  public void listen(int loopIndex, int serviceId, Acceptor acceptor) {
+    serviceListeners.put(
+        new Endpoint.Service(nodeId, loopIndex, serviceId),
+        new Listener(loops.get(loopIndex), acceptor));
+  }
+
+  @Override
+  public void listenForClients(int loopIndex, Acceptor acceptor) {
+    clientListeners.add(new Listener(loops.get(loopIndex), acceptor));
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    return new SimulatedWorker(simulator, this, kind);
+  }
+
+  @Override
+  public long getProcessId() {
+    return processId;
+  }
+
+  /**
+   * Passes an exception that escapes a task to {@code handler}, after killing this host. Without a
+   * handler, the exception fails the run.
+   */
+  public void setFailureHandler(Consumer<Throwable> handler) {
+    failureHandler = handler;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Ends the process like SIGKILL. Peers get a prefix of the frames in transit, then a close. */
+  public void kill() {
+    alive = false;
+    getConnections().forEach(SimulatedConnection::abandon);
+  }
+
+  /** Ends the process without closing its connections. The host is silent until it restarts. */
+  public void cutPower() {
+    powered = false;
+    kill();
+  }
+
+  /** Freezes every thread like SIGSTOP. The clock keeps running and the sockets stay open. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    wakeSuspendedThreads();
+  }
+
+  /** Moves the clock forward, as after a suspended virtual machine. Overdue timers fire at once. */
+  public void advanceClock(Duration jump) {
+    if (jump.isNegative()) {
+      throw new IllegalArgumentException("jump " + jump + " is negative; the clock is monotonic");
+    }
+    clockOffsetNs += jump.toNanos();
+    loops.forEach(SimulatedEventLoop::onClockJump);
+  }
+
+  /** Stops the workers of {@code kinds}, or of every kind if none is given, like a hung disk. */
+  public void stallWorkers(WorkerKind... kinds) {
+    stalledWorkerKinds.addAll(List.of(kinds.length == 0 ? WorkerKind.values() : kinds));
+  }
+
+  public void resumeWorkers() {
+    stalledWorkerKinds.clear();
+    wakeSuspendedThreads();
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  long getTimeNs() {
+    return simulator.getTimeNs() + clockOffsetNs;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  boolean isStalled(WorkerKind kind) {
+    return paused || stalledWorkerKinds.contains(kind);
+  }
+
+  /** Runs {@code continuation} when a pause or stall ends. It must check its condition again. */
+  void suspendThread(Runnable continuation) {
+    suspendedThreads.add(continuation);
+  }
+
+  /** Runs {@code task} as a part of this process, unless the process has ended. */
+  void runTask(Runnable task) {
+    if (!alive) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      kill();
+      if (failureHandler == null) {
+        throw new AssertionError(
+            "host %d failed at %d ns with seed %d: %s"
+                .formatted(hostId, simulator.getTimeNs(), simulator.getSeed(), failure),
+            failure);
+      }
+      failureHandler.accept(failure);
+    }
+  }
+
+  @Nullable Listener findListener(Endpoint endpoint) {
+    if (endpoint instanceof Endpoint.Service service) {
+      return serviceListeners.get(service);
+    }
+    return clientListeners.isEmpty()
+        ? null
+        : clientListeners.get(random.nextInt(clientListeners.size()));
+  }
+
+  List<SimulatedConnection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  void addConnection(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    connections.remove(connection);
+  }
+
+  private void wakeSuspendedThreads() {
+    for (Runnable continuation : suspendedThreads) {
+      simulator.schedule(random.nextLong(SimulatedEventLoop.MAX_WAKEUP_DELAY_NS), continuation);
+    }
+    suspendedThreads.clear();
+  }
+
+  record Listener(SimulatedEventLoop loop, Acceptor acceptor) {}
+}

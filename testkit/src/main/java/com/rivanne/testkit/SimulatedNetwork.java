@@ -1,0 +1,159 @@
+package com.rivanne.testkit;
+
+import com.rivanne.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes between simulated hosts. Like TCP, a connection never loses or reorders a frame in its
+ * middle: across a partition it stalls silently, and it continues once the route heals.
+ */
+public final class SimulatedNetwork {
+  private static final int FIRST_CLIENT_PORT = 10_000;
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Map<Integer, SimulatedHost> hostsById = new HashMap<>();
+  private final Set<Route> blockedRoutes = new HashSet<>();
+  private final Set<Integer> isolatedHostIds = new HashSet<>();
+  private final List<Runnable> stalledDeliveries = new ArrayList<>();
+  private long minDelayNs = TimeUnit.MICROSECONDS.toNanos(20);
+  private long maxDelayNs = TimeUnit.MICROSECONDS.toNanos(300);
+  private int socketBufferBytes = 256 << 10;
+
+  SimulatedNetwork(Simulator simulator, RandomGenerator random) {
+    this.simulator = simulator;
+    this.random = random;
+  }
+
+  /** Sets the range of the one-way delay; 20 to 300 microseconds by default. */
+  public void setDelay(Duration minDelay, Duration maxDelay) {
+    minDelayNs = minDelay.toNanos();
+    maxDelayNs = maxDelay.toNanos();
+  }
+
+  /** Sets the unread bytes beyond which a sender sees queued bytes; 256 KiB by default. */
+  public void setSocketBufferBytes(int byteCount) {
+    socketBufferBytes = byteCount;
+  }
+
+  /** Stalls traffic in one direction. */
+  public void block(int sourceHostId, int targetHostId) {
+    blockedRoutes.add(new Route(sourceHostId, targetHostId));
+  }
+
+  /** Stalls traffic between two hosts in both directions. */
+  public void partition(int firstHostId, int secondHostId) {
+    Route route = new Route(firstHostId, secondHostId);
+    blockedRoutes.add(route);
+    blockedRoutes.add(route.reverse());
+  }
+
+  /** Stalls all traffic to and from {@code hostId}. */
+  public void isolate(int hostId) {
+    isolatedHostIds.add(hostId);
+  }
+
+  /** Ends every partition. */
+  public void heal() {
+    blockedRoutes.clear();
+    isolatedHostIds.clear();
+    retryStalledDeliveries();
+  }
+
+  /** Ends the isolation of {@code hostId} and unblocks its routes. */
+  public void heal(int hostId) {
+    blockedRoutes.removeIf(route -> route.from() == hostId || route.to() == hostId);
+    isolatedHostIds.remove(hostId);
+    retryStalledDeliveries();
+  }
+
+  /** Closes both ends of every connection between two hosts, dropping the frames in transit. */
+  public void resetConnections(int firstHostId, int secondHostId) {
+    Route route = new Route(firstHostId, secondHostId);
+    resetSourceEnds(route);
+    resetSourceEnds(route.reverse());
+  }
+
+  static Endpoint.ClientPort getClientPort(int nodeId) {
+    return new Endpoint.ClientPort("simulated", FIRST_CLIENT_PORT + nodeId);
+  }
+
+  static int getHostId(Endpoint endpoint) {
+    return switch (endpoint) {
+      case Endpoint.Service service -> service.nodeId();
+      case Endpoint.ClientPort clientPort -> clientPort.port() - FIRST_CLIENT_PORT;
+    };
+  }
+
+  SimulatedHost attachHost(SimulatedHost host) {
+    SimulatedHost previous = hostsById.put(host.getHostId(), host);
+    if (previous != null && previous.isAlive()) {
+      throw new IllegalStateException("host " + host.getHostId() + " is already running");
+    }
+    retryStalledDeliveries();
+    return host;
+  }
+
+  @Nullable SimulatedHost findHost(int hostId) {
+    return hostsById.get(hostId);
+  }
+
+  int getSocketBufferBytes() {
+    return socketBufferBytes;
+  }
+
+  long drawDelayNs() {
+    return random.nextLong(minDelayNs, maxDelayNs + 1);
+  }
+
+  /** Runs {@code delivery} after {@code delayNs}, or later if {@code route} is then stalled. */
+  void transmit(Route route, long delayNs, Runnable delivery) {
+    simulator.schedule(
+        delayNs,
+        () -> {
+          if (isStalled(route)) {
+            stalledDeliveries.add(() -> transmit(route, drawDelayNs(), delivery));
+          } else {
+            delivery.run();
+          }
+        });
+  }
+
+  private boolean isStalled(Route route) {
+    SimulatedHost target = hostsById.get(route.to());
+    return blockedRoutes.contains(route)
+        || isolatedHostIds.contains(route.from())
+        || isolatedHostIds.contains(route.to())
+        || (target != null && !target.isPowered());
+  }
+
+  private void retryStalledDeliveries() {
+    stalledDeliveries.forEach(Runnable::run);
+    stalledDeliveries.clear();
+  }
+
+  private void resetSourceEnds(Route route) {
+    SimulatedHost host = hostsById.get(route.from());
+    if (host != null) {
+      host.getConnections().stream()
+          .filter(connection -> connection.getRoute().equals(route))
+          .forEach(connection -> connection.closeWithReason("connection reset"));
+    }
+  }
+
+  /** One direction between two host IDs. */
+  record Route(int from, int to) {
+    Route reverse() {
+      return new Route(/* from= */ to, /* to= */ from);
+    }
+  }
+}

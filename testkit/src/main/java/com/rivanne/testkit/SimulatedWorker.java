@@ -1,0 +1,59 @@
+package com.rivanne.testkit;
+
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** A serial executor. Each task takes a random time and has all of its effects at the end. */
+final class SimulatedWorker implements Executor {
+  private static final long MIN_TASK_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(20);
+
+  private final Simulator simulator;
+  private final SimulatedHost host;
+  private final WorkerKind kind;
+  private final RandomGenerator random;
+  // The head is the task in progress.
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  SimulatedWorker(Simulator simulator, SimulatedHost host, WorkerKind kind) {
+    this.simulator = simulator;
+    this.host = host;
+    this.kind = kind;
+    random = simulator.createRandom();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (tasks.size() == 1) {
+      startTask();
+    }
+  }
+
+  private void startTask() {
+    long maxDurationUs =
+        switch (kind) {
+          case FOREGROUND -> 300;
+          case DEDICATED -> 1000;
+          case BACKGROUND -> 2000;
+        };
+    simulator.schedule(
+        random.nextLong(MIN_TASK_DURATION_NS, TimeUnit.MICROSECONDS.toNanos(maxDurationUs)),
+        this::finishTask);
+  }
+
+  private void finishTask() {
+    if (host.isStalled(kind)) {
+      host.suspendThread(this::finishTask);
+      return;
+    }
+    host.runTask(tasks.element());
+    tasks.remove();
+    if (!tasks.isEmpty()) {
+      startTask();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package com.rivanne.transport;
+
+import com.rivanne.codec.ByteWriter;
+
+/** Collects a connection's outgoing frames, each behind its 32-bit little-endian length. */
+public final class FrameEncoder {
+  public static final int HEADER_BYTES = Integer.BYTES;
+
+  private static final int NO_FRAME = -1;
+
+  private final int retainedCapacityBytes;
+  private ByteWriter writer = new ByteWriter();
+  private int headerOffset = NO_FRAME;
+
+  /** A buffer that has grown beyond {@code retainedCapacityBytes} is released once it is sent. */
+  public FrameEncoder(int retainedCapacityBytes) {
+    this.retainedCapacityBytes = retainedCapacityBytes;
+  }
+
+  public ByteWriter beginFrame() {
+    requireNoOpenFrame();
+    headerOffset = writer.reserveBytes(HEADER_BYTES);
+    return writer;
+  }
+
+  public void endFrame() {
+    if (headerOffset == NO_FRAME) {
+      throw new IllegalStateException("endFrame was called without beginFrame");
+    }
+    int payloadBytes = writer.getLength() - headerOffset - HEADER_BYTES;
+    if (payloadBytes < 0 || payloadBytes > Connection.MAX_FRAME_BYTES) {
+      throw new IllegalStateException(
+          "frame length " + payloadBytes + " is outside 0.." + Connection.MAX_FRAME_BYTES);
+    }
+    writer.setInt(headerOffset, payloadBytes);
+    headerOffset = NO_FRAME;
+  }
+
+  /** Removes a frame that was begun but not ended, if there is one. */
+  public void discardOpenFrame() {
+    if (headerOffset != NO_FRAME) {
+      writer.truncate(headerOffset);
+      headerOffset = NO_FRAME;
+    }
+  }
+
+  public byte[] getArray() {
+    return writer.getArray();
+  }
+
+  public int getLength() {
+    return writer.getLength();
+  }
+
+  public void clear() {
+    requireNoOpenFrame();
+    if (writer.getArray().length > retainedCapacityBytes) {
+      writer = new ByteWriter();
+    }
+    writer.clear();
+  }
+
+  private void requireNoOpenFrame() {
+    if (headerOffset != NO_FRAME) {
+      throw new IllegalStateException("beginFrame was not followed by endFrame");
+    }
+  }
+}
