@@ -1,0 +1,97 @@
+package com.rivanne.raft;
+
+import com.rivanne.raft.Message.Vote;
+import com.rivanne.raft.Message.VoteRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's votes and campaigns within one term.
+ *
+ * <p>An election stays open while a later pre-vote runs, so voters whose sync takes longer than the
+ * election timeout can still decide it.
+ */
+final class Elector {
+  private static final int NO_VOTE = -1;
+
+  private final RaftConfig config;
+  private final RaftLog log;
+  private final LocalState local;
+  private int votedRank = NO_VOTE;
+  private @Nullable Tally preVotes;
+  private @Nullable Tally votes;
+
+  Elector(ReplicaContext context) {
+    config = context.config();
+    log = context.log();
+    local = context.local();
+  }
+
+  /** Returns the replica's role, given that it does not lead. */
+  RaftRole getRole() {
+    if (preVotes != null) {
+      return RaftRole.PRE_CANDIDATE;
+    }
+    return votes != null ? RaftRole.CANDIDATE : RaftRole.FOLLOWER;
+  }
+
+  /** Returns the answers to the latest campaign, or null if there is none. */
+  @Nullable Tally getAnswers() {
+    return preVotes != null ? preVotes : votes;
+  }
+
+  boolean hasWonPreVote() {
+    return preVotes != null && preVotes.hasQuorum();
+  }
+
+  boolean hasWonElection() {
+    return votes != null && votes.hasQuorum();
+  }
+
+  /** Refuses every other candidate in this term. */
+  void spendVote() {
+    votedRank = config.getLocalRank();
+  }
+
+  void requestPreVotes() {
+    preVotes = broadcastRequest(true);
+  }
+
+  void requestVotes() {
+    spendVote();
+    votes = broadcastRequest(false);
+  }
+
+  void abandonCampaign() {
+    preVotes = null;
+    votes = null;
+  }
+
+  /** Returns whether the vote or pre-vote was granted. */
+  boolean answerRequest(int rank, VoteRequest request) {
+    int logOrder = log.compareWith(request.lastIndex(), request.lastTerm());
+    if (logOrder > 0 || (!request.preVote() && votedRank != NO_VOTE && votedRank != rank)) {
+      return false;
+    }
+    if (!request.preVote()) {
+      votedRank = rank;
+    }
+    // Of two simultaneous pre-candidates only one continues, or they would split the vote.
+    if (!request.preVote() || logOrder < 0 || rank < config.getLocalRank()) {
+      preVotes = null;
+    }
+    local.sendMessage(rank, new Vote(request.preVote(), local.createAttestation()));
+    return true;
+  }
+
+  void recordVote(int rank, Vote vote) {
+    Tally tally = vote.preVote() ? preVotes : votes;
+    if (tally != null) {
+      tally.recordAnswer(rank, vote.attestation());
+    }
+  }
+
+  private Tally broadcastRequest(boolean preVote) {
+    local.broadcastMessage(new VoteRequest(preVote, log.getLastIndex(), log.getLastTerm()));
+    return new Tally(config, local);
+  }
+}

@@ -1,0 +1,120 @@
+package com.rivanne.raft;
+
+import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.AppendAccepted;
+import com.rivanne.raft.Message.AppendRejected;
+import com.rivanne.raft.Message.Heartbeat;
+import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.SnapshotNotice;
+import java.util.List;
+
+/**
+ * A follower's side of replication from the leader of one term.
+ *
+ * <p>Invariant: the local log equals the leader's through {@code matchIndex}, as shown by comparing
+ * terms. Being committed locally is no substitute: a snapshot may come from a later term than this
+ * leader's, whose log may then lack it.
+ */
+final class LogReceiver {
+  private final int leaderRank;
+  private final ReplicaContext context;
+  private final RaftLog log;
+  private final LocalState local;
+  private long matchIndex;
+  private long acknowledgedIndex;
+  private long leaderCommitIndex;
+  private boolean responseRequested;
+  // The leader's last index at some time after this boot started. Its log through that index holds
+  // every committed entry that an earlier boot acknowledged.
+  private long catchUpIndex = Long.MAX_VALUE;
+
+  LogReceiver(int leaderRank, ReplicaContext context) {
+    this.leaderRank = leaderRank;
+    this.context = context;
+    log = context.log();
+    local = context.local();
+  }
+
+  int getLeaderRank() {
+    return leaderRank;
+  }
+
+  int getLeaderId() {
+    return context.config().memberIds().get(leaderRank);
+  }
+
+  void onAppend(Append append) {
+    if (!log.containsEntry(append.previousIndex(), append.previousTerm())) {
+      rejectAppend(append.previousIndex(), append.previousTerm());
+      return;
+    }
+    List<Entry> entries = append.entries();
+    for (int offset = 0; offset < entries.size(); offset++) {
+      storeEntry(append.previousIndex() + 1 + offset, entries.get(offset));
+    }
+    recordMatch(append.previousIndex() + entries.size());
+    onLeaderCommit(append.commitIndex());
+  }
+
+  void onLeaderCommit(long commitIndex) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
+    log.commitThrough(Math.min(leaderCommitIndex, matchIndex));
+  }
+
+  void onHeartbeat(Heartbeat heartbeat, boolean campaigningAllowed) {
+    onLeaderCommit(heartbeat.commitIndex());
+    catchUpIndex = Math.min(catchUpIndex, heartbeat.lastIndex());
+    boolean electable = campaigningAllowed && local.isTrusted();
+    local.sendMessage(leaderRank, new HeartbeatResponse(heartbeat.readRound(), electable));
+  }
+
+  void onSnapshotNotice(SnapshotNotice notice) {
+    if (log.containsEntry(notice.baseIndex(), notice.baseTerm())) {
+      recordMatch(notice.baseIndex());
+    } else if (notice.baseIndex() < log.getBaseIndex()) {
+      rejectAppend(notice.baseIndex(), notice.baseTerm());
+    } else {
+      context.output().requestSnapshot(getLeaderId(), notice.baseIndex());
+    }
+  }
+
+  /** Tells the leader where the log continues after a snapshot has replaced it. */
+  void onLogReset() {
+    rejectAppend(0, 0);
+  }
+
+  /** Sends one acknowledgement for everything that has become durable since the last. */
+  void flush() {
+    long durableMatchIndex = Math.min(matchIndex, context.writes().getDurableIndex());
+    if (durableMatchIndex > acknowledgedIndex || responseRequested) {
+      acknowledgedIndex = durableMatchIndex;
+      responseRequested = false;
+      local.sendMessage(leaderRank, new AppendAccepted(durableMatchIndex));
+    }
+    if (durableMatchIndex >= catchUpIndex) {
+      local.becomeTrusted();
+    }
+  }
+
+  private void storeEntry(long index, Entry entry) {
+    if (log.containsEntry(index, entry.term())) {
+      return;
+    }
+    if (index <= log.getLastIndex()) {
+      context.writes().truncateLog(index - 1);
+    }
+    log.appendEntry(entry);
+  }
+
+  private void recordMatch(long index) {
+    // No write will complete for this request, so nothing else would cause a response.
+    responseRequested |= index <= context.writes().getDurableIndex();
+    matchIndex = Math.max(matchIndex, index);
+  }
+
+  private void rejectAppend(long previousIndex, long previousTerm) {
+    long hintIndex = log.findLastIndexAtMost(previousIndex, previousTerm);
+    local.sendMessage(
+        leaderRank, new AppendRejected(previousIndex, hintIndex, log.getTerm(hintIndex)));
+  }
+}

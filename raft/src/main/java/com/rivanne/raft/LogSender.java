@@ -1,0 +1,193 @@
+package com.rivanne.raft;
+
+import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.AppendAccepted;
+import com.rivanne.raft.Message.AppendRejected;
+import com.rivanne.raft.Message.CommitNotice;
+import com.rivanne.raft.Message.FollowerResponse;
+import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.SnapshotNotice;
+import java.util.List;
+
+/**
+ * A leader's side of replication to one boot of one follower.
+ *
+ * <p>Entries are never resent on a timer. A follower that answers heartbeats but makes no progress
+ * gets an empty append, and its response shows whether anything was lost.
+ *
+ * <p>Invariant: {@code matchIndex <= sentIndex <= log.lastIndex}, and {@code matchIndex} only
+ * rises.
+ */
+final class LogSender {
+  private enum Mode {
+    /** Looks for the last common entry, with one request at a time. */
+    PROBE,
+    /** Streams entries without waiting for acknowledgements. */
+    PIPELINE
+  }
+
+  private final int rank;
+  private final RaftConfig config;
+  private final RaftLog log;
+  private final LocalState local;
+  private Mode mode = Mode.PROBE;
+  private boolean probeInFlight;
+  private long matchIndex;
+  // The previous index of the next append.
+  private long sentIndex;
+  private long sentCommitIndex;
+  private long readRound;
+  private boolean electable;
+  private long ticksSinceResponse;
+  private long ticksSinceProgress;
+
+  LogSender(int rank, ReplicaContext context) {
+    this.rank = rank;
+    config = context.config();
+    log = context.log();
+    local = context.local();
+    sentIndex = log.getLastIndex();
+  }
+
+  int getRank() {
+    return rank;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getReadRound() {
+    return readRound;
+  }
+
+  boolean isResponsive() {
+    return ticksSinceResponse < config.electionTicks();
+  }
+
+  boolean isElectable() {
+    return electable && isResponsive();
+  }
+
+  FollowerStatus getStatus() {
+    return new FollowerStatus(
+        config.memberIds().get(rank), matchIndex, isResponsive(), isElectable(), needsSnapshot());
+  }
+
+  void onTick() {
+    ticksSinceResponse++;
+    boolean isIdle = mode == Mode.PIPELINE && matchIndex == sentIndex;
+    ticksSinceProgress = isIdle ? 0 : ticksSinceProgress + 1;
+  }
+
+  /** Stops sending entries until the follower answers again. */
+  void onDisconnected() {
+    electable = false;
+    mode = Mode.PROBE;
+    probeInFlight = true;
+  }
+
+  void onResponse(FollowerResponse response) {
+    ticksSinceResponse = 0;
+    switch (response) {
+      case AppendAccepted accepted -> onAccepted(accepted.matchIndex());
+      case AppendRejected rejected -> onRejected(rejected);
+      case HeartbeatResponse heartbeat -> onHeartbeatResponse(heartbeat);
+    }
+  }
+
+  void flush() {
+    if (mode == Mode.PIPELINE && needsSnapshot()) {
+      startProbe(sentIndex);
+    }
+    if (mode == Mode.PIPELINE) {
+      streamEntries();
+    } else if (!probeInFlight) {
+      sendProbe(true);
+    }
+  }
+
+  private void onAccepted(long index) {
+    Invariants.checkRange("acknowledged index", index, 0, log.getLastIndex());
+    if (index > matchIndex) {
+      matchIndex = index;
+      ticksSinceProgress = 0;
+    }
+    if (matchIndex >= sentIndex) {
+      sentIndex = matchIndex;
+      mode = Mode.PIPELINE;
+    }
+  }
+
+  private void onRejected(AppendRejected rejected) {
+    boolean isCurrent =
+        switch (mode) {
+          case PIPELINE -> rejected.previousIndex() >= matchIndex;
+          case PROBE -> rejected.previousIndex() == sentIndex || needsSnapshot();
+        };
+    if (!isCurrent) {
+      return;
+    }
+    long candidateIndex = log.findLastIndexAtMost(rejected.hintIndex(), rejected.hintTerm());
+    if (candidateIndex > rejected.hintIndex()
+        || log.getTerm(candidateIndex) > rejected.hintTerm()) {
+      // Not even the base entry can match.
+      candidateIndex--;
+    }
+    long probeIndex = Math.max(matchIndex, candidateIndex);
+    if (mode == Mode.PIPELINE || probeIndex != sentIndex) {
+      startProbe(probeIndex);
+    }
+  }
+
+  private void onHeartbeatResponse(HeartbeatResponse response) {
+    readRound = Math.max(readRound, response.readRound());
+    electable = response.electable();
+    if (ticksSinceProgress >= config.heartbeatTicks()) {
+      sendProbe(false);
+    }
+  }
+
+  private void startProbe(long previousIndex) {
+    mode = Mode.PROBE;
+    probeInFlight = false;
+    sentIndex = previousIndex;
+  }
+
+  private void sendProbe(boolean includeEntries) {
+    probeInFlight = true;
+    ticksSinceProgress = 0;
+    if (needsSnapshot()) {
+      long baseIndex = log.getBaseIndex();
+      local.sendMessage(rank, new SnapshotNotice(baseIndex, log.getTerm(baseIndex)));
+    } else {
+      sendAppend(includeEntries ? log.copyEntries(sentIndex, config.maxAppendBytes()) : List.of());
+    }
+  }
+
+  private void streamEntries() {
+    while (sentIndex < log.getLastIndex() && countBytesInFlight() < config.maxInFlightBytes()) {
+      List<Entry> entries = log.copyEntries(sentIndex, config.maxAppendBytes());
+      sendAppend(entries);
+      sentIndex += entries.size();
+    }
+    if (matchIndex == sentIndex && sentCommitIndex < log.getCommitIndex()) {
+      sentCommitIndex = log.getCommitIndex();
+      local.sendMessage(rank, new CommitNotice(sentCommitIndex));
+    }
+  }
+
+  private void sendAppend(List<Entry> entries) {
+    sentCommitIndex = log.getCommitIndex();
+    local.sendMessage(
+        rank, new Append(sentIndex, log.getTerm(sentIndex), sentCommitIndex, entries));
+  }
+
+  private long countBytesInFlight() {
+    return log.countBytes(Math.max(matchIndex, log.getBaseIndex()), sentIndex);
+  }
+
+  private boolean needsSnapshot() {
+    return sentIndex < log.getBaseIndex();
+  }
+}

@@ -1,0 +1,84 @@
+package com.rivanne.raft;
+
+import java.util.List;
+
+/**
+ * A message between two replicas of a group. The host conveys the group and the sender's node ID.
+ *
+ * @param senderBootId the random ID that the sender drew when it started
+ * @param receiverBootId the boot for which the message is meant, or 0 if the sender knows none
+ * @param term the sender's current term, in pre-votes too
+ */
+public record Message(long senderBootId, long receiverBootId, long term, Body body) {
+
+  /**
+   * Returns whether this message belongs on the connection for bulk data. Bulk messages should stay
+   * in order among themselves; reordering them is safe but causes retransmissions.
+   */
+  public boolean isBulk() {
+    return body instanceof Append;
+  }
+
+  /** The content of a message. */
+  public sealed interface Body {}
+
+  /** A body that only the leader of the message's term sends. */
+  public sealed interface LeaderRequest extends Body {}
+
+  /** A follower's answer to a {@link LeaderRequest}. */
+  public sealed interface FollowerResponse extends Body {}
+
+  /** Entries that follow {@code previousIndex}. Without entries, it asks for a response. */
+  public record Append(long previousIndex, long previousTerm, long commitIndex, List<Entry> entries)
+      implements LeaderRequest {}
+
+  /** A commit index for which there was no append to carry it. Has no response. */
+  public record CommitNotice(long commitIndex) implements LeaderRequest {}
+
+  /** The leader's log starts after {@code baseIndex}; a follower without it needs a snapshot. */
+  public record SnapshotNotice(long baseIndex, long baseTerm) implements LeaderRequest {}
+
+  /** Asserts leadership. A follower that is not trusted must catch up to {@code lastIndex}. */
+  public record Heartbeat(long commitIndex, long lastIndex, long readRound)
+      implements LeaderRequest {}
+
+  /** Tells the target of a leadership transfer to campaign without a pre-vote. */
+  public record TimeoutNow() implements LeaderRequest {}
+
+  /** The sender has stopped leading. */
+  public record Resignation() implements LeaderRequest {}
+
+  /** The follower's log durably matches the leader's through {@code matchIndex}. */
+  public record AppendAccepted(long matchIndex) implements FollowerResponse {}
+
+  /** The follower cannot match {@code previousIndex}, and names an entry that it has instead. */
+  public record AppendRejected(long previousIndex, long hintIndex, long hintTerm)
+      implements FollowerResponse {}
+
+  /** Echoes {@code readRound}. An {@code electable} follower is trusted and may campaign. */
+  public record HeartbeatResponse(long readRound, boolean electable) implements FollowerResponse {}
+
+  /** Asks for a vote in the message's term, or for a pre-vote for the following term. */
+  public record VoteRequest(boolean preVote, long lastIndex, long lastTerm) implements Body {}
+
+  /** Grants a {@link VoteRequest}. Refusals are not sent. */
+  public record Vote(boolean preVote, Attestation attestation) implements Body {}
+
+  /** Tells the sender of a message from an earlier term about the current one. */
+  public record TermNotice() implements Body {}
+
+  /**
+   * Exchanges boot IDs and terms. The only body that is accepted from or for an unknown boot.
+   *
+   * @param supersededBootId the sender's boot ID according to the handshake that this one answers
+   */
+  public record Handshake(long supersededBootId, boolean replyRequested, Attestation attestation)
+      implements Body {}
+
+  /**
+   * A replica's recovery state at the moment of a vote or a handshake.
+   *
+   * @param bootIds the crash vector: the boot ID that it knows for each member, or 0
+   */
+  public record Attestation(Trust trust, List<Long> bootIds) {}
+}

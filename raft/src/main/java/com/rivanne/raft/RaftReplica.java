@@ -1,0 +1,293 @@
+package com.rivanne.raft;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group with fixed membership, without I/O, clock or threads. Owned by one
+ * thread.
+ *
+ * <p>The host feeds in ticks, messages, write completions and commands, then calls {@link #flush},
+ * and then reads the state that it cares about. Effects leave through {@link RaftOutput}.
+ *
+ * <p>Beyond Raft's guarantees, no committed entry is lost while at most a minority of the replicas
+ * at a time runs on empty or rolled-back storage; see {@code docs/consensus.md}. An {@link
+ * IllegalStateException} reports a violated invariant, after which the replica must not be used.
+ */
+public final class RaftReplica {
+  public static final int NO_LEADER = -1;
+  public static final long NOT_ACCEPTED = -1;
+
+  private final RaftConfig config;
+  private final RaftLog log;
+  private final WriteTracker writes;
+  private final LocalState local;
+  private final Handshaker handshaker;
+  private final RoleMachine roles;
+  private boolean started;
+
+  /**
+   * Restores a replica without emitting effects.
+   *
+   * @param random the source of the boot ID, so its sequence must differ between starts
+   */
+  public RaftReplica(
+      RaftConfig config, StoredState stored, RandomGenerator random, RaftOutput output) {
+    this.config = config;
+    log = new RaftLog(stored);
+    writes = new WriteTracker(log, output);
+    boolean hasGap =
+        !stored.entries().isEmpty() && stored.firstIndex() > stored.snapshotIndex() + 1;
+    HardState hardState =
+        new HardState(
+            Math.max(stored.hardState().term(), log.getLastTerm()),
+            stored.hardState().damaged() || hasGap);
+    local = new LocalState(config, hardState, random, writes, output);
+    handshaker = new Handshaker(config, local);
+    roles =
+        new RoleMachine(new ReplicaContext(config, log, writes, local, output), handshaker, random);
+  }
+
+  /** Advances time by one tick. A host that was paused should not make up for missed ticks. */
+  public void onTick() {
+    ensureStarted();
+    handshaker.onTick();
+    roles.onTick();
+  }
+
+  public void onMessage(int senderId, Message message) {
+    ensureStarted();
+    roles.onMessage(config.getRank(senderId), message);
+  }
+
+  /** Reports that every write through {@code writeNumber} is durable. */
+  public void onPersisted(long writeNumber) {
+    writes.onPersisted(writeNumber);
+    local.onPersisted(writeNumber);
+  }
+
+  /** Repeats an unanswered handshake without waiting for the retransmission timer. */
+  public void onPeerConnected(int peerId) {
+    handshaker.requestAnswer(config.getRank(peerId));
+  }
+
+  /** Starts an election without waiting for the timeout, if {@code peerId} was the leader. */
+  public void onPeerDisconnected(int peerId) {
+    roles.onPeerDisconnected(config.getRank(peerId));
+  }
+
+  /**
+   * Reports a durable snapshot from a peer. The host continues to apply at {@code index + 1}.
+   *
+   * @param index the snapshot's last index, at least {@link #getBaseIndex}
+   */
+  public void onSnapshotInstalled(long index, long term) {
+    ensureStarted();
+    if (log.containsEntry(index, term)) {
+      log.commitThrough(index);
+      writes.compactLog(index);
+    } else {
+      Invariants.checkRange("snapshot index", index, log.getCommitIndex() + 1, Long.MAX_VALUE);
+      roles.resetLog(index, term);
+    }
+  }
+
+  /** Emits the writes, appends and acknowledgements for all input since the last call. */
+  public void flush() {
+    ensureStarted();
+    writes.writeNewEntries();
+    roles.flush();
+  }
+
+  /**
+   * Appends a command. The host must bound how far it proposes beyond {@link #getCommitIndex}.
+   *
+   * @return its index, or {@link #NOT_ACCEPTED} unless this replica leads and is not transferring
+   *     leadership
+   */
+  public long propose(byte[] payload) {
+    Leader leader = roles.getLeader();
+    return leader == null ? NOT_ACCEPTED : leader.proposeCommand(payload);
+  }
+
+  /**
+   * Starts a linearizable read. Once {@link #getConfirmedReadRound} reaches the returned round
+   * within the same term, the read may be served from the state at {@link #getCommitIndex}.
+   *
+   * @return the round, or {@link #NOT_ACCEPTED} unless this replica leads
+   */
+  public long requestRead() {
+    Leader leader = roles.getLeader();
+    return leader == null ? NOT_ACCEPTED : leader.requestRead();
+  }
+
+  /**
+   * Refuses proposals until {@code targetId} has taken over, for at most one election timeout.
+   *
+   * @return false if this replica does not lead, the target is not {@link
+   *     FollowerStatus#electable}, or a transfer to another follower is under way
+   */
+  public boolean transferLeadership(int targetId) {
+    int targetRank = config.getRank(targetId);
+    Leader leader = roles.getLeader();
+    return leader != null && leader.startTransfer(rank -> rank == targetRank);
+  }
+
+  /** Like {@link #transferLeadership(int)}, to the electable follower with the longest log. */
+  public boolean transferLeadership() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.startTransfer(_ -> true);
+  }
+
+  /** Stops leading and tells the followers to elect a successor. Needs no write. */
+  public void stepDown() {
+    roles.stepDown();
+  }
+
+  /** Sets whether this replica may become leader. It still votes, and a leader keeps leading. */
+  public void setCampaigningAllowed(boolean allowed) {
+    roles.setCampaigningAllowed(allowed);
+  }
+
+  /** Frees the entries through {@code index}, which a durable snapshot must cover. */
+  public void compactLog(long index) {
+    if (index > log.getBaseIndex()) {
+      writes.compactLog(index);
+    }
+  }
+
+  /**
+   * Takes the operator's assertion that storage holds everything that was ever synced to it. A
+   * false assertion can lose committed entries.
+   *
+   * @return false, with no effect, if storage is known to be {@link Trust#DAMAGED}
+   */
+  public boolean trust() {
+    if (local.getTrust() != Trust.DAMAGED) {
+      acceptDataLoss();
+    }
+    return local.isTrusted();
+  }
+
+  /** Like {@link #trust}, but also for damaged storage. The last resort after a majority's loss. */
+  public void acceptDataLoss() {
+    ensureStarted();
+    local.becomeTrusted();
+    if (!handshaker.isComplete()) {
+      handshaker.skipQuorum();
+      roles.onHandshakeComplete();
+    }
+  }
+
+  public boolean isLeader() {
+    return roles.getLeader() != null;
+  }
+
+  /** Returns the node ID of the presumed leader, or {@link #NO_LEADER}. */
+  public int getLeaderId() {
+    return roles.getLeaderId();
+  }
+
+  public long getTerm() {
+    return local.getTerm();
+  }
+
+  public Trust getTrust() {
+    return local.getTrust();
+  }
+
+  /** Returns the index of this leader's first entry, or {@link Long#MAX_VALUE} on a non-leader. */
+  public long getTermStartIndex() {
+    Leader leader = roles.getLeader();
+    return leader == null ? Long.MAX_VALUE : leader.getTermStartIndex();
+  }
+
+  /** Returns the highest read round of this term that is confirmed, or 0 on a non-leader. */
+  public long getConfirmedReadRound() {
+    Leader leader = roles.getLeader();
+    return leader == null ? 0 : leader.getConfirmedReadRound();
+  }
+
+  /**
+   * Returns the index through which entries may be applied. It starts at the snapshot's index, and
+   * can exceed what is durable locally.
+   */
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  /** Returns the index of the last entry that has been compacted. */
+  public long getBaseIndex() {
+    return log.getBaseIndex();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  /** Returns an entry after {@link #getBaseIndex}. */
+  public Entry getEntry(long index) {
+    return log.getEntry(index);
+  }
+
+  /** Returns the term of an entry at or after {@link #getBaseIndex}. */
+  public long getEntryTerm(long index) {
+    return log.getTerm(index);
+  }
+
+  /** Returns the size of the entries after {@code index}, which is at least the base index. */
+  public long getLogBytesAfter(long index) {
+    return log.countBytes(index, log.getLastIndex());
+  }
+
+  /** Returns the state of each follower, or nothing on a non-leader. */
+  public List<FollowerStatus> getFollowers() {
+    Leader leader = roles.getLeader();
+    return leader == null ? List.of() : leader.getFollowers();
+  }
+
+  public RaftStatus getStatus() {
+    Elector elector = roles.getElector();
+    Tally answers = handshaker.isComplete() ? elector.getAnswers() : handshaker.getAnswers();
+    return new RaftStatus(
+        isLeader() ? RaftRole.LEADER : elector.getRole(),
+        getTerm(),
+        getLeaderId(),
+        getCommitIndex(),
+        getLastIndex(),
+        getTrust(),
+        findWaitReason(answers),
+        answers == null ? List.of() : answers.getAwaitedIds());
+  }
+
+  private WaitReason findWaitReason(@Nullable Tally answers) {
+    if (answers != null && answers.isMajorityDamaged()) {
+      return WaitReason.MAJORITY_DAMAGED;
+    }
+    if (!handshaker.isComplete()) {
+      return WaitReason.HANDSHAKE;
+    }
+    if (getLeaderId() == NO_LEADER) {
+      return WaitReason.ELECTION;
+    }
+    return local.isTrusted() ? WaitReason.NONE : WaitReason.CATCH_UP;
+  }
+
+  /** Emits the effects of starting, which the constructor's caller may not be ready to receive. */
+  private void ensureStarted() {
+    if (started) {
+      return;
+    }
+    started = true;
+    local.persistTerm();
+    if (log.getLastIndex() == log.getBaseIndex()) {
+      // Storage may hold entries that end before the snapshot or do not continue it.
+      writes.resetLog(log.getBaseIndex(), log.getLastTerm());
+    }
+    handshaker.requestAnswers();
+    if (handshaker.isComplete()) {
+      roles.onHandshakeComplete();
+    }
+  }
+}

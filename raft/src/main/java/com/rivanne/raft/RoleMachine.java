@@ -1,0 +1,303 @@
+package com.rivanne.raft;
+
+import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.CommitNotice;
+import com.rivanne.raft.Message.FollowerResponse;
+import com.rivanne.raft.Message.Handshake;
+import com.rivanne.raft.Message.Heartbeat;
+import com.rivanne.raft.Message.LeaderRequest;
+import com.rivanne.raft.Message.Resignation;
+import com.rivanne.raft.Message.SnapshotNotice;
+import com.rivanne.raft.Message.TermNotice;
+import com.rivanne.raft.Message.TimeoutNow;
+import com.rivanne.raft.Message.Vote;
+import com.rivanne.raft.Message.VoteRequest;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters messages by boot and term, routes them, and moves a replica between terms and roles.
+ *
+ * <p>Invariants: {@code elector}, {@code leader} and {@code receiver} belong to the current term,
+ * and at most one of the last two exists. Until the handshake is complete, the replica takes part
+ * in nothing else.
+ */
+final class RoleMachine {
+  /** A pre-vote request that arrived before this replica saw the reason for it. */
+  private record DeferredPreVote(int rank, Message message, long expiryTick) {}
+
+  private final ReplicaContext context;
+  private final RaftConfig config;
+  private final LocalState local;
+  private final RandomGenerator random;
+  private final Handshaker handshaker;
+  private Elector elector;
+  private @Nullable Leader leader;
+  private @Nullable LogReceiver receiver;
+  private @Nullable DeferredPreVote deferredPreVote;
+  private boolean campaigningAllowed = true;
+  private boolean leaderResigned;
+  private long currentTick;
+  // The leader of the receiver is presumed alive before this tick.
+  private long leaderExpiryTick;
+  private long campaignTick = Long.MAX_VALUE;
+
+  RoleMachine(ReplicaContext context, Handshaker handshaker, RandomGenerator random) {
+    this.context = context;
+    this.handshaker = handshaker;
+    this.random = random;
+    config = context.config();
+    local = context.local();
+    elector = new Elector(context);
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  Elector getElector() {
+    return elector;
+  }
+
+  int getLeaderId() {
+    if (leader != null) {
+      return config.localId();
+    }
+    return receiver != null && currentTick < leaderExpiryTick
+        ? receiver.getLeaderId()
+        : RaftReplica.NO_LEADER;
+  }
+
+  void setCampaigningAllowed(boolean allowed) {
+    campaigningAllowed = allowed;
+    if (!allowed) {
+      elector.abandonCampaign();
+    }
+  }
+
+  void stepDown() {
+    if (leader != null) {
+      leader = null;
+      local.broadcastMessage(new Resignation());
+      resetElectionTimer();
+    }
+  }
+
+  void flush() {
+    if (leader != null) {
+      leader.flush();
+    } else if (receiver != null) {
+      receiver.flush();
+    }
+  }
+
+  void onTick() {
+    currentTick++;
+    if (leader != null) {
+      leader.onTick();
+      if (!leader.hasResponsiveMajority()) {
+        stepDown();
+      }
+    } else if (currentTick >= leaderExpiryTick) {
+      seekLeader();
+    }
+  }
+
+  void onMessage(int rank, Message message) {
+    if (message.body() instanceof Handshake || admitMessage(rank, message)) {
+      observeTerm(message.term());
+      switch (message.body()) {
+        case LeaderRequest request -> onLeaderRequest(rank, request);
+        case FollowerResponse response -> onFollowerResponse(rank, response);
+        case VoteRequest request -> onVoteRequest(rank, message, request);
+        case Vote vote -> onVote(rank, vote);
+        case Handshake handshake -> onHandshake(rank, message, handshake);
+        case TermNotice _ -> {}
+      }
+    }
+  }
+
+  /** A spurious call is harmless: replicas that still hear the leader ignore the pre-vote. */
+  void onPeerDisconnected(int rank) {
+    if (leader != null) {
+      leader.onPeerDisconnected(rank);
+    } else if (getLeaderId() == config.memberIds().get(rank)) {
+      leaderExpiryTick = currentTick;
+      int localRank = config.getLocalRank();
+      scheduleCampaign(rank < localRank ? localRank - 1 : localRank);
+    }
+  }
+
+  void onHandshakeComplete() {
+    // An earlier boot may have voted in this term.
+    elector.spendVote();
+    scheduleCampaign(config.getLocalRank());
+  }
+
+  /** Replaces the log with a snapshot whose last entry it does not contain. */
+  void resetLog(long snapshotIndex, long snapshotTerm) {
+    // A log that lacks a committed entry cannot belong to the latest leader.
+    stepDown();
+    elector.abandonCampaign();
+    observeTerm(snapshotTerm);
+    context.writes().resetLog(snapshotIndex, snapshotTerm);
+    if (receiver != null) {
+      receiver.onLogReset();
+    }
+  }
+
+  /** Returns whether the message is between current boots, not from a past term, and usable now. */
+  private boolean admitMessage(int rank, Message message) {
+    if (message.senderBootId() != local.getBootId(rank)
+        || message.receiverBootId() != local.getLocalBootId()) {
+      return false;
+    }
+    if (!handshaker.isComplete()) {
+      if (message.body() instanceof VoteRequest request && request.preVote()) {
+        deferPreVote(rank, message);
+      }
+      return false;
+    }
+    boolean isStale = message.term() < local.getTerm();
+    if (isStale && (message.body() instanceof Heartbeat || message.body() instanceof VoteRequest)) {
+      local.sendMessage(rank, new TermNotice());
+    }
+    return !isStale;
+  }
+
+  private void observeTerm(long term) {
+    if (term > local.getTerm()) {
+      local.advanceTerm(term);
+      elector = new Elector(context);
+      leader = null;
+      receiver = null;
+      leaderResigned = false;
+      leaderExpiryTick = currentTick;
+      resetElectionTimer();
+    }
+  }
+
+  private void onHandshake(int rank, Message message, Handshake handshake) {
+    boolean wasComplete = handshaker.isComplete();
+    if (handshaker.onHandshake(rank, message, handshake)) {
+      onPeerDisconnected(rank);
+      if (leader != null) {
+        leader.onPeerRestarted(rank);
+      }
+    }
+    if (!wasComplete && handshaker.isComplete()) {
+      onHandshakeComplete();
+    }
+  }
+
+  private void onLeaderRequest(int rank, LeaderRequest request) {
+    if (leaderResigned) {
+      return;
+    }
+    LogReceiver logReceiver = followLeader(rank);
+    switch (request) {
+      case Append append -> logReceiver.onAppend(append);
+      case CommitNotice notice -> logReceiver.onLeaderCommit(notice.commitIndex());
+      case Heartbeat heartbeat -> logReceiver.onHeartbeat(heartbeat, campaigningAllowed);
+      case SnapshotNotice notice -> logReceiver.onSnapshotNotice(notice);
+      case TimeoutNow _ -> startElection();
+      case Resignation _ -> {
+        leaderResigned = true;
+        onPeerDisconnected(rank);
+      }
+    }
+  }
+
+  private LogReceiver followLeader(int rank) {
+    if (leader != null || (receiver != null && receiver.getLeaderRank() != rank)) {
+      throw new IllegalStateException(
+          "node %d is a second leader in term %d"
+              .formatted(config.memberIds().get(rank), local.getTerm()));
+    }
+    if (receiver == null) {
+      receiver = new LogReceiver(rank, context);
+    }
+    elector.abandonCampaign();
+    leaderExpiryTick = currentTick + config.electionTicks();
+    resetElectionTimer();
+    return receiver;
+  }
+
+  private void onFollowerResponse(int rank, FollowerResponse response) {
+    if (leader != null) {
+      leader.onResponse(rank, response);
+    }
+  }
+
+  private void onVoteRequest(int rank, Message message, VoteRequest request) {
+    if (!request.preVote()) {
+      if (elector.answerRequest(rank, request)) {
+        resetElectionTimer();
+      }
+    } else if (getLeaderId() != RaftReplica.NO_LEADER) {
+      deferPreVote(rank, message);
+    } else if (!elector.answerRequest(rank, request) && elector.getRole() == RaftRole.FOLLOWER) {
+      // Both have lost the leader and this log is the more up to date, so do not await the timer.
+      startPreVote();
+    }
+  }
+
+  private void onVote(int rank, Vote vote) {
+    elector.recordVote(rank, vote);
+    advanceCampaign();
+  }
+
+  private void deferPreVote(int rank, Message message) {
+    deferredPreVote = new DeferredPreVote(rank, message, currentTick + config.electionTicks());
+  }
+
+  private void scheduleCampaign(int precedingMemberCount) {
+    campaignTick = currentTick + (long) precedingMemberCount * config.staggerTicks();
+    seekLeader();
+  }
+
+  /** Campaigns if that is due, and answers the pre-vote that was deferred for a presumed leader. */
+  private void seekLeader() {
+    if (!handshaker.isComplete()) {
+      return;
+    }
+    if (currentTick >= campaignTick) {
+      startPreVote();
+    }
+    DeferredPreVote deferred = deferredPreVote;
+    deferredPreVote = null;
+    if (deferred != null && currentTick < deferred.expiryTick()) {
+      onMessage(deferred.rank(), deferred.message());
+    }
+  }
+
+  private void startPreVote() {
+    resetElectionTimer();
+    if (campaigningAllowed) {
+      elector.requestPreVotes();
+      advanceCampaign();
+    }
+  }
+
+  private void startElection() {
+    if (campaigningAllowed) {
+      observeTerm(local.getTerm() + 1);
+      elector.requestVotes();
+      advanceCampaign();
+    }
+  }
+
+  private void advanceCampaign() {
+    if (elector.hasWonElection()) {
+      elector.abandonCampaign();
+      local.becomeTrusted();
+      leader = new Leader(context);
+    } else if (elector.hasWonPreVote()) {
+      startElection();
+    }
+  }
+
+  private void resetElectionTimer() {
+    campaignTick = currentTick + config.electionTicks() + random.nextInt(config.electionTicks());
+  }
+}
