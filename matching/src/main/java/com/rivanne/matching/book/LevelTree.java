@@ -1,0 +1,264 @@
+package com.rivanne.matching.book;
+
+import java.util.Arrays;
+
+/**
+ * The price levels of one side of a book: a B+ tree from a rank to a quantity and an opaque queue
+ * word. A higher rank is a better price. Not thread-safe.
+ *
+ * <p>A branch entry holds a lower bound on the ranks of its subtree and their total quantity, so
+ * every operation is logarithmic, including the depth check of a fill-or-kill order. Nodes are
+ * searched from the best entry, which is last, because most activity is near the best price.
+ */
+final class LevelTree {
+  /** Below every rank. */
+  static final long NO_RANK = Long.MIN_VALUE;
+
+  /** The queue word of a level that {@link #addQuantity} has just created. */
+  static final long EMPTY_QUEUE = -1;
+
+  private static final int NODE_CAPACITY = 32;
+  private static final int RANK = 0;
+  private static final int QUANTITY = 1;
+  private static final int QUEUE = 2;
+  private static final int ENTRY_WORDS = 3;
+
+  private Node root = new Node(true);
+  private long bestRank = NO_RANK;
+  // The selected level, valid until the next call that adds or removes a level.
+  private Node selectedLeaf = root;
+  private int selectedOffset;
+
+  long getBestRank() {
+    return bestRank;
+  }
+
+  /** Adds {@code quantity} to the level at {@code rank}, creating it if absent, and selects it. */
+  void addQuantity(long rank, long quantity) {
+    if (root.count == NODE_CAPACITY) {
+      Node parent = new Node(false);
+      parent.insertChild(0, root, root.sumQuantity(0));
+      root = parent;
+    }
+    Node node = root;
+    while (!node.leaf) {
+      node = node.addToSubtree(rank, quantity);
+    }
+    int index = node.findFloor(rank);
+    if (index >= 0 && node.getRank(index) == rank) {
+      node.addQuantity(index, quantity);
+    } else {
+      node.insertEntry(++index, rank, quantity);
+      bestRank = Math.max(bestRank, rank);
+    }
+    selectLevel(node, index);
+  }
+
+  /** Subtracts {@code quantity} from the existing level at {@code rank}, and selects it. */
+  void subtractQuantity(long rank, long quantity) {
+    Node node = root;
+    int index = node.findFloor(rank);
+    while (!node.leaf) {
+      node.addQuantity(index, -quantity);
+      node = node.children[index];
+      index = node.findFloor(rank);
+    }
+    if (index < 0 || node.getRank(index) != rank || node.getQuantity(index) < quantity) {
+      throw new IllegalStateException("no level at rank " + rank + " has quantity " + quantity);
+    }
+    node.addQuantity(index, -quantity);
+    selectLevel(node, index);
+  }
+
+  /** Returns the quantity of the best level of a non-empty tree. */
+  long getBestQuantity() {
+    Node leaf = findBestLeaf();
+    return leaf.getQuantity(leaf.count - 1);
+  }
+
+  long getSelectedQueue() {
+    return selectedLeaf.entries[selectedOffset];
+  }
+
+  void setSelectedQueue(long queue) {
+    selectedLeaf.entries[selectedOffset] = queue;
+  }
+
+  /** Removes the existing level at {@code rank}, whose quantity must be zero. */
+  void removeLevel(long rank) {
+    root.removeLevel(rank);
+    while (!root.leaf && root.count == 1) {
+      root = root.children[0];
+    }
+    if (rank == bestRank) {
+      Node leaf = findBestLeaf();
+      bestRank = leaf.count == 0 ? NO_RANK : leaf.getRank(leaf.count - 1);
+    }
+  }
+
+  /** Returns the total quantity of the levels at {@code minRank} or higher. */
+  long sumQuantity(long minRank) {
+    long sum = 0;
+    Node node = root;
+    while (true) {
+      int index = node.findFloor(minRank - 1);
+      sum += node.sumQuantity(index + 1);
+      if (node.leaf || index < 0) {
+        return sum;
+      }
+      node = node.children[index];
+    }
+  }
+
+  private Node findBestLeaf() {
+    Node node = root;
+    while (!node.leaf) {
+      node = node.children[node.count - 1];
+    }
+    return node;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void selectLevel(Node leaf, int index) {
+    // The comparison avoids the garbage collector's write barrier in the common case.
+    if (selectedLeaf != leaf) {
+      selectedLeaf = leaf;
+    }
+    selectedOffset = index * ENTRY_WORDS + QUEUE;
+  }
+
+  /** Entries in ascending rank. Only a root that is a leaf can be empty. */
+  private static final class Node {
+    private static final Node[] NO_CHILDREN = {};
+
+    final boolean leaf;
+    final long[] entries = new long[NODE_CAPACITY * ENTRY_WORDS];
+    final Node[] children;
+    int count;
+
+    Node(boolean leaf) {
+      this.leaf = leaf;
+      this.children = leaf ? NO_CHILDREN : new Node[NODE_CAPACITY];
+    }
+
+    long getRank(int index) {
+      return entries[index * ENTRY_WORDS + RANK];
+    }
+
+    long getQuantity(int index) {
+      return entries[index * ENTRY_WORDS + QUANTITY];
+    }
+
+    void addQuantity(int index, long quantity) {
+      entries[index * ENTRY_WORDS + QUANTITY] += quantity;
+    }
+
+    long sumQuantity(int firstIndex) {
+      long sum = 0;
+      for (int index = firstIndex; index < count; index++) {
+        sum += getQuantity(index);
+      }
+      return sum;
+    }
+
+    /** Returns the last entry whose rank is at most {@code rank}, or -1. */
+    int findFloor(long rank) {
+      int index = count - 1;
+      while (index >= 0 && getRank(index) > rank) {
+        index--;
+      }
+      return index;
+    }
+
+    /** Counts {@code quantity} toward the child that covers {@code rank}; returns it, not full. */
+    Node addToSubtree(long rank, long quantity) {
+      entries[RANK] = Math.min(entries[RANK], rank);
+      int index = findFloor(rank);
+      if (children[index].count == NODE_CAPACITY) {
+        splitChild(index);
+        index = findFloor(rank);
+      }
+      addQuantity(index, quantity);
+      return children[index];
+    }
+
+    void insertEntry(int index, long rank, long quantity) {
+      copyEntries(index, this, index + 1);
+      count++;
+      entries[index * ENTRY_WORDS + RANK] = rank;
+      entries[index * ENTRY_WORDS + QUANTITY] = quantity;
+      entries[index * ENTRY_WORDS + QUEUE] = EMPTY_QUEUE;
+    }
+
+    void insertChild(int index, Node child, long quantity) {
+      insertEntry(index, child.getRank(0), quantity);
+      children[index] = child;
+    }
+
+    void removeLevel(long rank) {
+      int index = findFloor(rank);
+      if (leaf) {
+        removeEntry(index);
+        return;
+      }
+      children[index].removeLevel(rank);
+      if (children[index].count == 0) {
+        removeEntry(index);
+      } else if (children[index].count < NODE_CAPACITY / 2) {
+        mergeIfSparse(index);
+        mergeIfSparse(index - 1);
+      }
+    }
+
+    private void splitChild(int index) {
+      Node lower = children[index];
+      Node upper = new Node(lower.leaf);
+      lower.moveEntries(NODE_CAPACITY / 2, upper);
+      long upperQuantity = upper.sumQuantity(0);
+      addQuantity(index, -upperQuantity);
+      insertChild(index + 1, upper, upperQuantity);
+    }
+
+    /** Merges only into a node at most half full, so that splits and merges cannot alternate. */
+    private void mergeIfSparse(int index) {
+      if (index >= 0
+          && index + 1 < count
+          && children[index].count + children[index + 1].count <= NODE_CAPACITY / 2) {
+        children[index + 1].moveEntries(0, children[index]);
+        addQuantity(index, getQuantity(index + 1));
+        removeEntry(index + 1);
+      }
+    }
+
+    private void removeEntry(int index) {
+      copyEntries(index + 1, this, index);
+      count--;
+      if (!leaf) {
+        Arrays.fill(children, count, NODE_CAPACITY, null);
+      }
+    }
+
+    /** Moves the entries from {@code firstIndex} on to the end of {@code target}. */
+    private void moveEntries(int firstIndex, Node target) {
+      copyEntries(firstIndex, target, target.count);
+      target.count += count - firstIndex;
+      count = firstIndex;
+    }
+
+    private void copyEntries(int firstIndex, Node target, int targetIndex) {
+      int entryCount = count - firstIndex;
+      if (entryCount == 0) {
+        return;
+      }
+      System.arraycopy(
+          entries,
+          firstIndex * ENTRY_WORDS,
+          target.entries,
+          targetIndex * ENTRY_WORDS,
+          entryCount * ENTRY_WORDS);
+      if (!leaf) {
+        System.arraycopy(children, firstIndex, target.children, targetIndex, entryCount);
+      }
+    }
+  }
+}

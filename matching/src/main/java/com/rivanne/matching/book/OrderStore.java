@@ -1,0 +1,217 @@
+package com.rivanne.matching.book;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Side;
+import java.util.Comparator;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The live orders of all books of a shard, as 64-byte records behind int handles, indexed by firm,
+ * instrument and most recent client order ID. Not thread-safe.
+ *
+ * <p>Handles and the hash seed differ between replicas, so neither may affect a result.
+ */
+public final class OrderStore {
+  public static final int NONE = RecordPool.NONE;
+
+  private static final int LINKS = 0;
+  // Zero in a free record.
+  private static final int REMAINING_QUANTITY = 1;
+  private static final int QUANTITY = 2;
+  // Negated for a sell order.
+  private static final int SIGNED_PRICE = 3;
+  private static final int ORDER_ID = 4;
+  private static final int FIRM_AND_INSTRUMENT = 5;
+  private static final int CLIENT_ORDER_ID = 6;
+  private static final int KEY_HASH = 7;
+  private static final int WORD_COUNT = 8;
+
+  private final long hashSeed;
+  private final RecordPool records;
+  private final ClientOrderIdPool clientOrderIds;
+  private final HashIndex index = new HashIndex();
+  private final KeyMatcher keyMatcher = new KeyMatcher();
+  private int orderCount;
+
+  /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
+  public OrderStore(long hashSeed) {
+    this(hashSeed, new RecordPool(WORD_COUNT), new ClientOrderIdPool());
+  }
+
+  private OrderStore(long hashSeed, RecordPool records, ClientOrderIdPool clientOrderIds) {
+    this.hashSeed = hashSeed;
+    this.records = records;
+    this.clientOrderIds = clientOrderIds;
+  }
+
+  /** Creates an order from the terms of {@code request}, to pass to {@link OrderBook#addOrder}. */
+  public int createOrder(long orderId, OrderRequest request, long remainingQuantity) {
+    int order = records.allocateRecord();
+    long price = request.getPrice();
+    records.setWord(order, REMAINING_QUANTITY, remainingQuantity);
+    records.setWord(order, QUANTITY, request.getQuantity());
+    records.setWord(order, SIGNED_PRICE, request.getSide() == Side.BUY ? price : -price);
+    records.setWord(order, ORDER_ID, orderId);
+    records.setWord(
+        order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
+    addKey(order, request.getClientOrderId());
+    orderCount++;
+    return order;
+  }
+
+  /** Returns the live order whose most recent ID is {@code clientOrderId}, or {@link #NONE}. */
+  public int findOrder(int firm, int instrumentId, ClientOrderId clientOrderId) {
+    keyMatcher.firmAndInstrument = packInts(firm, instrumentId);
+    keyMatcher.expectedId.copyFrom(clientOrderId);
+    return index.findEntry(hashKey(keyMatcher.firmAndInstrument, clientOrderId), keyMatcher);
+  }
+
+  public void setClientOrderId(int order, ClientOrderId clientOrderId) {
+    removeKey(order);
+    addKey(order, clientOrderId);
+  }
+
+  public int getOrderCount() {
+    return orderCount;
+  }
+
+  public long getOrderId(int order) {
+    return records.getWord(order, ORDER_ID);
+  }
+
+  public int getFirm(int order) {
+    return (int) (records.getWord(order, FIRM_AND_INSTRUMENT) >> Integer.SIZE);
+  }
+
+  public int getInstrumentId(int order) {
+    return (int) records.getWord(order, FIRM_AND_INSTRUMENT);
+  }
+
+  /** Copies the order's most recent client order ID into {@code target}, and returns it. */
+  public ClientOrderId loadClientOrderId(int order, ClientOrderId target) {
+    return clientOrderIds.loadId(records.getWord(order, CLIENT_ORDER_ID), target);
+  }
+
+  public Side getSide(int order) {
+    return records.getWord(order, SIGNED_PRICE) > 0 ? Side.BUY : Side.SELL;
+  }
+
+  public long getPrice(int order) {
+    return Math.abs(records.getWord(order, SIGNED_PRICE));
+  }
+
+  /** Returns the total quantity, fills included. */
+  public long getQuantity(int order) {
+    return records.getWord(order, QUANTITY);
+  }
+
+  public long getRemainingQuantity(int order) {
+    return records.getWord(order, REMAINING_QUANTITY);
+  }
+
+  public long getFilledQuantity(int order) {
+    return getQuantity(order) - getRemainingQuantity(order);
+  }
+
+  /**
+   * Returns a copy-on-write copy, without the index, for another thread to read with {@link
+   * #visitOrders} and the getters.
+   */
+  public OrderStore captureCopy() {
+    OrderStore copy = new OrderStore(hashSeed, records.captureCopy(), clientOrderIds.captureCopy());
+    copy.orderCount = orderCount;
+    return copy;
+  }
+
+  /**
+   * Visits every order by instrument, price and time priority. The sequence is the same on every
+   * replica, and adding the orders to empty books in this sequence rebuilds them.
+   */
+  public void visitOrders(IntConsumer visitor) {
+    IntStream.range(0, records.getIndexLimit())
+        .filter(order -> getRemainingQuantity(order) > 0 && getPrevious(order) == NONE)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(this::getInstrumentId)
+                .thenComparingLong(head -> records.getWord(head, SIGNED_PRICE)))
+        .forEachOrdered(
+            head -> {
+              for (int order = head; order != NONE; order = getNext(order)) {
+                visitor.accept(order);
+              }
+            });
+  }
+
+  void setRemainingQuantity(int order, long quantity) {
+    records.setWord(order, REMAINING_QUANTITY, quantity);
+  }
+
+  void reduceQuantity(int order, long reduction) {
+    records.setWord(order, QUANTITY, getQuantity(order) - reduction);
+    setRemainingQuantity(order, getRemainingQuantity(order) - reduction);
+  }
+
+  int getPrevious(int order) {
+    return (int) (records.getWord(order, LINKS) >> Integer.SIZE);
+  }
+
+  int getNext(int order) {
+    return (int) records.getWord(order, LINKS);
+  }
+
+  void setLinks(int order, int previous, int next) {
+    records.setWord(order, LINKS, packInts(previous, next));
+  }
+
+  void setPrevious(int order, int previous) {
+    setLinks(order, previous, getNext(order));
+  }
+
+  void setNext(int order, int next) {
+    setLinks(order, getPrevious(order), next);
+  }
+
+  void deleteOrder(int order) {
+    removeKey(order);
+    setRemainingQuantity(order, 0);
+    records.releaseRecord(order);
+    orderCount--;
+  }
+
+  private void addKey(int order, ClientOrderId clientOrderId) {
+    int hash = hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), clientOrderId);
+    records.setWord(order, CLIENT_ORDER_ID, clientOrderIds.storeId(clientOrderId));
+    records.setWord(order, KEY_HASH, hash);
+    index.addEntry(hash, order);
+  }
+
+  private void removeKey(int order) {
+    index.removeEntry((int) records.getWord(order, KEY_HASH), order);
+    clientOrderIds.releaseId(records.getWord(order, CLIENT_ORDER_ID));
+  }
+
+  private int hashKey(long firmAndInstrument, ClientOrderId clientOrderId) {
+    long seed = ClientOrderId.hashNumber(hashSeed + firmAndInstrument);
+    return (int) ClientOrderIdPool.hashId(clientOrderId, seed);
+  }
+
+  private static long packInts(int high, int low) {
+    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+  }
+
+  /** The key of the current lookup, held in fields so that a lookup does not allocate. */
+  private final class KeyMatcher implements IntPredicate {
+    final ClientOrderId expectedId = new ClientOrderId();
+    final ClientOrderId actualId = new ClientOrderId();
+    long firmAndInstrument;
+
+    @Override
+    public boolean test(int order) {
+      return records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
+          && loadClientOrderId(order, actualId).equals(expectedId);
+    }
+  }
+}

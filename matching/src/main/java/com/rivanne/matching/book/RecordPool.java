@@ -1,0 +1,91 @@
+package com.rivanne.matching.book;
+
+import java.util.Arrays;
+
+/**
+ * Fixed-size records of longs, addressed by index. Not thread-safe.
+ *
+ * <p>Records live in small pages, so growth never copies them. {@link #captureCopy} shares the
+ * pages, and this pool then copies each page at its next write.
+ */
+final class RecordPool {
+  static final int NONE = -1;
+
+  private static final int PAGE_SHIFT = 8;
+  private static final int RECORDS_PER_PAGE = 1 << PAGE_SHIFT;
+  private static final int FREE_LINK_WORD = 0;
+
+  private final int wordsPerRecord;
+  private long[][] pages = new long[1][];
+  // True for a page that no captured copy refers to.
+  private boolean[] exclusive = new boolean[1];
+  private int indexLimit;
+  private int firstFreeIndex = NONE;
+
+  RecordPool(int wordsPerRecord) {
+    this.wordsPerRecord = wordsPerRecord;
+  }
+
+  /** Returns the index of a record with unspecified content. */
+  int allocateRecord() {
+    if (firstFreeIndex != NONE) {
+      int index = firstFreeIndex;
+      firstFreeIndex = (int) getWord(index, FREE_LINK_WORD);
+      return index;
+    }
+    if (indexLimit % RECORDS_PER_PAGE == 0) {
+      addPage(indexLimit >>> PAGE_SHIFT);
+    }
+    return indexLimit++;
+  }
+
+  /** Frees a record for reuse. Only its first word is overwritten. */
+  void releaseRecord(int index) {
+    setWord(index, FREE_LINK_WORD, firstFreeIndex);
+    firstFreeIndex = index;
+  }
+
+  /** Returns a bound above every index allocated so far. */
+  int getIndexLimit() {
+    return indexLimit;
+  }
+
+  long getWord(int index, int word) {
+    return pages[index >>> PAGE_SHIFT][getOffset(index) + word];
+  }
+
+  void setWord(int index, int word, long value) {
+    int pageIndex = index >>> PAGE_SHIFT;
+    if (!exclusive[pageIndex]) {
+      setExclusivePage(pageIndex, pages[pageIndex].clone());
+    }
+    pages[pageIndex][getOffset(index) + word] = value;
+  }
+
+  /** Returns a copy that another thread may read, in time proportional to the page count. */
+  RecordPool captureCopy() {
+    RecordPool copy = new RecordPool(wordsPerRecord);
+    copy.pages = pages.clone();
+    copy.exclusive = new boolean[pages.length];
+    copy.indexLimit = indexLimit;
+    Arrays.fill(exclusive, false);
+    return copy;
+  }
+
+  private int getOffset(int index) {
+    return (index & (RECORDS_PER_PAGE - 1)) * wordsPerRecord;
+  }
+
+  private void addPage(int pageIndex) {
+    if (pageIndex == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageIndex);
+      exclusive = Arrays.copyOf(exclusive, 2 * pageIndex);
+    }
+    setExclusivePage(pageIndex, new long[RECORDS_PER_PAGE * wordsPerRecord]);
+  }
+
+  private void setExclusivePage(int pageIndex, long[] page) {
+    pages[pageIndex] = page;
+    exclusive[pageIndex] = true;
+  }
+}
