@@ -1,0 +1,184 @@
+package com.rivanne.storage;
+
+import com.rivanne.storage.BlockSegment.IndexEntry;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only sequence of checksummed blocks with strictly rising, non-negative keys.
+ *
+ * <p>The names and bytes of its files depend only on the appended blocks and {@code maxFileBytes},
+ * so they qualify as {@linkplain RetainedFile retained files}. Memory is one small record per file.
+ *
+ * <p>{@link #appendBlock}, {@link #syncFiles} and {@link #close} belong to one serial worker. Any
+ * worker may read, and sees a block once {@link #appendBlock} has returned.
+ */
+public final class BlockLog implements AutoCloseable {
+  public static final long NO_KEY = -1;
+  public static final int DEFAULT_MAX_FILE_BYTES = 64 << 20;
+
+  private final Directory directory;
+  private final String name;
+  private final int maxFileBytes;
+  private final NavigableMap<Long, BlockSegment> segmentsByFirstKey = new ConcurrentSkipListMap<>();
+  private volatile long lastKey = NO_KEY;
+  // Open exactly while the last segment has appends that syncFiles has not covered.
+  private @Nullable UnsyncedFiles unsyncedFiles;
+
+  private BlockLog(Directory directory, String name, int maxFileBytes) {
+    this.directory = directory;
+    this.name = name;
+    this.maxFileBytes = maxFileBytes;
+  }
+
+  /**
+   * Opens the log without reading its blocks. The directory, which may hold other files too, must
+   * have been restored to a manifest by {@link SnapshotStore#restoreFiles}.
+   *
+   * @param name prefix of the log's file names
+   * @param maxFileBytes length of a data file at which the next block starts a new one
+   */
+  public static BlockLog open(Directory directory, String name, int maxFileBytes) {
+    BlockLog log = new BlockLog(directory, name, maxFileBytes);
+    Pattern dataFilePattern =
+        Pattern.compile(
+            Pattern.quote(name) + "-([0-9a-f]{16})" + Pattern.quote(BlockSegment.DATA_SUFFIX));
+    for (String fileName : directory.listFiles()) {
+      Matcher matcher = dataFilePattern.matcher(fileName);
+      if (matcher.matches()) {
+        log.loadSegment(HexFormat.fromHexDigitsToLong(matcher.group(1)));
+      }
+    }
+    return log;
+  }
+
+  /** Returns the key of the last block, or {@link #NO_KEY}. Does not block. */
+  public long getLastKey() {
+    return lastKey;
+  }
+
+  public void appendBlock(long key, byte[] payload) {
+    appendBlock(key, payload, 0, payload.length);
+  }
+
+  /** Appends a block, which is durable after the next {@link #syncFiles}. */
+  public void appendBlock(long key, byte[] source, int offset, int length) {
+    if (key <= lastKey) {
+      throw new IllegalArgumentException("key " + key + " must exceed last key " + lastKey);
+    }
+    UnsyncedFiles files = openFilesForAppend(key);
+    BlockSegment segment = getLastSegment();
+    int checksum = Checksums.computeChecksum(source, offset, length);
+    files.data().appendBytes(source, offset, length);
+    new IndexEntry(key, Math.toIntExact(segment.dataLength()), length, checksum)
+        .writeTo(files.index(), segment.blockCount());
+    publishSegment(segment.withExtent(segment.blockCount() + 1, files.data().getLength()));
+    lastKey = key;
+  }
+
+  /**
+   * Syncs the contents of all files and returns them for a snapshot's manifest. {@link
+   * SnapshotStore#saveSnapshot} syncs their directory.
+   */
+  public List<RetainedFile> syncFiles() {
+    syncLastSegment();
+    List<RetainedFile> files = new ArrayList<>();
+    for (BlockSegment segment : segmentsByFirstKey.values()) {
+      files.add(new RetainedFile(segment.getDataFileName(), segment.dataLength()));
+      files.add(new RetainedFile(segment.getIndexFileName(), segment.getIndexLength()));
+    }
+    return files;
+  }
+
+  /** Returns the last block whose key is at most {@code key}, or null if there is none. */
+  public @Nullable Block findBlock(long key) {
+    try (BlockReader reader = openReader(key)) {
+      Block block = reader.readNextBlock();
+      return block != null && block.key() <= key ? block : null;
+    }
+  }
+
+  /**
+   * Opens a reader at the last block whose key is at most {@code key}, or else at the first block.
+   */
+  public BlockReader openReader(long key) {
+    return new BlockReader(directory, segmentsByFirstKey, key);
+  }
+
+  /** Closes the writer's files without syncing. Readers are closed separately. */
+  @Override
+  public void close() {
+    if (unsyncedFiles != null) {
+      unsyncedFiles.data().close();
+      unsyncedFiles.index().close();
+      unsyncedFiles = null;
+    }
+  }
+
+  private void loadSegment(long firstKey) {
+    BlockSegment segment = BlockSegment.createEmpty(name, firstKey);
+    try (StorageFile dataFile = directory.openFile(segment.getDataFileName());
+        StorageFile indexFile = directory.openFile(segment.getIndexFileName())) {
+      BlockSegment.FORMAT.verifyHeader(dataFile);
+      // Rounding up makes the read below report an empty index or a partial entry.
+      int blockCount =
+          (int) Math.max(1, Math.ceilDiv(indexFile.getLength(), BlockSegment.INDEX_ENTRY_BYTES));
+      IndexEntry lastEntry = IndexEntry.readFrom(indexFile, blockCount - 1);
+      long dataLength = (long) lastEntry.position() + lastEntry.length();
+      if (dataFile.getLength() != dataLength) {
+        throw new CorruptDataException(
+            dataFile.getName(), "length is " + dataFile.getLength() + ", expected " + dataLength);
+      }
+      publishSegment(segment.withExtent(blockCount, dataLength));
+      lastKey = lastEntry.key();
+    }
+  }
+
+  private UnsyncedFiles openFilesForAppend(long key) {
+    if (segmentsByFirstKey.isEmpty() || getLastSegment().dataLength() >= maxFileBytes) {
+      syncLastSegment();
+      createSegment(key);
+    }
+    if (unsyncedFiles == null) {
+      BlockSegment segment = getLastSegment();
+      unsyncedFiles =
+          new UnsyncedFiles(
+              new PacedAppender(directory.openFile(segment.getDataFileName())),
+              directory.openFile(segment.getIndexFileName()));
+    }
+    return unsyncedFiles;
+  }
+
+  private void createSegment(long firstKey) {
+    BlockSegment segment = BlockSegment.createEmpty(name, firstKey);
+    try (StorageFile dataFile = directory.createFile(segment.getDataFileName())) {
+      BlockSegment.FORMAT.writeHeader(dataFile);
+    }
+    directory.createFile(segment.getIndexFileName()).close();
+    publishSegment(segment);
+  }
+
+  private void syncLastSegment() {
+    if (unsyncedFiles != null) {
+      unsyncedFiles.data().sync();
+      unsyncedFiles.index().sync();
+      close();
+    }
+  }
+
+  private BlockSegment getLastSegment() {
+    return segmentsByFirstKey.lastEntry().getValue();
+  }
+
+  private void publishSegment(BlockSegment segment) {
+    segmentsByFirstKey.put(segment.firstKey(), segment);
+  }
+
+  private record UnsyncedFiles(PacedAppender data, StorageFile index) {}
+}

@@ -1,0 +1,62 @@
+package com.rivanne.storage;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.HexFormat;
+
+/**
+ * The extent of one pair of files of a {@link BlockLog}: a data file with the concatenated payloads
+ * and an index file with one fixed-size entry for each block.
+ */
+record BlockSegment(String baseName, long firstKey, int blockCount, long dataLength) {
+  static final FileFormat FORMAT = new FileFormat("RVBL", 1);
+  static final String DATA_SUFFIX = ".blocks";
+  static final String INDEX_SUFFIX = ".index";
+  static final int INDEX_ENTRY_BYTES = 24;
+
+  static BlockSegment createEmpty(String logName, long firstKey) {
+    String baseName = logName + "-" + HexFormat.of().toHexDigits(firstKey);
+    return new BlockSegment(baseName, firstKey, 0, FileFormat.HEADER_BYTES);
+  }
+
+  BlockSegment withExtent(int newBlockCount, long newDataLength) {
+    return new BlockSegment(baseName, firstKey, newBlockCount, newDataLength);
+  }
+
+  String getDataFileName() {
+    return baseName + DATA_SUFFIX;
+  }
+
+  String getIndexFileName() {
+    return baseName + INDEX_SUFFIX;
+  }
+
+  long getIndexLength() {
+    return (long) blockCount * INDEX_ENTRY_BYTES;
+  }
+
+  /** The key, location in the data file and payload checksum of one block. */
+  record IndexEntry(long key, int position, int length, int checksum) {
+    static IndexEntry readFrom(StorageFile indexFile, int blockIndex) {
+      byte[] bytes = indexFile.readBytes((long) blockIndex * INDEX_ENTRY_BYTES, INDEX_ENTRY_BYTES);
+      if (!Checksums.endsWithChecksum(bytes, 0, INDEX_ENTRY_BYTES)) {
+        throw new CorruptDataException(
+            indexFile.getName(), "checksum mismatch in entry " + blockIndex);
+      }
+      ByteReader reader = new ByteReader(bytes);
+      return new IndexEntry(
+          reader.readLong(), reader.readInt(), reader.readInt(), reader.readInt());
+    }
+
+    void writeTo(StorageFile indexFile, int blockIndex) {
+      ByteWriter writer = new ByteWriter(INDEX_ENTRY_BYTES);
+      writer.writeLong(key);
+      writer.writeInt(position);
+      writer.writeInt(length);
+      writer.writeInt(checksum);
+      Checksums.appendChecksum(writer);
+      indexFile.write(
+          (long) blockIndex * INDEX_ENTRY_BYTES, writer.getArray(), 0, INDEX_ENTRY_BYTES);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package com.rivanne.storage;
+
+/**
+ * An open file with positional access. Thread-safe. Every method blocks and reports an I/O error as
+ * {@link StorageException}.
+ *
+ * <p>A power loss may lose or tear any write or truncation since the last {@link #sync}.
+ */
+public interface StorageFile extends AutoCloseable {
+  /** Returns the name under which the file was opened. */
+  String getName();
+
+  long getLength();
+
+  /**
+   * Reads exactly {@code length} bytes.
+   *
+   * @throws CorruptDataException if the file ends before {@code position + length}
+   */
+  void read(long position, byte[] target, int offset, int length);
+
+  /** Reads exactly {@code length} bytes into a new array. */
+  default byte[] readBytes(long position, int length) {
+    byte[] bytes = new byte[length];
+    read(position, bytes, 0, length);
+    return bytes;
+  }
+
+  /** Writes all {@code length} bytes. A gap before {@code position} reads as zeros. */
+  void write(long position, byte[] source, int offset, int length);
+
+  /** Shortens the file to {@code length} bytes. Does nothing to a file that is not longer. */
+  void truncate(long length);
+
+  /** Makes the contents and length durable, whichever handle wrote them. Never retry a failure. */
+  void sync();
+
+  /** Releases the handle without syncing. Idempotent. */
+  @Override
+  void close();
+}

@@ -1,0 +1,98 @@
+package com.rivanne.storage.local;
+
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** An open file of a {@link LocalDirectory}. */
+final class LocalFile implements StorageFile {
+  // FileChannel copies through a cached native buffer per thread, as large as the largest transfer.
+  private static final int MAX_TRANSFER_BYTES = 2 << 20;
+
+  private final Path path;
+  private final FileChannel channel;
+
+  LocalFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  @Override
+  public String getName() {
+    return path.getFileName().toString();
+  }
+
+  @Override
+  public long getLength() {
+    try {
+      return channel.size();
+    } catch (IOException e) {
+      throw new StorageException("cannot get the length of " + path, e);
+    }
+  }
+
+  @Override
+  public void read(long position, byte[] target, int offset, int length) {
+    try {
+      int readBytes = 0;
+      while (readBytes < length) {
+        ByteBuffer chunk = wrapChunk(target, offset + readBytes, length - readBytes);
+        int chunkBytes = channel.read(chunk, position + readBytes);
+        if (chunkBytes < 0) {
+          throw new CorruptDataException(getName(), "ends before position " + (position + length));
+        }
+        readBytes += chunkBytes;
+      }
+    } catch (IOException e) {
+      throw new StorageException("cannot read " + path, e);
+    }
+  }
+
+  @Override
+  public void write(long position, byte[] source, int offset, int length) {
+    try {
+      int writtenBytes = 0;
+      while (writtenBytes < length) {
+        ByteBuffer chunk = wrapChunk(source, offset + writtenBytes, length - writtenBytes);
+        writtenBytes += channel.write(chunk, position + writtenBytes);
+      }
+    } catch (IOException e) {
+      throw new StorageException("cannot write " + path, e);
+    }
+  }
+
+  @Override
+  public void truncate(long length) {
+    try {
+      channel.truncate(length);
+    } catch (IOException e) {
+      throw new StorageException("cannot truncate " + path, e);
+    }
+  }
+
+  @Override
+  public void sync() {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw new StorageException("cannot sync " + path, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new StorageException("cannot close " + path, e);
+    }
+  }
+
+  private static ByteBuffer wrapChunk(byte[] bytes, int offset, int remainingBytes) {
+    return ByteBuffer.wrap(bytes, offset, Math.min(remainingBytes, MAX_TRANSFER_BYTES));
+  }
+}

@@ -1,0 +1,55 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.StorageFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a batch, which starts at a block boundary.
+ *
+ * @param sequence counts batches across segments, so stale batches of a recycled file never match
+ * @param firstLiveSequence the batch at which recovery starts, always the first of its segment
+ * @param nextSegment the file of the next batch, which lets recovery detect its loss or truncation
+ */
+record BatchHeader(
+    long sequence, long firstLiveSequence, Segment nextSegment, int bodyLength, int bodyChecksum) {
+  static final int BYTES = 48;
+  private static final int MAGIC = 0x4C57_5652; // "RVWL"
+  private static final int VERSION = 1;
+
+  /** Returns the header at {@code position}, or null if there is no valid one. */
+  static @Nullable BatchHeader readFrom(StorageFile file, long position) {
+    if (position + BYTES > file.getLength()) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(file.readBytes(position, BYTES));
+    if (reader.readInt() != MAGIC || !Checksums.endsWithChecksum(reader.getArray(), 0, BYTES)) {
+      return null;
+    }
+    FileFormat.verifyVersion(file.getName(), reader.readInt(), VERSION);
+    return new BatchHeader(
+        reader.readLong(),
+        reader.readLong(),
+        new Segment(reader.readInt(), reader.readLong()),
+        reader.readInt(),
+        reader.readInt());
+  }
+
+  /** Overwrites the first {@link #BYTES} of {@code batch}. */
+  void writeTo(byte[] batch) {
+    ByteWriter writer = new ByteWriter(BYTES);
+    writer.writeInt(MAGIC);
+    writer.writeInt(VERSION);
+    writer.writeLong(sequence);
+    writer.writeLong(firstLiveSequence);
+    writer.writeInt(nextSegment.number());
+    writer.writeLong(nextSegment.length());
+    writer.writeInt(bodyLength);
+    writer.writeInt(bodyChecksum);
+    Checksums.appendChecksum(writer);
+    System.arraycopy(writer.getArray(), 0, batch, 0, BYTES);
+  }
+}

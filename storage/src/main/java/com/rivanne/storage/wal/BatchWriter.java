@@ -1,0 +1,110 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.StorageFile;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes records into batches and writes each with one write-through write. Batches are padded to
+ * whole blocks, so no write touches a block with live data. Owned by the log's writer.
+ */
+final class BatchWriter implements AutoCloseable {
+  // A batch names the file of its successor, so the roll is decided before that batch's size is
+  // known: a segment ends once less than this fraction of it is left.
+  private static final int HEADROOM_DIVISOR = 16;
+
+  private final SegmentFiles files;
+  private final SegmentPool pool;
+  private final LiveSegments liveSegments;
+  private final ByteWriter batch = new ByteWriter();
+  private LogTail tail;
+  private StorageFile file;
+
+  BatchWriter(
+      SegmentFiles files,
+      SegmentPool pool,
+      LiveSegments liveSegments,
+      @Nullable LogTail recoveredTail) {
+    this.files = files;
+    this.pool = pool;
+    this.liveSegments = liveSegments;
+    this.tail =
+        recoveredTail != null
+            ? recoveredTail
+            : new LogTail(pool.takeSegment(), 0, LogTail.FIRST_SEQUENCE);
+    this.file = files.openForWriting(tail.segment());
+    pool.replenishSpares();
+  }
+
+  int getBatchBytes() {
+    return batch.getLength();
+  }
+
+  void addRecord(WalRecord record) {
+    if (batch.isEmpty()) {
+      startBatch();
+    }
+    record.writeTo(batch);
+    liveSegments.applyRecord(record);
+  }
+
+  /** Makes the added records durable, and then recycles the segments that they released. */
+  void commitBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    int bodyLength = batch.getLength() - BatchHeader.BYTES;
+    padBatch();
+    List<Segment> releasedSegments = liveSegments.removeUnpinnedSegments();
+    LogTail nextTail = chooseNextTail();
+    new BatchHeader(
+            tail.sequence(),
+            liveSegments.getFirstSequence(),
+            nextTail.segment(),
+            bodyLength,
+            Checksums.computeChecksum(batch.getArray(), BatchHeader.BYTES, bodyLength))
+        .writeTo(batch.getArray());
+    file.write(tail.position(), batch.getArray(), 0, batch.getLength());
+    batch.clear();
+
+    for (Segment segment : releasedSegments) {
+      pool.recycleSegment(segment, liveSegments.getTotalBytes());
+    }
+    tail = nextTail;
+    if (tail.position() == 0) {
+      file.close();
+      file = files.openForWriting(tail.segment());
+      pool.replenishSpares();
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void startBatch() {
+    batch.reserveBytes(BatchHeader.BYTES);
+    if (tail.position() == 0) {
+      liveSegments.addSegment(tail.segment(), tail.sequence());
+      liveSegments.getHardStates().forEach(hardState -> hardState.writeTo(batch));
+    }
+  }
+
+  private void padBatch() {
+    int paddedLength = Math.toIntExact(files.alignToBlock(batch.getLength()));
+    int paddingOffset = batch.reserveBytes(paddedLength - batch.getLength());
+    Arrays.fill(batch.getArray(), paddingOffset, paddedLength, (byte) 0);
+  }
+
+  private LogTail chooseNextTail() {
+    long endPosition = tail.position() + batch.getLength();
+    long segmentLength = tail.segment().length();
+    return segmentLength - endPosition > segmentLength / HEADROOM_DIVISOR
+        ? new LogTail(tail.segment(), endPosition, tail.sequence() + 1)
+        : new LogTail(pool.takeSegment(), 0, tail.sequence() + 1);
+  }
+}

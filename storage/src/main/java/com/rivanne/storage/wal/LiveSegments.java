@@ -1,0 +1,128 @@
+package com.rivanne.storage.wal;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The segments that recovery must read, oldest first, and the groups that pin each. Owned by the
+ * log's writer, except for {@link #getPinningGroups}.
+ */
+final class LiveSegments {
+  private static final long NO_INDEX = -1;
+
+  private final long budgetBytes;
+  private final Deque<LiveSegment> segments = new ArrayDeque<>();
+  private final SortedMap<Integer, WalRecord> hardStateByGroup = new TreeMap<>();
+  private final Long2LongHashMap lastIndexByGroup = new Long2LongHashMap(NO_INDEX);
+  private long totalBytes;
+  private boolean hasPinChanges;
+  private volatile List<Integer> pinningGroups = List.of();
+
+  LiveSegments(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  long getFirstSequence() {
+    return segments.getFirst().firstSequence();
+  }
+
+  /** Returns each group's last hard state. Every segment starts with a copy of them. */
+  Collection<WalRecord> getHardStates() {
+    return hardStateByGroup.values();
+  }
+
+  List<Integer> getPinningGroups() {
+    return pinningGroups;
+  }
+
+  void addSegment(Segment segment, long firstSequence) {
+    segments.addLast(new LiveSegment(segment, firstSequence, new Long2LongHashMap(NO_INDEX)));
+    totalBytes += segment.length();
+    hasPinChanges = true;
+  }
+
+  /** Accounts for a record in the newest segment. */
+  void applyRecord(WalRecord record) {
+    int groupId = record.groupId();
+    switch (record.type()) {
+      case ENTRY -> {
+        if (record.index() <= lastIndexByGroup.get(groupId)) {
+          truncatePins(groupId, record.index() - 1);
+        }
+        pinNewestSegment(groupId, record.index());
+      }
+      case HARD_STATE -> hardStateByGroup.put(groupId, record);
+      case RESET -> {
+        releasePins(groupId, Long.MAX_VALUE);
+        pinNewestSegment(groupId, record.index());
+      }
+      case RELEASE -> releasePins(groupId, record.index());
+    }
+  }
+
+  /** Removes and returns the oldest segments that no group pins. The newest always stays. */
+  List<Segment> removeUnpinnedSegments() {
+    List<Segment> removedSegments = new ArrayList<>();
+    if (hasPinChanges) {
+      hasPinChanges = false;
+      while (segments.size() > 1 && segments.getFirst().pinnedIndexByGroup().isEmpty()) {
+        Segment segment = segments.removeFirst().segment();
+        totalBytes -= segment.length();
+        removedSegments.add(segment);
+      }
+      pinningGroups = findPinningGroups();
+    }
+    return removedSegments;
+  }
+
+  private List<Integer> findPinningGroups() {
+    Set<Integer> groupIds = new LinkedHashSet<>();
+    long excessBytes = totalBytes - budgetBytes;
+    for (LiveSegment live : segments) {
+      if (excessBytes <= 0) {
+        break;
+      }
+      live.pinnedIndexByGroup().forEachLong((groupId, _) -> groupIds.add((int) groupId));
+      excessBytes -= live.segment().length();
+    }
+    return List.copyOf(groupIds);
+  }
+
+  private void pinNewestSegment(int groupId, long index) {
+    segments.getLast().pinnedIndexByGroup().put(groupId, index);
+    lastIndexByGroup.put(groupId, index);
+  }
+
+  private void truncatePins(int groupId, long lastIndex) {
+    for (LiveSegment live : segments) {
+      if (live.pinnedIndexByGroup().get(groupId) > lastIndex) {
+        live.pinnedIndexByGroup().put(groupId, lastIndex);
+      }
+    }
+  }
+
+  private void releasePins(int groupId, long throughIndex) {
+    for (LiveSegment live : segments) {
+      if (live.pinnedIndexByGroup().get(groupId) <= throughIndex) {
+        live.pinnedIndexByGroup().remove(groupId);
+      }
+    }
+    hasPinChanges = true;
+  }
+
+  /** A group pins the segment until it releases the index in {@code pinnedIndexByGroup}. */
+  private record LiveSegment(
+      Segment segment, long firstSequence, Long2LongHashMap pinnedIndexByGroup) {}
+}

@@ -1,0 +1,57 @@
+package com.rivanne.storage.wal;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the write-ahead log held for one group when it was opened. */
+public final class RecoveredGroup {
+  private final List<WalEntry> entries = new ArrayList<>();
+  private byte @Nullable [] hardState;
+  private long resetIndex;
+  private long resetTerm;
+
+  RecoveredGroup() {}
+
+  /** Returns the last hard state, or null if the log is new or was lost to damage. */
+  public byte @Nullable [] getHardState() {
+    return hardState;
+  }
+
+  /** Returns entries with consecutive indexes: all unreleased ones, and maybe released ones. */
+  public List<WalEntry> getEntries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  /** Returns the index of the last reset, or 0 if there was none or its segment was recycled. */
+  public long getResetIndex() {
+    return resetIndex;
+  }
+
+  public long getResetTerm() {
+    return resetTerm;
+  }
+
+  void applyRecord(WalRecord record) {
+    switch (record.type()) {
+      case ENTRY -> appendEntry(new WalEntry(record.index(), record.term(), record.payload()));
+      case HARD_STATE -> hardState = record.payload();
+      case RESET -> {
+        entries.clear();
+        resetIndex = record.index();
+        resetTerm = record.term();
+      }
+      case RELEASE -> {} // Released entries can still serve a lagging follower.
+    }
+  }
+
+  private void appendEntry(WalEntry entry) {
+    if (!entries.isEmpty()) {
+      long precedingCount = entry.index() - entries.getFirst().index();
+      boolean isContiguous = precedingCount >= 0 && precedingCount <= entries.size();
+      entries.subList(isContiguous ? (int) precedingCount : 0, entries.size()).clear();
+    }
+    entries.add(entry);
+  }
+}

@@ -1,0 +1,111 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Names, creates and deletes the files of the log's directory. Thread-safe. */
+final class SegmentFiles {
+  private static final Pattern NAME_PATTERN = Pattern.compile("([0-7][0-9a-f]{7})\\.wal");
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final String DAMAGED_SUFFIX = ".damaged";
+  // Small enough that a batch does not wait long behind one write of zeros.
+  private static final int PREWRITE_CHUNK_BYTES = 512 << 10;
+
+  private final Directory directory;
+  private final AtomicInteger lastNumber = new AtomicInteger();
+
+  SegmentFiles(Directory directory) {
+    this.directory = directory;
+  }
+
+  static String getFileName(Segment segment) {
+    return HexFormat.of().toHexDigits(segment.number()) + ".wal";
+  }
+
+  /** Deletes unfinished segments, and syncs names that a killed process may have left unsynced. */
+  void prepareForRecovery() {
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(".wal" + TEMPORARY_SUFFIX)) {
+        directory.deleteFile(name);
+      }
+    }
+    directory.sync();
+    lastNumber.set(listSegments().stream().mapToInt(Segment::number).max().orElse(0));
+  }
+
+  List<Segment> listSegments() {
+    List<Segment> segments = new ArrayList<>();
+    for (String name : directory.listFiles()) {
+      Matcher matcher = NAME_PATTERN.matcher(name);
+      if (matcher.matches()) {
+        try (StorageFile file = directory.openFile(name)) {
+          segments.add(new Segment(HexFormat.fromHexDigits(matcher.group(1)), file.getLength()));
+        }
+      }
+    }
+    return segments;
+  }
+
+  /** Renames all segments out of the log. They stay on disk for the operator. */
+  void quarantineSegments() {
+    for (Segment segment : listSegments()) {
+      directory.renameFile(getFileName(segment), getFileName(segment) + DAMAGED_SUFFIX);
+    }
+    directory.sync();
+  }
+
+  int getBlockBytes() {
+    return directory.getBlockBytes();
+  }
+
+  long alignToBlock(long length) {
+    return Math.ceilDiv(length, getBlockBytes()) * getBlockBytes();
+  }
+
+  StorageFile openForReading(Segment segment) {
+    return directory.openFile(getFileName(segment));
+  }
+
+  StorageFile openForWriting(Segment segment) {
+    return directory.openWriteThroughFile(getFileName(segment));
+  }
+
+  /** Creates a segment with all blocks allocated, so that overwrites change no metadata. */
+  Segment createPrewrittenSegment(int length) {
+    return createSegment(alignToBlock(length), 0);
+  }
+
+  /** Creates a segment quickly. Each later write to it has to allocate blocks. */
+  Segment createSparseSegment(int length) {
+    return createSegment(alignToBlock(length), alignToBlock(length) - getBlockBytes());
+  }
+
+  void deleteSegment(Segment segment) {
+    directory.deleteFile(getFileName(segment));
+  }
+
+  private Segment createSegment(long length, long firstWrittenPosition) {
+    Segment segment = new Segment(lastNumber.incrementAndGet(), length);
+    String temporaryName = getFileName(segment) + TEMPORARY_SUFFIX;
+    byte[] zeros = new byte[(int) Math.min(PREWRITE_CHUNK_BYTES, length - firstWrittenPosition)];
+    directory.createFile(temporaryName).close();
+    try (StorageFile file = directory.openWriteThroughFile(temporaryName)) {
+      for (long position = firstWrittenPosition; position < length; position += zeros.length) {
+        file.write(position, zeros, 0, (int) Math.min(zeros.length, length - position));
+      }
+    } catch (StorageException e) {
+      directory.deleteFile(temporaryName);
+      throw e;
+    }
+    directory.renameFile(temporaryName, getFileName(segment));
+    directory.sync();
+    return segment;
+  }
+}

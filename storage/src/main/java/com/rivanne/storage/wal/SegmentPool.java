@@ -1,0 +1,74 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.storage.StorageException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spare segments, recycled or pre-written in the background. Called by the log's writer, which
+ * never waits for the background worker.
+ */
+final class SegmentPool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
+  private static final int MIN_SPARE_COUNT = 2;
+  // A sparse segment is slower to write, so it only bridges the time until a spare is ready.
+  private static final int SPARSE_LENGTH_DIVISOR = 4;
+
+  private final SegmentFiles files;
+  private final int segmentBytes;
+  private final long maxTotalBytes;
+  private final Executor background;
+  private final Queue<Segment> spares;
+  private final AtomicBoolean isReplenishing = new AtomicBoolean();
+
+  SegmentPool(SegmentFiles files, WalConfig config, Executor background, List<Segment> spares) {
+    this.files = files;
+    this.segmentBytes = config.segmentBytes();
+    // The log overshoots its budget while snapshots are written. Keeping that many files avoids
+    // deleting and pre-writing segments in every cycle.
+    this.maxTotalBytes = config.budgetBytes() / 2 * 3 + (long) MIN_SPARE_COUNT * segmentBytes;
+    this.background = background;
+    this.spares = new ConcurrentLinkedQueue<>(spares);
+  }
+
+  /** Returns a segment whose name and length are durable. */
+  Segment takeSegment() {
+    Segment spare = spares.poll();
+    return spare != null
+        ? spare
+        : files.createSparseSegment(Math.ceilDiv(segmentBytes, SPARSE_LENGTH_DIVISOR));
+  }
+
+  /** Keeps a released segment as a spare, unless it is short or the directory is too large. */
+  void recycleSegment(Segment segment, long liveBytes) {
+    long totalBytes = liveBytes + (long) spares.size() * segmentBytes + segment.length();
+    if (segment.length() >= segmentBytes && totalBytes <= maxTotalBytes) {
+      spares.add(segment);
+    } else {
+      background.execute(() -> files.deleteSegment(segment));
+    }
+  }
+
+  void replenishSpares() {
+    if (spares.size() < MIN_SPARE_COUNT && isReplenishing.compareAndSet(false, true)) {
+      background.execute(this::prewriteSpares);
+    }
+  }
+
+  private void prewriteSpares() {
+    try {
+      while (spares.size() < MIN_SPARE_COUNT) {
+        spares.add(files.createPrewrittenSegment(segmentBytes));
+      }
+    } catch (StorageException e) {
+      // No record is affected, and on a full disk the log can continue in recycled segments.
+      LOGGER.warn("Cannot pre-write a WAL segment; retrying at the next roll: {}", e.getMessage());
+    }
+    isReplenishing.set(false);
+  }
+}

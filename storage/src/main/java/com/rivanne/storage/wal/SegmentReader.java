@@ -1,0 +1,78 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.StorageFile;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the batches of one segment during recovery. */
+final class SegmentReader implements AutoCloseable {
+  private final SegmentFiles files;
+  private final Segment segment;
+  private final StorageFile file;
+
+  /** Throws {@link CorruptDataException} if the file is missing or shorter than {@code segment}. */
+  SegmentReader(SegmentFiles files, Segment segment) {
+    this.files = files;
+    this.segment = segment;
+    this.file = files.openForReading(segment);
+    long length = file.getLength();
+    if (length < segment.length()) {
+      file.close();
+      throw new CorruptDataException(
+          file.getName(), "length is " + length + ", expected at least " + segment.length());
+    }
+  }
+
+  /** Returns the batch at {@code position}, or null if it fails a checksum. */
+  @Nullable Batch readBatch(long position) {
+    BatchHeader header = BatchHeader.readFrom(file, position);
+    long bodyPosition = position + BatchHeader.BYTES;
+    if (header == null || bodyPosition + header.bodyLength() > file.getLength()) {
+      return null;
+    }
+    byte[] body = file.readBytes(bodyPosition, header.bodyLength());
+    if (Checksums.computeChecksum(body, 0, body.length) != header.bodyChecksum()) {
+      return null;
+    }
+    boolean endsSegment = header.nextSegment().number() != segment.number();
+    long nextPosition = endsSegment ? 0 : files.alignToBlock(bodyPosition + body.length);
+    return new Batch(
+        header, body, new LogTail(header.nextSegment(), nextPosition, header.sequence() + 1));
+  }
+
+  /** Returns the successor of {@code batch}, or null if this segment holds no valid one. */
+  @Nullable Batch readSuccessor(Batch batch) {
+    LogTail next = batch.next();
+    Batch successor = next.position() == 0 ? null : readBatch(next.position());
+    return successor != null && successor.header().sequence() == next.sequence() ? successor : null;
+  }
+
+  /**
+   * Checks that the unreadable batch {@code sequence} can be a torn write. A batch is written only
+   * after its predecessor is durable, so the header of any later batch proves corruption.
+   */
+  void verifyNoBatchAfter(long sequence, long startPosition) {
+    long length = file.getLength();
+    for (long position = startPosition; position < length; position += files.getBlockBytes()) {
+      BatchHeader header = BatchHeader.readFrom(file, position);
+      if (header != null && header.sequence() > sequence) {
+        throw new CorruptDataException(
+            file.getName(),
+            "batch " + sequence + " is unreadable, but batch " + header.sequence() + " exists");
+      }
+    }
+  }
+
+  void syncFile() {
+    file.sync();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** A batch with valid checksums, and the location of its successor. */
+  record Batch(BatchHeader header, byte[] body, LogTail next) {}
+}

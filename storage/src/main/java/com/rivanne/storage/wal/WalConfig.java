@@ -1,0 +1,20 @@
+package com.rivanne.storage.wal;
+
+/**
+ * Sizes of a {@link WriteAheadLog}. They may change between starts.
+ *
+ * @param segmentBytes length of a pre-written segment; a batch that does not fit extends its file
+ * @param budgetBytes total length of live segments above which {@link
+ *     WriteAheadLog#getPinningGroups} asks for snapshots
+ */
+public record WalConfig(int segmentBytes, long budgetBytes) {
+  public static final WalConfig DEFAULT = new WalConfig(16 << 20, 512L << 20);
+
+  public WalConfig {
+    if (segmentBytes <= 0 || budgetBytes < 2L * segmentBytes) {
+      throw new IllegalArgumentException(
+          "segmentBytes %d must be positive and at most half of budgetBytes %d"
+              .formatted(segmentBytes, budgetBytes));
+    }
+  }
+}

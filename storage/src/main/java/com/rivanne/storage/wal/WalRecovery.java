@@ -1,0 +1,131 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.wal.SegmentReader.Batch;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a log at start-up: finds the last batch, checks that only a torn write can follow it, and
+ * replays the unbroken sequence of batches from the first live one that it names.
+ */
+final class WalRecovery {
+  private final SegmentFiles files;
+  private final LiveSegments liveSegments;
+  private final List<Segment> spareSegments;
+  private final NavigableMap<Long, Segment> segmentsByFirstSequence = new TreeMap<>();
+  private final SortedMap<Integer, RecoveredGroup> groups = new TreeMap<>();
+  private @Nullable LogTail tail;
+
+  private WalRecovery(SegmentFiles files, WalConfig config) {
+    this.files = files;
+    this.liveSegments = new LiveSegments(config.budgetBytes());
+    this.spareSegments = files.listSegments();
+  }
+
+  /** Throws {@link CorruptDataException} if a batch that was provably durable is unreadable. */
+  static WalRecovery recoverLog(SegmentFiles files, WalConfig config) {
+    WalRecovery recovery = new WalRecovery(files, config);
+    recovery.readFirstSequences();
+    if (recovery.segmentsByFirstSequence.isEmpty()) {
+      for (Segment segment : recovery.spareSegments) {
+        recovery.verifyEndOfLog(new LogTail(segment, 0, LogTail.FIRST_SEQUENCE));
+      }
+    } else {
+      recovery.replayLog();
+    }
+    return recovery;
+  }
+
+  LiveSegments getLiveSegments() {
+    return liveSegments;
+  }
+
+  List<Segment> getSpareSegments() {
+    return spareSegments;
+  }
+
+  SortedMap<Integer, RecoveredGroup> getGroups() {
+    return groups;
+  }
+
+  /** Returns the location of the next batch, or null if the log has none yet. */
+  @Nullable LogTail getTail() {
+    return tail;
+  }
+
+  private void readFirstSequences() {
+    for (Segment segment : spareSegments) {
+      try (SegmentReader reader = new SegmentReader(files, segment)) {
+        // The last write of a killed process can be readable without being durable.
+        reader.syncFile();
+        Batch firstBatch = reader.readBatch(0);
+        if (firstBatch != null) {
+          segmentsByFirstSequence.put(firstBatch.header().sequence(), segment);
+        }
+      }
+    }
+  }
+
+  private void replayLog() {
+    Segment newestSegment = segmentsByFirstSequence.lastEntry().getValue();
+    Batch lastBatch = visitBatches(newestSegment, _ -> {});
+    verifyEndOfLog(lastBatch.next());
+    long sequence = lastBatch.header().firstLiveSequence();
+    Segment referringSegment = newestSegment;
+    while (sequence <= lastBatch.header().sequence()) {
+      Segment segment = segmentsByFirstSequence.get(sequence);
+      if (segment == null) {
+        throw new CorruptDataException(
+            SegmentFiles.getFileName(referringSegment),
+            "it refers to batch " + sequence + ", which is missing or unreadable");
+      }
+      removeSpare(segment);
+      liveSegments.addSegment(segment, sequence);
+      sequence = visitBatches(segment, this::replayBatch).next().sequence();
+      referringSegment = segment;
+    }
+    tail = lastBatch.next();
+    removeSpare(tail.segment());
+  }
+
+  /** Visits the consecutive batches at the start of {@code segment} and returns the last. */
+  private Batch visitBatches(Segment segment, Consumer<Batch> visitor) {
+    try (SegmentReader reader = new SegmentReader(files, segment)) {
+      Batch lastBatch = null;
+      for (Batch batch = reader.readBatch(0); batch != null; batch = reader.readSuccessor(batch)) {
+        visitor.accept(batch);
+        lastBatch = batch;
+      }
+      if (lastBatch == null) {
+        throw new CorruptDataException(
+            SegmentFiles.getFileName(segment), "the first batch became unreadable");
+      }
+      return lastBatch;
+    }
+  }
+
+  private void replayBatch(Batch batch) {
+    ByteReader reader = new ByteReader(batch.body());
+    while (reader.hasRemaining()) {
+      WalRecord record = WalRecord.readFrom(reader);
+      liveSegments.applyRecord(record);
+      groups.computeIfAbsent(record.groupId(), _ -> new RecoveredGroup()).applyRecord(record);
+    }
+  }
+
+  private void verifyEndOfLog(LogTail end) {
+    try (SegmentReader reader = new SegmentReader(files, end.segment())) {
+      reader.verifyNoBatchAfter(end.sequence(), end.position());
+    }
+  }
+
+  private void removeSpare(Segment segment) {
+    spareSegments.removeIf(spare -> spare.number() == segment.number());
+  }
+}

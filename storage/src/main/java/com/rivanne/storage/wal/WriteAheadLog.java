@@ -1,0 +1,109 @@
+package com.rivanne.storage.wal;
+
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The log that all Raft groups of a node share. Thread-safe.
+ *
+ * <p>Group commit has no timer: a batch is whatever was submitted during the previous write. A
+ * failed write throws on the writer, which stops the node, and nothing is written or completed
+ * afterwards.
+ */
+public final class WriteAheadLog implements AutoCloseable {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final Executor writer;
+  private final BatchWriter batchWriter;
+  private final LiveSegments liveSegments;
+  private final Queue<Submission> queuedSubmissions = new ConcurrentLinkedQueue<>();
+  // A write task is scheduled or running exactly while this count is positive.
+  private final AtomicInteger incompleteCount = new AtomicInteger();
+  private final List<Submission> batchSubmissions = new ArrayList<>();
+
+  private WriteAheadLog(Executor writer, BatchWriter batchWriter, LiveSegments liveSegments) {
+    this.writer = writer;
+    this.batchWriter = batchWriter;
+    this.liveSegments = liveSegments;
+  }
+
+  /**
+   * Recovers the log in {@code directory}, or creates one. Blocks.
+   *
+   * @param writer serial worker with a thread of its own
+   * @param background serial worker that pre-writes and deletes segments
+   */
+  public static RecoveredWal open(
+      Directory directory, WalConfig config, Executor writer, Executor background) {
+    SegmentFiles files = new SegmentFiles(directory);
+    files.prepareForRecovery();
+    WalRecovery recovery;
+    String damage = null;
+    try {
+      recovery = WalRecovery.recoverLog(files, config);
+    } catch (CorruptDataException e) {
+      damage = e.getMessage();
+      files.quarantineSegments();
+      recovery = WalRecovery.recoverLog(files, config);
+    }
+    LiveSegments liveSegments = recovery.getLiveSegments();
+    SegmentPool pool = new SegmentPool(files, config, background, recovery.getSpareSegments());
+    BatchWriter batchWriter = new BatchWriter(files, pool, liveSegments, recovery.getTail());
+    return new RecoveredWal(
+        new WriteAheadLog(writer, batchWriter, liveSegments), recovery.getGroups(), damage);
+  }
+
+  /** Creates the appender of one event loop, on which its completions run. */
+  public WalAppender createAppender(Executor loop) {
+    return new WalAppender(this, loop);
+  }
+
+  /**
+   * Returns the groups that must snapshot and release entries to bring the log within its budget,
+   * those that pin the oldest segment first. Does not block. A release is reflected by the time its
+   * completion runs.
+   */
+  public List<Integer> getPinningGroups() {
+    return liveSegments.getPinningGroups();
+  }
+
+  /** Closes the active segment. The writer must be idle or stopped. */
+  @Override
+  public void close() {
+    batchWriter.close();
+  }
+
+  void enqueueSubmission(Submission submission) {
+    queuedSubmissions.add(submission);
+    if (incompleteCount.getAndIncrement() == 0) {
+      writer.execute(this::writeBatch);
+    }
+  }
+
+  private void writeBatch() {
+    int availableCount = incompleteCount.get();
+    while (batchSubmissions.size() < availableCount
+        && batchWriter.getBatchBytes() < MAX_BATCH_BYTES) {
+      Submission submission = queuedSubmissions.remove();
+      submission.records().forEach(batchWriter::addRecord);
+      batchSubmissions.add(submission);
+    }
+    batchWriter.commitBatch();
+    for (Submission submission : batchSubmissions) {
+      submission.loop().execute(submission.completion());
+    }
+    int completedCount = batchSubmissions.size();
+    batchSubmissions.clear();
+    if (incompleteCount.addAndGet(-completedCount) > 0) {
+      writer.execute(this::writeBatch);
+    }
+  }
+
+  record Submission(List<WalRecord> records, Executor loop, Runnable completion) {}
+}

@@ -1,0 +1,110 @@
+package com.rivanne.testkit.disk;
+
+import com.rivanne.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The contents of a file: what reads return, what is durable, and the changes between the two. */
+final class Inode {
+  private final ByteWriter visible = new ByteWriter();
+  private final ByteWriter durable = new ByteWriter();
+  private final List<Change> unsyncedChanges = new ArrayList<>();
+
+  int getLength() {
+    return visible.getLength();
+  }
+
+  byte[] copyBytes() {
+    return visible.toByteArray();
+  }
+
+  void read(int position, byte[] target, int offset, int length) {
+    System.arraycopy(visible.getArray(), position, target, offset, length);
+  }
+
+  void write(int position, byte[] bytes) {
+    applyChange(new Write(position, bytes));
+  }
+
+  void truncate(int length) {
+    if (length < getLength()) {
+      applyChange(new Truncation(length));
+    }
+  }
+
+  void sync() {
+    unsyncedChanges.forEach(change -> change.applyTo(durable));
+    unsyncedChanges.clear();
+  }
+
+  /** As on Linux after a failed fsync: the changes stay readable, but no later sync writes them. */
+  void abandonUnsyncedChanges() {
+    unsyncedChanges.clear();
+  }
+
+  /** Keeps, tears or drops each unsynced change. */
+  void losePower(RandomGenerator random) {
+    for (Change change : unsyncedChanges) {
+      if (random.nextInt(3) == 0) {
+        change.applyTo(durable);
+      } else if (change instanceof Write write && random.nextBoolean()) {
+        write.applyTornTo(durable, random);
+      }
+    }
+    unsyncedChanges.clear();
+    visible.clear();
+    visible.writeBytes(durable);
+  }
+
+  void flipBit(int position, int bitIndex) {
+    for (ByteWriter contents : List.of(visible, durable)) {
+      if (position < contents.getLength()) {
+        contents.getArray()[position] ^= (byte) (1 << bitIndex);
+      }
+    }
+  }
+
+  private void applyChange(Change change) {
+    change.applyTo(visible);
+    unsyncedChanges.add(change);
+  }
+
+  private sealed interface Change {
+    void applyTo(ByteWriter contents);
+  }
+
+  private record Truncation(int length) implements Change {
+    @Override
+    public void applyTo(ByteWriter contents) {
+      contents.truncate(Math.min(length, contents.getLength()));
+    }
+  }
+
+  private record Write(int position, byte[] bytes) implements Change {
+    @Override
+    public void applyTo(ByteWriter contents) {
+      int endPosition = position + bytes.length;
+      if (endPosition > contents.getLength()) {
+        int oldLength = contents.reserveBytes(endPosition - contents.getLength());
+        Arrays.fill(contents.getArray(), oldLength, endPosition, (byte) 0);
+      }
+      System.arraycopy(bytes, 0, contents.getArray(), position, bytes.length);
+    }
+
+    /** Each block of the written range ends up old, new or garbage. */
+    void applyTornTo(ByteWriter contents, RandomGenerator random) {
+      for (int offset = 0; offset < bytes.length; offset += MemoryDisk.BLOCK_BYTES) {
+        if (random.nextInt(3) > 0) {
+          int endOffset = Math.min(offset + MemoryDisk.BLOCK_BYTES, bytes.length);
+          byte[] block = Arrays.copyOfRange(bytes, offset, endOffset);
+          if (random.nextInt(4) == 0) {
+            random.nextBytes(block);
+          }
+          new Write(position + offset, block).applyTo(contents);
+        }
+      }
+    }
+  }
+}
