@@ -1,0 +1,75 @@
+package com.rivanne.protocol;
+
+import com.rivanne.codec.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The venue's instruments and their shards. Immutable, so many sessions can share one copy. */
+public final class ReferenceData {
+  /** The most elements that a repeating group of the wire schema holds. */
+  public static final int MAX_INSTRUMENT_COUNT = 65_534;
+
+  private final int shardCount;
+  private final List<Instrument> instruments;
+  private final Map<String, Instrument> instrumentsBySymbol = new HashMap<>();
+  private final short[] shardsByInstrumentId;
+  private final long digest;
+
+  /** Creates reference data from {@code instruments}, listed in order of their IDs. */
+  public ReferenceData(int shardCount, List<Instrument> instruments) {
+    if (shardCount < 1 || shardCount > OrderIds.MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException("shardCount " + shardCount + " is out of range");
+    }
+    this.shardCount = shardCount;
+    this.instruments = List.copyOf(instruments);
+    shardsByInstrumentId = new short[instruments.size()];
+    ByteWriter content = new ByteWriter();
+    content.writeVarInt(shardCount);
+    for (int id = 0; id < instruments.size(); id++) {
+      Instrument instrument = instruments.get(id);
+      if (instrument.id() != id || instrument.shard() < 0 || instrument.shard() >= shardCount) {
+        throw new IllegalArgumentException("invalid " + instrument + " at index " + id);
+      }
+      instrumentsBySymbol.put(instrument.symbol(), instrument);
+      shardsByInstrumentId[id] = (short) instrument.shard();
+      content.writeString(instrument.symbol());
+      content.writeVarLong(instrument.tickSize());
+      content.writeVarInt(instrument.shard());
+    }
+    // The variant bits of a UUID make its low half non-zero.
+    digest = UUID.nameUUIDFromBytes(content.toByteArray()).getLeastSignificantBits();
+  }
+
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  /** Returns the instruments, indexed by ID. */
+  public List<Instrument> getInstruments() {
+    return instruments;
+  }
+
+  public @Nullable Instrument findInstrument(String symbol) {
+    return instrumentsBySymbol.get(symbol);
+  }
+
+  public boolean hasInstrument(int instrumentId) {
+    return instrumentId >= 0 && instrumentId < shardsByInstrumentId.length;
+  }
+
+  public int getShard(int instrumentId) {
+    return shardsByInstrumentId[instrumentId];
+  }
+
+  public String getSymbol(int instrumentId) {
+    return instruments.get(instrumentId).symbol();
+  }
+
+  /** Returns a non-zero hash of the content. */
+  public long getDigest() {
+    return digest;
+  }
+}

@@ -1,0 +1,290 @@
+package com.rivanne.protocol.wire;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.sbe.EpochSettledDecoder;
+import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
+import com.rivanne.protocol.sbe.LogonDecoder;
+import com.rivanne.protocol.sbe.MessageHeaderDecoder;
+import com.rivanne.protocol.sbe.NetDecoder;
+import com.rivanne.protocol.sbe.ProgressDecoder;
+import com.rivanne.protocol.sbe.QueryDecoder;
+import com.rivanne.protocol.sbe.QueryResultDecoder;
+import com.rivanne.protocol.sbe.ReportDecoder;
+import com.rivanne.protocol.sbe.RequestDecoder;
+import com.rivanne.protocol.sbe.ResultDecoder;
+import com.rivanne.protocol.sbe.SessionErrorDecoder;
+import com.rivanne.protocol.sbe.SubscribeDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the client protocol's messages from untrusted frames. Call {@link #wrap}, and then once
+ * the read method for the type that it returns. Any invalid frame causes a {@link
+ * MalformedDataException}. Not thread-safe; methods that return no record do not allocate, and a
+ * returned SBE flyweight is valid until the next {@code wrap}.
+ */
+public final class MessageDecoder {
+  private static final MessageType[] TYPES = MessageType.values();
+  private static final int BODY_OFFSET = MessageHeaderDecoder.ENCODED_LENGTH;
+
+  private final UnsafeBuffer buffer = new UnsafeBuffer();
+  private final MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, 0);
+  private final RequestDecoder requestDecoder = new RequestDecoder();
+  private final ResultDecoder resultDecoder = new ResultDecoder();
+  private final ReportDecoder reportDecoder = new ReportDecoder();
+  private final ProgressDecoder progressDecoder = new ProgressDecoder();
+  private final NetDecoder netDecoder = new NetDecoder();
+  private final EpochSettledDecoder epochSettledDecoder = new EpochSettledDecoder();
+  // The bytes of the frame that follow the root block.
+  private ByteReader variablePart = new ByteReader();
+  private int blockLength;
+  private int version;
+
+  /** Reads the header of {@code frame}. */
+  public MessageType wrap(ByteReader frame) {
+    buffer.wrap(frame.getArray(), frame.getPosition(), frame.getRemaining());
+    frame.skipBytes(BODY_OFFSET);
+    if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+      throw new MalformedDataException(
+          "expected schemaId " + MessageHeaderDecoder.SCHEMA_ID + ", found " + header.schemaId());
+    }
+    int templateId = header.templateId();
+    if (templateId < 1 || templateId > TYPES.length) {
+      throw new MalformedDataException("unknown templateId " + templateId);
+    }
+    blockLength = header.blockLength();
+    version = header.version();
+    frame.skipBytes(blockLength);
+    variablePart = frame;
+    return TYPES[templateId - 1];
+  }
+
+  public Logon readLogon() {
+    return readRecord(LogonDecoder.BLOCK_LENGTH, this::decodeLogon);
+  }
+
+  /** Reads the answer to a logon that gave the digest of {@code cached}, or 0 if that is null. */
+  public LogonAccepted readLogonAccepted(@Nullable ReferenceData cached) {
+    return readRecord(LogonAcceptedDecoder.BLOCK_LENGTH, () -> decodeLogonAccepted(cached));
+  }
+
+  public SessionError readSessionError() {
+    return readRecord(SessionErrorDecoder.BLOCK_LENGTH, this::decodeSessionError);
+  }
+
+  /**
+   * Reads a request into {@code request}, with ignored fields cleared, and returns its sequence.
+   */
+  public long readRequest(OrderRequest request) {
+    checkBlockLength(RequestDecoder.BLOCK_LENGTH);
+    RequestDecoder decoder = requestDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
+    request
+        .setFirm(decoder.firm())
+        .setInstrumentId(decoder.instrumentId())
+        .setTradingDay(decoder.tradingDay())
+        .setAttributes(decoder.attributes())
+        .setPrice(decoder.price())
+        .setQuantity(decoder.quantity());
+    if (readId(decoder.clientOrderNumber(), request.getClientOrderId()).isEmpty()) {
+      throw new MalformedDataException("request has no client order ID");
+    }
+    if (readId(decoder.originalOrderNumber(), request.getOriginalClientOrderId()).isEmpty()
+        && request.getAction() != Action.NEW) {
+      throw new MalformedDataException("cancel or replace has no original client order ID");
+    }
+    request.clearIgnoredFields();
+    return checkMinimum("sequence", decoder.sequence(), 1);
+  }
+
+  /** Returns the flag of the request that {@link #readRequest} has just read. */
+  public boolean isPredecessorRequired() {
+    return (requestDecoder.attributes() & WireBits.REQUEST_REQUIRES_PREDECESSOR) != 0;
+  }
+
+  public ResultDecoder readResult() {
+    checkBlockLength(ResultDecoder.BLOCK_LENGTH);
+    return resultDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
+  }
+
+  /** Reads a subscription. The caller checks its firms and its number of shards. */
+  public Subscribe readSubscribe() {
+    return readRecord(SubscribeDecoder.BLOCK_LENGTH, this::decodeSubscribe);
+  }
+
+  public void readReport(ExecutionReport report) {
+    checkBlockLength(ReportDecoder.BLOCK_LENGTH);
+    ReportDecoder decoder = reportDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
+    int attributes = decoder.attributes();
+    report
+        .setKind(ReportKind.fromCode(attributes & WireBits.REPORT_KIND_MASK))
+        .setSide(Side.fromCode((attributes >> WireBits.REPORT_SIDE_SHIFT) & 1))
+        .setAggressor((attributes & WireBits.REPORT_AGGRESSOR) != 0)
+        .setSequence(decoder.reportSequence())
+        .setEpoch(decoder.epoch())
+        .setOrderId(decoder.orderId())
+        .setPrice(decoder.price())
+        .setQuantity(decoder.quantity())
+        .setRemainingQuantity(decoder.remainingQuantity())
+        .setFillSequence(decoder.fillSequence())
+        .setFirm(decoder.firm())
+        .setInstrumentId(decoder.instrumentId());
+    readId(decoder.clientOrderNumber(), report.getClientOrderId());
+  }
+
+  public ProgressDecoder readProgress() {
+    checkBlockLength(ProgressDecoder.BLOCK_LENGTH);
+    return progressDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
+  }
+
+  public void readNet(NetChange net) {
+    checkBlockLength(NetDecoder.BLOCK_LENGTH);
+    NetDecoder decoder = netDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
+    net.setFields(
+        decoder.epoch(),
+        decoder.firm(),
+        decoder.asset(),
+        decoder.changeHigh(),
+        decoder.changeLow());
+  }
+
+  public long readEpochSettled() {
+    checkBlockLength(EpochSettledDecoder.BLOCK_LENGTH);
+    return epochSettledDecoder.wrap(buffer, BODY_OFFSET, blockLength, version).epoch();
+  }
+
+  public Query readQuery() {
+    checkBlockLength(QueryDecoder.BLOCK_LENGTH);
+    QueryDecoder decoder = new QueryDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    long orderId = checkMinimum("orderId", decoder.orderId(), OrderIds.NONE);
+    ClientOrderId id = readId(decoder.clientOrderNumber(), new ClientOrderId());
+    if (id.isEmpty() == (orderId == OrderIds.NONE)) {
+      throw new MalformedDataException("query needs either an orderId or a client order ID");
+    }
+    return new Query(decoder.queryId(), decoder.firm(), decoder.instrumentId(), orderId, id);
+  }
+
+  public QueryResult readQueryResult() {
+    return readRecord(QueryResultDecoder.BLOCK_LENGTH, this::decodeQueryResult);
+  }
+
+  private Logon decodeLogon() {
+    LogonDecoder decoder = new LogonDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    long fillEpoch = checkMinimum("highestFillEpoch", decoder.highestFillEpoch(), 0);
+    return new Logon(decoder.token(), decoder.streamId(), fillEpoch, decoder.referenceDigest());
+  }
+
+  private LogonAccepted decodeLogonAccepted(@Nullable ReferenceData cached) {
+    var decoder = new LogonAcceptedDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    IntStream.Builder firmBounds = IntStream.builder();
+    for (var range : decoder.permittedFirms()) {
+      firmBounds.add(range.firstFirm()).add(range.lastFirm());
+    }
+    List<Instrument> instruments = new ArrayList<>();
+    for (var element : decoder.instruments()) {
+      instruments.add(
+          new Instrument(
+              instruments.size(), element.symbol(), element.tickSize(), element.shard()));
+    }
+    ReferenceData referenceData =
+        cached != null && cached.getDigest() == decoder.referenceDigest()
+            ? cached
+            : new ReferenceData(decoder.shardCount(), instruments);
+    FirmSet firms = FirmSet.ofRanges(firmBounds.build().toArray());
+    return new LogonAccepted(decoder.tradingDay(), firms, referenceData);
+  }
+
+  private SessionError decodeSessionError() {
+    var decoder = new SessionErrorDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    return new SessionError(SessionError.Code.values()[decoder.code()], decoder.message());
+  }
+
+  private Subscribe decodeSubscribe() {
+    var decoder = new SubscribeDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    if ((decoder.topics() & ~ReportTopic.ALL_MASK) != 0) {
+      throw new MalformedDataException("unknown bits in topics " + decoder.topics());
+    }
+    IntStream.Builder firmBounds = IntStream.builder();
+    for (var range : decoder.firms()) {
+      firmBounds.add(range.firstFirm()).add(range.lastFirm());
+    }
+    LongStream.Builder sequences = LongStream.builder();
+    for (var shard : decoder.shards()) {
+      sequences.add(checkMinimum("reportSequence", shard.reportSequence(), Subscribe.FROM_NOW));
+    }
+    return new Subscribe(
+        FirmSet.ofRanges(firmBounds.build().toArray()),
+        decoder.topics(),
+        sequences.build().toArray(),
+        checkMinimum("settledEpoch", decoder.settledEpoch(), Subscribe.FROM_NOW));
+  }
+
+  private QueryResult decodeQueryResult() {
+    var decoder = new QueryResultDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    List<QueryResult.Match> matches = new ArrayList<>();
+    for (var match : decoder.matches()) {
+      matches.add(
+          new QueryResult.Match(
+              match.instrumentId(),
+              match.orderId(),
+              OrderStatus.fromCode(match.status()),
+              Reason.fromCode(match.reason()),
+              match.filledQuantity()));
+    }
+    return new QueryResult(decoder.queryId(), Reason.fromCode(decoder.reason()), matches);
+  }
+
+  /** Runs a decoder that relies on the bounds checks of the buffer and on constructors' checks. */
+  private <T> T readRecord(int minimumBlockLength, Supplier<T> decoder) {
+    checkBlockLength(minimumBlockLength);
+    try {
+      return decoder.get();
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new MalformedDataException(
+          "invalid message with templateId " + header.templateId() + ": " + e.getMessage());
+    }
+  }
+
+  /** Combines {@code number} with the next variable-length field, at most one of which is set. */
+  private ClientOrderId readId(long number, ClientOrderId id) {
+    int length = variablePart.readByte();
+    if (number < 0 || (number > 0 && length > 0)) {
+      throw new MalformedDataException(
+          "invalid client order ID: number " + number + " with text length " + length);
+    }
+    if (length > 0) {
+      return id.setText(variablePart.getArray(), variablePart.skipBytes(length), length);
+    }
+    return number > 0 ? id.setNumber(number) : id.clear();
+  }
+
+  private void checkBlockLength(int minimum) {
+    checkMinimum("blockLength", blockLength, minimum);
+  }
+
+  private static long checkMinimum(String fieldName, long value, long minimum) {
+    if (value < minimum) {
+      throw new MalformedDataException(fieldName + " " + value + " is below " + minimum);
+    }
+    return value;
+  }
+}

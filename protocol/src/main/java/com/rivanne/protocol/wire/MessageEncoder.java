@@ -1,0 +1,264 @@
+package com.rivanne.protocol.wire;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.sbe.EpochSettledEncoder;
+import com.rivanne.protocol.sbe.HeartbeatEncoder;
+import com.rivanne.protocol.sbe.LogonAcceptedEncoder;
+import com.rivanne.protocol.sbe.LogonEncoder;
+import com.rivanne.protocol.sbe.MessageHeaderEncoder;
+import com.rivanne.protocol.sbe.NetEncoder;
+import com.rivanne.protocol.sbe.ProgressEncoder;
+import com.rivanne.protocol.sbe.QueryEncoder;
+import com.rivanne.protocol.sbe.QueryResultEncoder;
+import com.rivanne.protocol.sbe.ReportEncoder;
+import com.rivanne.protocol.sbe.RequestEncoder;
+import com.rivanne.protocol.sbe.ResultEncoder;
+import com.rivanne.protocol.sbe.SessionErrorEncoder;
+import com.rivanne.protocol.sbe.SubscribeEncoder;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Encodes the client protocol's messages, in both directions. Each method appends one frame's
+ * payload to a writer. Stateless between calls and not thread-safe; methods that take no record do
+ * not allocate.
+ */
+public final class MessageEncoder {
+  // Covers the header, the root block, group headers and two client order IDs of any message.
+  private static final int MAX_FIXED_BYTES = 160;
+  private static final int MAX_GROUP_ELEMENT_BYTES = 24;
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  private final UnsafeBuffer buffer = new UnsafeBuffer();
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+  private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+  private final RequestEncoder requestEncoder = new RequestEncoder();
+  private final ResultEncoder resultEncoder = new ResultEncoder();
+  private final ReportEncoder reportEncoder = new ReportEncoder();
+  private final ProgressEncoder progressEncoder = new ProgressEncoder();
+  private final NetEncoder netEncoder = new NetEncoder();
+  private final EpochSettledEncoder epochSettledEncoder = new EpochSettledEncoder();
+
+  public void writeLogon(ByteWriter writer, Logon logon) {
+    int offset = beginMessage(writer, MAX_UTF8_BYTES_PER_CHAR * logon.token().length());
+    LogonEncoder encoder =
+        new LogonEncoder()
+            .wrapAndApplyHeader(buffer, offset, header)
+            .streamId(logon.streamId())
+            .highestFillEpoch(logon.highestFillEpoch())
+            .referenceDigest(logon.referenceDigest())
+            .token(logon.token());
+    endMessage(writer, encoder.limit());
+  }
+
+  /** Answers a logon, omitting the instruments if the client's {@code cachedDigest} is current. */
+  public void writeLogonAccepted(ByteWriter writer, LogonAccepted accepted, long cachedDigest) {
+    ReferenceData referenceData = accepted.referenceData();
+    FirmSet firms = accepted.permittedFirms();
+    List<Instrument> instruments =
+        cachedDigest == referenceData.getDigest() ? List.of() : referenceData.getInstruments();
+    int variableBytes = MAX_GROUP_ELEMENT_BYTES * (firms.getRangeCount() + instruments.size());
+    for (Instrument instrument : instruments) {
+      variableBytes += MAX_UTF8_BYTES_PER_CHAR * instrument.symbol().length();
+    }
+    LogonAcceptedEncoder encoder =
+        new LogonAcceptedEncoder()
+            .wrapAndApplyHeader(buffer, beginMessage(writer, variableBytes), header)
+            .referenceDigest(referenceData.getDigest())
+            .tradingDay(accepted.tradingDay())
+            .shardCount(referenceData.getShardCount());
+    var firmGroup = encoder.permittedFirmsCount(firms.getRangeCount());
+    for (int index = 0; index < firms.getRangeCount(); index++) {
+      firmGroup.next().firstFirm(firms.getFirstFirm(index)).lastFirm(firms.getLastFirm(index));
+    }
+    var instrumentGroup = encoder.instrumentsCount(instruments.size());
+    for (Instrument instrument : instruments) {
+      instrumentGroup
+          .next()
+          .tickSize(instrument.tickSize())
+          .shard(instrument.shard())
+          .symbol(instrument.symbol());
+    }
+    endMessage(writer, encoder.limit());
+  }
+
+  public void writeHeartbeat(ByteWriter writer) {
+    heartbeatEncoder.wrapAndApplyHeader(buffer, beginMessage(writer, 0), header);
+    endMessage(writer, heartbeatEncoder.limit());
+  }
+
+  public void writeSessionError(ByteWriter writer, SessionError error) {
+    int offset = beginMessage(writer, MAX_UTF8_BYTES_PER_CHAR * error.message().length());
+    SessionErrorEncoder encoder =
+        new SessionErrorEncoder()
+            .wrapAndApplyHeader(buffer, offset, header)
+            .code((short) error.code().ordinal())
+            .message(error.message());
+    endMessage(writer, encoder.limit());
+  }
+
+  public void writeRequest(
+      ByteWriter writer, OrderRequest request, long sequence, boolean requiresPredecessor) {
+    ClientOrderId id = request.getClientOrderId();
+    ClientOrderId originalId = request.getOriginalClientOrderId();
+    int flags = requiresPredecessor ? WireBits.REQUEST_REQUIRES_PREDECESSOR : 0;
+    requestEncoder
+        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .sequence(sequence)
+        .clientOrderNumber(id.getNumber())
+        .originalOrderNumber(originalId.getNumber())
+        .price(request.getPrice())
+        .quantity(request.getQuantity())
+        .firm(request.getFirm())
+        .instrumentId(request.getInstrumentId())
+        .tradingDay(request.getTradingDay())
+        .attributes((short) (request.getAttributes() | flags))
+        .putClientOrderText(id.getTextBytes(), 0, id.getTextLength())
+        .putOriginalOrderText(originalId.getTextBytes(), 0, originalId.getTextLength());
+    endMessage(writer, requestEncoder.limit());
+  }
+
+  public void writeResult(
+      ByteWriter writer, int shard, long sequence, Reason reason, long orderId) {
+    resultEncoder
+        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .sequence(sequence)
+        .orderId(orderId)
+        .shard(shard)
+        .reason((short) reason.getCode());
+    endMessage(writer, resultEncoder.limit());
+  }
+
+  public void writeSubscribe(ByteWriter writer, Subscribe subscribe) {
+    FirmSet firms = subscribe.firms();
+    long[] reportSequences = subscribe.reportSequences();
+    int variableBytes = MAX_GROUP_ELEMENT_BYTES * (firms.getRangeCount() + reportSequences.length);
+    SubscribeEncoder encoder =
+        new SubscribeEncoder()
+            .wrapAndApplyHeader(buffer, beginMessage(writer, variableBytes), header)
+            .settledEpoch(subscribe.settledEpoch())
+            .topics((short) subscribe.topicMask());
+    var firmGroup = encoder.firmsCount(firms.getRangeCount());
+    for (int index = 0; index < firms.getRangeCount(); index++) {
+      firmGroup.next().firstFirm(firms.getFirstFirm(index)).lastFirm(firms.getLastFirm(index));
+    }
+    var shardGroup = encoder.shardsCount(reportSequences.length);
+    for (long reportSequence : reportSequences) {
+      shardGroup.next().reportSequence(reportSequence);
+    }
+    endMessage(writer, encoder.limit());
+  }
+
+  public void writeReport(ByteWriter writer, ExecutionReport report) {
+    ClientOrderId id = report.getClientOrderId();
+    int attributes =
+        report.getKind().getCode()
+            | (report.getSide().getCode() << WireBits.REPORT_SIDE_SHIFT)
+            | (report.isAggressor() ? WireBits.REPORT_AGGRESSOR : 0);
+    reportEncoder
+        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .reportSequence(report.getSequence())
+        .epoch(report.getEpoch())
+        .orderId(report.getOrderId())
+        .clientOrderNumber(id.getNumber())
+        .price(report.getPrice())
+        .quantity(report.getQuantity())
+        .remainingQuantity(report.getRemainingQuantity())
+        .fillSequence(report.getFillSequence())
+        .firm(report.getFirm())
+        .instrumentId(report.getInstrumentId())
+        .attributes((short) attributes)
+        .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
+    endMessage(writer, reportEncoder.limit());
+  }
+
+  /**
+   * States that the selected reports of {@code shard} through {@code reportSequence} were sent.
+   *
+   * @param openEpoch a lower bound on the epoch of every later report of the shard; may be 0
+   */
+  public void writeProgress(ByteWriter writer, int shard, long reportSequence, long openEpoch) {
+    progressEncoder
+        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .reportSequence(reportSequence)
+        .openEpoch(openEpoch)
+        .shard(shard);
+    endMessage(writer, progressEncoder.limit());
+  }
+
+  /**
+   * Writes one settled change. The rows of an epoch must come in the same order on every
+   * connection, because a client that resumes within an epoch skips those that it has received.
+   *
+   * @param asset an instrument ID, or {@code NetChange.CASH}
+   */
+  public void writeNet(
+      ByteWriter writer, long epoch, int firm, int asset, long changeHigh, long changeLow) {
+    netEncoder
+        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .epoch(epoch)
+        .changeLow(changeLow)
+        .changeHigh(changeHigh)
+        .firm(firm)
+        .asset(asset);
+    endMessage(writer, netEncoder.limit());
+  }
+
+  /** States that the selected nets of every epoch through {@code epoch} were sent. */
+  public void writeEpochSettled(ByteWriter writer, long epoch) {
+    epochSettledEncoder.wrapAndApplyHeader(buffer, beginMessage(writer, 0), header).epoch(epoch);
+    endMessage(writer, epochSettledEncoder.limit());
+  }
+
+  public void writeQuery(ByteWriter writer, Query query) {
+    ClientOrderId id = query.clientOrderId();
+    QueryEncoder encoder =
+        new QueryEncoder()
+            .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+            .queryId(query.queryId())
+            .orderId(query.orderId())
+            .clientOrderNumber(id.getNumber())
+            .firm(query.firm())
+            .instrumentId(query.instrumentId())
+            .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
+    endMessage(writer, encoder.limit());
+  }
+
+  public void writeQueryResult(ByteWriter writer, QueryResult result) {
+    int offset = beginMessage(writer, MAX_GROUP_ELEMENT_BYTES * result.matches().size());
+    QueryResultEncoder encoder =
+        new QueryResultEncoder()
+            .wrapAndApplyHeader(buffer, offset, header)
+            .queryId(result.queryId())
+            .reason((short) result.reason().getCode());
+    var matchGroup = encoder.matchesCount(result.matches().size());
+    for (QueryResult.Match match : result.matches()) {
+      matchGroup
+          .next()
+          .orderId(match.orderId())
+          .filledQuantity(match.filledQuantity())
+          .instrumentId(match.instrumentId())
+          .status((short) match.status().getCode())
+          .reason((short) match.reason().getCode());
+    }
+    endMessage(writer, encoder.limit());
+  }
+
+  /** Wraps the writer's array with enough free space, and returns the offset of the message. */
+  private int beginMessage(ByteWriter writer, int maxVariableBytes) {
+    writer.ensureWritable(MAX_FIXED_BYTES + maxVariableBytes);
+    buffer.wrap(writer.getArray());
+    return writer.getLength();
+  }
+
+  private static void endMessage(ByteWriter writer, int endOffset) {
+    writer.reserveBytes(endOffset - writer.getLength());
+  }
+}

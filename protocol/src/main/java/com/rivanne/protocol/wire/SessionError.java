@@ -1,0 +1,24 @@
+package com.rivanne.protocol.wire;
+
+/** The last message on a connection that the gateway closes. */
+public record SessionError(Code code, String message) {
+  /** The cause. The ordinal is the code on the wire, so only append constants. */
+  public enum Code {
+    /** A message was malformed, of another schema, or not allowed in the session's state. */
+    PROTOCOL_VIOLATION,
+    INVALID_CREDENTIAL,
+    /** The subscription names a firm that the credential may not act for. */
+    NOT_AUTHORIZED,
+    /** The cursor or the fill epoch cannot come from this cluster. */
+    INVALID_CURSOR,
+    /** The gateway cannot serve the session now. */
+    UNAVAILABLE,
+    /** The client was silent, or did not read, for too long. */
+    TIMEOUT;
+
+    /** Returns whether the same client can succeed by connecting again. */
+    public boolean isRetryable() {
+      return this == UNAVAILABLE || this == TIMEOUT;
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package com.rivanne.protocol.wire;
+
+import com.rivanne.protocol.FirmSet;
+
+/**
+ * Starts a connection's report stream. The gateway resolves each {@link #FROM_NOW} position by
+ * sending a progress or an epoch-settled message before anything that follows that position.
+ *
+ * @param topicMask a set of {@code ReportTopic} masks
+ * @param reportSequences for each shard, the sequence after which reports start
+ * @param settledEpoch the epoch after which nets start
+ */
+public record Subscribe(FirmSet firms, int topicMask, long[] reportSequences, long settledEpoch) {
+  public static final long FROM_NOW = -1;
+}

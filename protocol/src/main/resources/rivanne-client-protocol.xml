@@ -1,0 +1,143 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The protocol between a client and a gateway. docs/protocol.md gives the framing, the code
+     tables and the rules of a session. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
+                   id="21078" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="shortText">
+      <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <composite name="longText">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+  </types>
+
+  <sbe:message name="Logon" id="1" description="Client: the first message of a connection">
+    <field name="streamId" id="1" type="int64" description="Random; kept across reconnects"/>
+    <field name="highestFillEpoch" id="2" type="int64" description="0 if no fill was received"/>
+    <field name="referenceDigest" id="3" type="int64" description="Of the cached instrument list, or 0"/>
+    <data name="token" id="4" type="shortText"/>
+  </sbe:message>
+
+  <sbe:message name="LogonAccepted" id="2" description="Gateway: the answer to Logon">
+    <field name="referenceDigest" id="1" type="int64" description="Identifies the instrument list; never 0"/>
+    <field name="tradingDay" id="2" type="uint16"/>
+    <field name="shardCount" id="3" type="uint16"/>
+    <group name="permittedFirms" id="4">
+      <field name="firstFirm" id="1" type="int32"/>
+      <field name="lastFirm" id="2" type="int32"/>
+    </group>
+    <group name="instruments" id="5" description="By instrument ID; empty if Logon gave this digest">
+      <field name="tickSize" id="1" type="int64"/>
+      <field name="shard" id="2" type="uint16"/>
+      <data name="symbol" id="3" type="shortText"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="Heartbeat" id="3" description="Client: periodic. Gateway: the answer to each"/>
+
+  <sbe:message name="SessionError" id="4" description="Gateway: the last message before it closes">
+    <field name="code" id="1" type="uint8"/>
+    <data name="message" id="2" type="longText"/>
+  </sbe:message>
+
+  <sbe:message name="Request" id="5" description="Client: one attempt of a new, cancel or replace">
+    <field name="sequence" id="1" type="int64" description="From 1 for each stream and shard"/>
+    <field name="clientOrderNumber" id="2" type="int64" description="0 if the ID is text"/>
+    <field name="originalOrderNumber" id="3" type="int64" description="0 if the ID is text or absent"/>
+    <field name="price" id="4" type="int64" description="Units of 0.0001"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="firm" id="6" type="int32"/>
+    <field name="instrumentId" id="7" type="int32"/>
+    <field name="tradingDay" id="8" type="uint16"/>
+    <field name="attributes" id="9" type="uint8"
+           description="Bits 0-1 action, 2 side, 3 type, 4-5 time in force, 6 post-only, 7 requires predecessor"/>
+    <data name="clientOrderText" id="10" type="shortText"/>
+    <data name="originalOrderText" id="11" type="shortText"/>
+  </sbe:message>
+
+  <sbe:message name="Result" id="6" description="Gateway: the answer to one Request">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="orderId" id="2" type="int64" description="0 if the result concerns no order"/>
+    <field name="shard" id="3" type="uint16"/>
+    <field name="reason" id="4" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="Subscribe" id="7" description="Client: starts the report stream, once per connection">
+    <field name="settledEpoch" id="1" type="int64" description="Nets start after it; -1 for now"/>
+    <field name="topics" id="2" type="uint8" description="Bit 0 fills, 1 order events, 2 nets"/>
+    <group name="firms" id="3">
+      <field name="firstFirm" id="1" type="int32"/>
+      <field name="lastFirm" id="2" type="int32"/>
+    </group>
+    <group name="shards" id="4" description="One element for each shard, in order">
+      <field name="reportSequence" id="1" type="int64" description="Reports start after it; -1 for now"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="Report" id="8" description="Gateway: one event of an order">
+    <field name="reportSequence" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int64"/>
+    <field name="orderId" id="3" type="int64" description="The low 10 bits are the shard"/>
+    <field name="clientOrderNumber" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="remainingQuantity" id="7" type="int64"/>
+    <field name="fillSequence" id="8" type="int64"/>
+    <field name="firm" id="9" type="int32"/>
+    <field name="instrumentId" id="10" type="int32"/>
+    <field name="attributes" id="11" type="uint8" description="Bits 0-3 kind, 4 side, 5 aggressor"/>
+    <data name="clientOrderText" id="12" type="shortText"/>
+  </sbe:message>
+
+  <sbe:message name="Progress" id="9" description="Gateway: advances one shard's cursor">
+    <field name="reportSequence" id="1" type="int64" description="Selected reports through it were sent"/>
+    <field name="openEpoch" id="2" type="int64" description="No later report has a lower epoch; 0 if not known"/>
+    <field name="shard" id="3" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="Net" id="10" description="Gateway: one settled change">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="changeLow" id="2" type="uint64" description="Low half of a signed 128-bit integer"/>
+    <field name="changeHigh" id="3" type="int64"/>
+    <field name="firm" id="4" type="int32"/>
+    <field name="asset" id="5" type="int32" description="An instrument ID, or -1 for cash"/>
+  </sbe:message>
+
+  <sbe:message name="EpochSettled" id="11" description="Gateway: selected nets through this epoch were sent">
+    <field name="epoch" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="Query" id="12" description="Client: looks up an order by either of its IDs">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="orderId" id="2" type="int64" description="0 to look up by client order ID"/>
+    <field name="clientOrderNumber" id="3" type="int64"/>
+    <field name="firm" id="4" type="int32"/>
+    <field name="instrumentId" id="5" type="int32" description="-1 for every instrument"/>
+    <data name="clientOrderText" id="6" type="shortText"/>
+  </sbe:message>
+
+  <sbe:message name="QueryResult" id="13" description="Gateway: the answer to one Query">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="reason" id="2" type="uint8" description="0, or why the query has no answer"/>
+    <group name="matches" id="3">
+      <field name="orderId" id="1" type="int64"/>
+      <field name="filledQuantity" id="2" type="int64"/>
+      <field name="instrumentId" id="3" type="int32"/>
+      <field name="status" id="4" type="uint8"/>
+      <field name="reason" id="5" type="uint8" description="Why the request was rejected, or 0"/>
+    </group>
+  </sbe:message>
+</sbe:messageSchema>
