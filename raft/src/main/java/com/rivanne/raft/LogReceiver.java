@@ -80,6 +80,7 @@ final class LogReceiver {
 
   /** Tells the leader where the log continues after a snapshot has replaced it. */
   void onLogReset() {
+    matchIndex = 0;
     rejectAppend(0, 0);
   }
 

@@ -1,0 +1,194 @@
+package com.rivanne.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.raft.TestGroup.Packet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One seeded run of a group under lost, duplicated, reordered and very late messages, one-way
+ * partitions, stalled disks, crashes, and wiped or rolled-back disks on at most a minority.
+ */
+final class RandomizedGroupRun {
+  private static final int TICK_COUNT = 600;
+
+  final TestGroup group;
+  private final int size;
+  private final SplittableRandom random;
+  private final List<List<StoredState>> backups = new ArrayList<>();
+  private final List<Packet> latePackets = new ArrayList<>();
+  private final BitSet blockedLinks = new BitSet();
+  private final BitSet damagedIds = new BitSet();
+  // Each run draws its own rates, since some bugs need calm in one respect and stress in another.
+  private final int delayPercent;
+  private final int networkFaultPercent;
+  private final int nodeFaultPercent;
+  private final int proposalPercent;
+  private final int snapshotPercent;
+  private int commandCount;
+  int damageCount;
+  int installedSnapshotCount;
+
+  RandomizedGroupRun(int size, long seed) {
+    this.size = size;
+    group = new TestGroup(size, seed);
+    random = group.random.split();
+    delayPercent = pickOne(List.of(0, 2, 15));
+    networkFaultPercent = pickOne(List.of(2, 6, 25));
+    nodeFaultPercent = pickOne(List.of(1, 5, 20));
+    proposalPercent = pickOne(List.of(5, 30, 100));
+    snapshotPercent = pickOne(List.of(0, 3, 20));
+    for (TestNode node : group.nodes) {
+      backups.add(new ArrayList<>(List.of(node.disk.copyState())));
+      node.start();
+    }
+  }
+
+  void run() {
+    for (int tick = 0; tick < TICK_COUNT; tick++) {
+      for (int step = 0; step < 3 * size; step++) {
+        runStep(pickOne(group.nodes));
+        if (random.nextInt(3 * size) == 0) {
+          injectFaults();
+        }
+      }
+    }
+    checkProgressAfterHealing();
+  }
+
+  private void runStep(TestNode node) {
+    if (!node.isUp()) {
+      if (drawPercent(3)) {
+        node.start();
+      }
+      return;
+    }
+    switch (random.nextInt(3)) {
+      case 0 -> node.replica.onTick();
+      case 1 -> issueCommands(node);
+      default -> manageStorage(node);
+    }
+    node.syncWrites(random.nextInt(4));
+    for (int count = random.nextInt(group.packets.size() + 1); count > 0; count--) {
+      routePacket(group.packets.remove(drawPercent(10) ? random.nextInt(count) : 0));
+    }
+    if (!latePackets.isEmpty() && drawPercent(20)) {
+      int age = random.nextInt(Math.min(latePackets.size(), pickOne(List.of(10, 100, 10_000))));
+      group.deliverPacket(latePackets.remove(latePackets.size() - 1 - age));
+    }
+    if (node.replica.getTrust() == Trust.TRUSTED && !node.disk.hardState.damaged()) {
+      damagedIds.clear(node.id);
+    }
+  }
+
+  private void routePacket(Packet packet) {
+    boolean isBlocked = blockedLinks.get(packet.senderId() * size + packet.receiverId());
+    if (!isBlocked && !drawPercent(delayPercent)) {
+      group.deliverPacket(packet);
+    }
+    if (drawPercent(3 * delayPercent)) {
+      latePackets.add(packet);
+    }
+  }
+
+  private void issueCommands(TestNode node) {
+    if (drawPercent(proposalPercent)) {
+      node.propose("command " + ++commandCount);
+    }
+    if (drawPercent(20)) {
+      group.checker.requestRead(node.replica);
+    }
+  }
+
+  private void manageStorage(TestNode node) {
+    if (drawPercent(snapshotPercent)) {
+      node.takeSnapshot();
+    }
+    if (drawPercent(30) && node.installSnapshotFrom(pickOne(group.nodes))) {
+      installedSnapshotCount++;
+    }
+    if (drawPercent(3)) {
+      backups.get(node.id).add(node.disk.copyState());
+    }
+    if (drawPercent(10)) {
+      node.diskStalled = false;
+      node.replica.setCampaigningAllowed(true);
+    }
+  }
+
+  private void injectFaults() {
+    if (drawPercent(networkFaultPercent)) {
+      changeNetwork();
+    }
+    TestNode node = pickOne(group.nodes);
+    if (node.isUp() && drawPercent(2 * networkFaultPercent)) {
+      switch (random.nextInt(5)) {
+        case 0 -> node.replica.onPeerDisconnected((node.id + random.nextInt(1, size)) % size);
+        case 1 -> node.replica.transferLeadership(random.nextInt(size));
+        case 2 -> node.replica.stepDown();
+        case 3 -> node.replica.setCampaigningAllowed(false);
+        default -> node.diskStalled = true;
+      }
+    }
+    if (drawPercent(nodeFaultPercent)) {
+      switch (random.nextInt(6)) {
+        case 0 -> node.crash();
+        case 1 -> node.restart();
+        default -> damageDisk(node);
+      }
+    }
+  }
+
+  private void changeNetwork() {
+    int kind = random.nextInt(3);
+    int sideMask = random.nextInt(1 << size);
+    for (int link = 0; link < size * size; link++) {
+      boolean crossesSides = (((sideMask >> (link / size)) ^ (sideMask >> (link % size))) & 1) != 0;
+      blockedLinks.set(link, (kind == 1 && crossesSides) || (kind == 2 && drawPercent(20)));
+    }
+  }
+
+  private void damageDisk(TestNode node) {
+    if (!damagedIds.get(node.id) && damagedIds.cardinality() == size / 2) {
+      return;
+    }
+    damagedIds.set(node.id);
+    damageCount++;
+    if (random.nextBoolean()) {
+      node.restartEmpty();
+    } else {
+      node.restartFrom(pickOne(backups.get(node.id)));
+    }
+  }
+
+  private void checkProgressAfterHealing() {
+    for (TestNode node : group.nodes) {
+      node.diskStalled = false;
+      if (!node.isUp()) {
+        node.start();
+      }
+      node.replica.setCampaigningAllowed(true);
+    }
+    for (int tick = 0; tick < 8 * TestGroup.ELECTION_TICKS; tick++) {
+      group.runTicks(1);
+      group.nodes.forEach(node -> group.nodes.forEach(node::installSnapshotFrom));
+    }
+    group.replicateCommand(group.getLeader().id, "last");
+    for (TestNode node : group.nodes) {
+      assertThat(node.appliedIndex).isEqualTo(group.checker.getCommittedCount());
+      assertThat(group.getAppliedCommands(node.id)).endsWith("last");
+      assertThat(node.replica.getTrust()).isEqualTo(Trust.TRUSTED);
+    }
+  }
+
+  private boolean drawPercent(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  private <T> T pickOne(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,259 @@
+package com.rivanne.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.Handshake;
+import com.rivanne.raft.Message.TimeoutNow;
+import com.rivanne.raft.Message.Vote;
+import com.rivanne.raft.Message.VoteRequest;
+import com.rivanne.raft.TestGroup.Packet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private TestGroup group = TestGroup.startGroup(3);
+
+  @Test
+  void shouldHealWipedFollowerUnderIdleLeader() {
+    group.replicateCommand(0, "a");
+    group.getNode(2).restartEmpty();
+    group.settle();
+
+    group.assertConverged("a");
+    assertThat(group.getNode(2).disk.hardState).isEqualTo(new HardState(1, false));
+  }
+
+  @Test
+  void shouldHealRolledBackLeader() {
+    StoredState backup = group.getNode(0).disk.copyState();
+    group.replicateCommand(0, "a");
+    group.getNode(0).restartFrom(backup);
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldRecoverFromPowerLossThatLeavesOneCopy() {
+    group.isolateNodes(1);
+    group.replicateCommand(0, "a");
+    group.nodes.forEach(TestNode::restart);
+    group.getNode(0).restartEmpty();
+    group.healNetwork();
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldWaitForOnlyIntactCopy() {
+    StoredState backup = group.getNode(1).disk.copyState();
+    group.isolateNodes(2);
+    group.replicateCommand(0, "a");
+    group.isolateNodes(0);
+    group.getNode(1).restartFrom(backup);
+    group.settle();
+
+    assertThat(group.getLeaderIds()).isEmpty();
+    assertThat(group.getReplica(1).getStatus().waitReason()).isEqualTo(WaitReason.HANDSHAKE);
+    assertThat(group.getReplica(1).getStatus().awaitedIds()).containsExactly(0);
+    assertThat(group.getReplica(2).getStatus().waitReason()).isEqualTo(WaitReason.ELECTION);
+
+    group.healNetwork();
+    group.settle();
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldNotCountVoteOfReplicaThatHasNotCaughtUp() {
+    group.blockPackets(packet -> packet.involves(2) && packet.carries(Append.class));
+    group.replicateCommand(0, "a");
+    group.blockPackets(packet -> packet.carries(Append.class));
+    group.getNode(1).restartEmpty();
+    group.settle();
+    assertThat(group.getReplica(1).getStatus().waitReason()).isEqualTo(WaitReason.CATCH_UP);
+
+    group.isolateNodes(0);
+    group.settle();
+    assertThat(group.getLeaderIds()).isEmpty();
+
+    group.getNode(1).restart();
+    assertThat(group.getReplica(1).getTrust()).isEqualTo(Trust.DAMAGED);
+  }
+
+  @Test
+  void shouldEndWaitWhenOperatorTrustsRestartedReplica() {
+    restartReplicaWhileAnotherIsDown();
+    assertThat(group.getReplica(1).trust()).isTrue();
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldEndWaitWhenEmptyReplacementStarts() {
+    restartReplicaWhileAnotherIsDown();
+    group.getNode(0).restartEmpty();
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldNeverFormGroupFromEmptyStorage() {
+    group.nodes.forEach(TestNode::restartEmpty);
+    group.settle();
+
+    assertThat(group.getLeaderIds()).isEmpty();
+    assertThat(group.getReplica(0).getStatus().waitReason()).isEqualTo(WaitReason.MAJORITY_DAMAGED);
+  }
+
+  @Test
+  void shouldHaltWithDamagedMajorityUntilOperatorAcceptsDataLoss() {
+    group.replicateCommand(0, "a");
+    group.getNode(1).restartEmpty();
+    group.getNode(2).restartEmpty();
+    assertThat(group.getReplica(1).trust()).isFalse();
+    group.settle();
+    assertThat(group.getLeaderIds()).isEmpty();
+
+    group.getReplica(1).acceptDataLoss();
+    group.settle();
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldIgnoreReplayedMessagesOfDeadBoot() {
+    group.getNode(2).restart();
+    group.replicateCommand(0, "a");
+    group.settle();
+    List<Packet> oldPackets = List.copyOf(group.deliveredPackets);
+    group.blockPackets(packet -> packet.involves(2) && !packet.carries(Handshake.class));
+    group.getNode(2).restartEmpty();
+    group.deliverAll();
+
+    oldPackets.forEach(group::deliverPacket);
+
+    assertThat(group.getReplica(0).getFollowers().getLast().matchIndex()).isZero();
+  }
+
+  @Test
+  void shouldNotAcknowledgeStaleLeaderAfterRollback() {
+    StoredState backup = group.getNode(2).disk.copyState();
+    group.blockPackets(packet -> packet.involves(0));
+    group.getReplica(1).onPeerDisconnected(0);
+    group.getReplica(2).onPeerDisconnected(0);
+    group.deliverAll();
+    group.replicateCommand(1, "a");
+
+    group.isolateNodes(1);
+    group.getNode(2).restartFrom(backup);
+    group.replicateCommand(0, "stale");
+    group.settle();
+    assertThat(group.getAppliedCommands(0)).isEmpty();
+
+    group.healNetwork();
+    group.settle();
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldNotVoteInTermOfRestart() {
+    group.blockPackets(packet -> packet.carries(VoteRequest.class));
+    group.getReplica(0).transferLeadership(1);
+    group.deliverAll();
+    group.getNode(2).restart();
+    group.deliverAll();
+
+    deliverBlockedPackets(VoteRequest.class, 2);
+
+    assertThat(group.getReplica(2).getTerm()).isEqualTo(2);
+    assertThat(group.deliveredPackets)
+        .noneMatch(packet -> packet.message().body() instanceof Vote vote && !vote.preVote());
+  }
+
+  @Test
+  void shouldHealTwoDamagedReplicasOfFive() {
+    group = TestGroup.startGroup(5);
+    StoredState backup = group.getNode(1).disk.copyState();
+    group.isolateNodes(3, 4);
+    group.replicateCommand(0, "a");
+    group.getNode(0).restartEmpty();
+    group.getNode(1).restartFrom(backup);
+    group.healNetwork();
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldHealOneReplicaOfFiveWhileAnotherIsDown() {
+    group = TestGroup.startGroup(5);
+    group.replicateCommand(0, "a");
+    group.getNode(0).crash();
+    group.getNode(1).restartEmpty();
+    group.settle();
+
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldNotCombineVoteOfDeadBootWithVoteThatKnowsItsSuccessor() {
+    group = TestGroup.startGroup(5);
+    // Node 4 campaigns in term 2 and gets the vote of node 3 only.
+    group.blockPackets(packet -> packet.carries(VoteRequest.class) && packet.receiverId() != 3);
+    group.getReplica(0).transferLeadership(4);
+    group.deliverAll();
+    // Node 3 forgets term 2 and recovers from nodes 0 to 2, with which it can commit in term 1.
+    group.isolateNodes(4);
+    group.getNode(3).restartEmpty();
+    group.runTicks(2 * TestGroup.HEARTBEAT_TICKS);
+    assertThat(group.getReplica(3).getTrust()).isEqualTo(Trust.TRUSTED);
+    assertThat(group.getReplica(3).getTerm()).isEqualTo(1);
+
+    group.blockPackets(packet -> !packet.carries(Vote.class));
+    deliverBlockedPackets(VoteRequest.class, 2);
+
+    assertThat(group.getReplica(4).getStatus().awaitedIds()).containsExactly(0, 1);
+    assertThat(group.getReplica(4).isLeader()).isFalse();
+  }
+
+  @Test
+  void shouldNotCombineHandshakeAnswersOfBootsThatNeverOverlapped() {
+    group = TestGroup.startGroup(5);
+    // Nodes 2 to 4 elect node 4 in term 2, unknown to nodes 0 and 1.
+    List<StoredState> backups = group.nodes.stream().map(node -> node.disk.copyState()).toList();
+    group.blockPackets(
+        packet -> (packet.involves(0) || packet.involves(1)) && !packet.carries(TimeoutNow.class));
+    group.getReplica(0).transferLeadership(4);
+    group.deliverAll();
+    // Nodes 2 and 3 roll back to term 1, and node 2 hears from all but node 4.
+    group.blockPackets(packet -> packet.involves(4) || !packet.carries(Handshake.class));
+    group.getNode(2).restartFrom(backups.get(2));
+    group.getNode(3).restartFrom(backups.get(3));
+    group.deliverAll();
+    // Node 3 may have learned term 2 and healed by the time that node 4 rolls back.
+    group.blockPackets(packet -> packet.involves(3) || !packet.carries(Handshake.class));
+    group.getNode(4).restartFrom(backups.get(4));
+    group.deliverAll();
+
+    assertThat(group.getReplica(2).getStatus().awaitedIds()).isEmpty();
+    assertThat(group.getReplica(2).getStatus().waitReason()).isEqualTo(WaitReason.HANDSHAKE);
+  }
+
+  private void restartReplicaWhileAnotherIsDown() {
+    group.replicateCommand(0, "a");
+    group.getNode(0).crash();
+    group.getNode(1).restart();
+    group.settle();
+    assertThat(group.getLeaderIds()).isEmpty();
+  }
+
+  private void deliverBlockedPackets(Class<? extends Message.Body> type, int receiverId) {
+    group.blockedPackets.stream()
+        .filter(packet -> packet.carries(type) && packet.receiverId() == receiverId)
+        .forEach(group::deliverPacket);
+    group.deliverAll();
+  }
+}

@@ -1,0 +1,181 @@
+package com.rivanne.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A group with node IDs from 0, whose messages and syncs take no time unless a test says so. */
+final class TestGroup {
+  static final int HEARTBEAT_TICKS = 2;
+  static final int ELECTION_TICKS = 10;
+  static final int STAGGER_TICKS = 2;
+  static final int MAX_APPEND_BYTES = 64;
+  static final int MAX_IN_FLIGHT_BYTES = 256;
+  private static final int SETTLE_TICKS = 20 * ELECTION_TICKS;
+  private static final int MAX_DELIVERY_ROUNDS = 1000;
+
+  record Packet(int senderId, int receiverId, Message message) {
+    boolean involves(int nodeId) {
+      return senderId == nodeId || receiverId == nodeId;
+    }
+
+    boolean carries(Class<? extends Message.Body> type) {
+      return type.isInstance(message.body());
+    }
+  }
+
+  final SplittableRandom random;
+  final SafetyChecker checker = new SafetyChecker();
+  final List<TestNode> nodes = new ArrayList<>();
+  final List<Packet> packets = new ArrayList<>();
+  final List<Packet> deliveredPackets = new ArrayList<>();
+  // Kept so that a test can deliver them late.
+  final List<Packet> blockedPackets = new ArrayList<>();
+  private Predicate<Packet> blockRule = _ -> false;
+
+  TestGroup(int size, long seed) {
+    random = new SplittableRandom(seed);
+    List<Integer> ids = IntStream.range(0, size).boxed().toList();
+    for (int id : ids) {
+      RaftConfig config =
+          new RaftConfig(
+              id,
+              ids,
+              HEARTBEAT_TICKS,
+              ELECTION_TICKS,
+              STAGGER_TICKS,
+              MAX_APPEND_BYTES,
+              MAX_IN_FLIGHT_BYTES);
+      nodes.add(new TestNode(this, config));
+    }
+  }
+
+  /** Returns a new group in which node 0 leads and every replica is trusted. */
+  static TestGroup startGroup(int size) {
+    TestGroup group = new TestGroup(size, 1);
+    group.nodes.forEach(TestNode::start);
+    group.settle();
+    assertThat(group.getLeaderIds()).containsExactly(0);
+    group.deliveredPackets.clear();
+    return group;
+  }
+
+  TestNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  RaftReplica getReplica(int id) {
+    return nodes.get(id).replica;
+  }
+
+  List<TestNode> getLiveNodes() {
+    return nodes.stream().filter(TestNode::isUp).toList();
+  }
+
+  List<Integer> getLeaderIds() {
+    return getLiveNodes().stream()
+        .filter(node -> node.replica.isLeader())
+        .map(node -> node.id)
+        .toList();
+  }
+
+  TestNode getLeader() {
+    assertThat(getLeaderIds()).as("leaders").hasSize(1);
+    return getNode(getLeaderIds().getFirst());
+  }
+
+  List<String> getAppliedCommands(int id) {
+    return checker.getAppliedCommands(getNode(id));
+  }
+
+  void blockPackets(Predicate<Packet> rule) {
+    blockRule = rule;
+  }
+
+  /** Cuts the links between the given nodes and all others. */
+  void isolateNodes(Integer... ids) {
+    List<Integer> side = List.of(ids);
+    blockPackets(packet -> side.contains(packet.senderId()) != side.contains(packet.receiverId()));
+  }
+
+  void healNetwork() {
+    blockPackets(_ -> false);
+  }
+
+  /** Proposes on one node and delivers all that follows from it. */
+  void replicateCommand(int id, String command) {
+    assertThat(getNode(id).propose(command)).isPositive();
+    deliverAll();
+  }
+
+  void deliverPacket(Packet packet) {
+    TestNode receiver = getNode(packet.receiverId());
+    if (receiver.isUp()) {
+      receiver.replica.onMessage(packet.senderId(), packet.message());
+    }
+  }
+
+  /** Syncs and delivers until the group is silent, without advancing time. */
+  void deliverAll() {
+    for (int round = 0; deliverRound(); round++) {
+      if (round > MAX_DELIVERY_ROUNDS) {
+        throw new AssertionError("endless exchange of messages: " + packets);
+      }
+    }
+  }
+
+  void runTicks(int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      deliverAll();
+      getLiveNodes().forEach(node -> node.replica.onTick());
+    }
+    deliverAll();
+  }
+
+  /** Runs for many election timeouts. */
+  void settle() {
+    runTicks(SETTLE_TICKS);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    for (int tick = 0; !condition.getAsBoolean(); tick++) {
+      if (tick == SETTLE_TICKS) {
+        throw new AssertionError(
+            "timeout in " + getLiveNodes().stream().map(node -> node.replica.getStatus()).toList());
+      }
+      runTicks(1);
+    }
+  }
+
+  /** Asserts that every live replica is trusted, knows a leader and has applied the commands. */
+  void assertConverged(String... commands) {
+    for (TestNode node : getLiveNodes()) {
+      assertThat(getAppliedCommands(node.id)).as("node %d", node.id).containsExactly(commands);
+      assertThat(node.replica.getStatus().waitReason()).isEqualTo(WaitReason.NONE);
+    }
+  }
+
+  private boolean deliverRound() {
+    boolean synced = false;
+    for (TestNode node : getLiveNodes()) {
+      node.flush();
+      synced |= node.syncWrites(Integer.MAX_VALUE);
+    }
+    List<Packet> batch = List.copyOf(packets);
+    packets.clear();
+    for (Packet packet : batch) {
+      if (blockRule.test(packet)) {
+        blockedPackets.add(packet);
+      } else {
+        deliveredPackets.add(packet);
+        deliverPacket(packet);
+      }
+    }
+    return synced || !batch.isEmpty();
+  }
+}

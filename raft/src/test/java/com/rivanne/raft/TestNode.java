@@ -1,0 +1,125 @@
+package com.rivanne.raft;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Hosts one replica on a {@link TestDisk}. Writes become durable only when the test syncs them. */
+final class TestNode implements RaftOutput {
+  private record Write(long number, Runnable effect) {}
+
+  final int id;
+  private final TestGroup group;
+  private final RaftConfig config;
+  private final ArrayDeque<Write> unsyncedWrites = new ArrayDeque<>();
+  TestDisk disk = new TestDisk(StoredState.createEmpty(HardState.NEW_GROUP));
+  // Null while the node is down.
+  RaftReplica replica;
+  boolean diskStalled;
+  long appliedIndex;
+  long requestedSnapshotIndex;
+
+  TestNode(TestGroup group, RaftConfig config) {
+    this.group = group;
+    this.config = config;
+    id = config.localId();
+  }
+
+  boolean isUp() {
+    return replica != null;
+  }
+
+  void start() {
+    replica = new RaftReplica(config, disk.copyState(), group.random.split(), this);
+    appliedIndex = disk.snapshotIndex;
+    requestedSnapshotIndex = 0;
+    flush();
+  }
+
+  void crash() {
+    replica = null;
+    unsyncedWrites.clear();
+  }
+
+  void restart() {
+    restartFrom(disk.copyState());
+  }
+
+  void restartEmpty() {
+    restartFrom(StoredState.createEmpty(HardState.EMPTY_STORAGE));
+  }
+
+  void restartFrom(StoredState state) {
+    crash();
+    disk = new TestDisk(state);
+    start();
+  }
+
+  long propose(String command) {
+    return replica.propose(command.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void flush() {
+    replica.flush();
+    group.checker.checkNode(this);
+  }
+
+  /** Returns whether any write became durable. */
+  boolean syncWrites(int maxCount) {
+    int count = diskStalled ? 0 : Math.min(maxCount, unsyncedWrites.size());
+    for (int index = 0; index < count; index++) {
+      Write write = unsyncedWrites.remove();
+      write.effect().run();
+      replica.onPersisted(write.number());
+    }
+    flush();
+    return count > 0;
+  }
+
+  void takeSnapshot() {
+    disk.snapshotIndex = appliedIndex;
+    disk.snapshotTerm = replica.getEntryTerm(appliedIndex);
+    replica.compactLog(appliedIndex);
+  }
+
+  /** Returns whether {@code source} has a snapshot that this node has requested. */
+  boolean installSnapshotFrom(TestNode source) {
+    long index = source.disk.snapshotIndex;
+    if (requestedSnapshotIndex == 0
+        || index < Math.max(requestedSnapshotIndex, disk.snapshotIndex)) {
+      return false;
+    }
+    requestedSnapshotIndex = 0;
+    appliedIndex = index;
+    disk.snapshotIndex = index;
+    disk.snapshotTerm = source.disk.snapshotTerm;
+    replica.onSnapshotInstalled(index, disk.snapshotTerm);
+    flush();
+    return true;
+  }
+
+  @Override
+  public void send(int receiverId, Message message) {
+    group.packets.add(new TestGroup.Packet(id, receiverId, message));
+  }
+
+  @Override
+  public void persistHardState(long writeNumber, HardState hardState) {
+    unsyncedWrites.add(new Write(writeNumber, () -> disk.hardState = hardState));
+  }
+
+  @Override
+  public void persistEntries(long writeNumber, long firstIndex, List<Entry> entries) {
+    unsyncedWrites.add(new Write(writeNumber, () -> disk.replaceSuffix(firstIndex, entries)));
+  }
+
+  @Override
+  public void persistLogReset(long writeNumber, long snapshotIndex) {
+    unsyncedWrites.add(new Write(writeNumber, () -> disk.resetLog(snapshotIndex)));
+  }
+
+  @Override
+  public void requestSnapshot(int leaderId, long minIndex) {
+    requestedSnapshotIndex = minIndex;
+  }
+}
