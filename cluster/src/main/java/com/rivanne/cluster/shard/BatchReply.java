@@ -1,0 +1,77 @@
+package com.rivanne.cluster.shard;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Reason;
+import com.rivanne.transport.Connection;
+
+/**
+ * Encodes and decodes the answer to one {@link RequestBatch}: a result for each of its requests, or
+ * a refusal. Results are sent in batch order. Reusable and not thread-safe.
+ */
+public final class BatchReply {
+  private int shard;
+  private long term;
+  private long batchNumber;
+  private long orderId;
+
+  /** Starts a frame. The caller appends each result with {@link #writeResult} and ends it. */
+  public static ByteWriter beginResults(
+      Connection connection, int shard, long term, long batchNumber) {
+    ByteWriter frame = ShardMessageType.RESULTS.beginFrame(connection);
+    writeHeader(frame, shard, term, batchNumber);
+    return frame;
+  }
+
+  public static void writeResult(ByteWriter writer, Reason reason, long orderId) {
+    writer.writeByte(reason.getCode());
+    writer.writeVarLong(orderId);
+  }
+
+  /**
+   * States that the sender does not lead in the term of {@code batch}, so that this batch and every
+   * later one of that term and link did nothing.
+   */
+  public static void sendRefusal(Connection connection, RequestBatch batch) {
+    ByteWriter frame = ShardMessageType.REFUSAL.beginFrame(connection);
+    writeHeader(frame, batch.getShard(), batch.getTerm(), batch.getBatchNumber());
+    connection.endFrame();
+  }
+
+  /** Reads the header and leaves {@code frame} at the first result, if there is one. */
+  public BatchReply readFrom(ByteReader frame) {
+    shard = frame.readVarInt();
+    term = frame.readVarLong();
+    batchNumber = frame.readVarLong();
+    return this;
+  }
+
+  /** Reads the next result and returns its reason. {@link #getOrderId} gives the rest. */
+  public Reason readResult(ByteReader frame) {
+    Reason reason = Reason.fromCode(frame.readByte());
+    orderId = frame.readVarLong();
+    return reason;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public long getBatchNumber() {
+    return batchNumber;
+  }
+
+  public long getOrderId() {
+    return orderId;
+  }
+
+  private static void writeHeader(ByteWriter frame, int shard, long term, long batchNumber) {
+    frame.writeVarInt(shard);
+    frame.writeVarLong(term);
+    frame.writeVarLong(batchNumber);
+  }
+}

@@ -1,0 +1,29 @@
+package com.rivanne.cluster.shard;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Connection;
+
+/**
+ * A liveness probe that carries the protocol version. A gateway sends it first and then
+ * periodically, and the matching loop answers each one with its own.
+ */
+public final class Ping {
+  private static final int PROTOCOL_VERSION = 1;
+
+  private Ping() {}
+
+  public static void send(Connection connection) {
+    ShardMessageType.PING.beginFrame(connection).writeVarInt(PROTOCOL_VERSION);
+    connection.endFrame();
+  }
+
+  /** Throws {@link MalformedDataException} if the sender speaks another version. */
+  public static void checkVersion(ByteReader frame) {
+    int version = frame.readVarInt();
+    if (version != PROTOCOL_VERSION) {
+      throw new MalformedDataException(
+          "expected shard protocol version " + PROTOCOL_VERSION + ", found " + version);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package com.rivanne.cluster.shard;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.transport.Connection;
+
+/**
+ * One shard's answer to a {@link QueryRequest}. The gateway repeats the request if the result's
+ * reason is not {@link Reason#NONE}.
+ *
+ * @param firm the owner of the matches, by which the gateway authorizes a query that names no firm
+ */
+public record QueryResponse(int shard, int firm, QueryResult result) {
+  public static QueryResponse readFrom(ByteReader frame) {
+    return new QueryResponse(
+        frame.readVarInt(),
+        frame.readVarInt(),
+        new QueryResult(
+            frame.readVarLong(),
+            Reason.fromCode(frame.readByte()),
+            ListCodec.readList(frame, QueryResponse::readMatch)));
+  }
+
+  public void send(Connection connection) {
+    ByteWriter frame = ShardMessageType.QUERY_RESPONSE.beginFrame(connection);
+    frame.writeVarInt(shard);
+    frame.writeVarInt(firm);
+    frame.writeVarLong(result.queryId());
+    frame.writeByte(result.reason().getCode());
+    ListCodec.writeList(frame, result.matches(), QueryResponse::writeMatch);
+    connection.endFrame();
+  }
+
+  private static QueryResult.Match readMatch(ByteReader reader) {
+    return new QueryResult.Match(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        OrderStatus.fromCode(reader.readByte()),
+        Reason.fromCode(reader.readByte()),
+        reader.readVarLong());
+  }
+
+  private static void writeMatch(QueryResult.Match match, ByteWriter writer) {
+    writer.writeVarInt(match.instrumentId());
+    writer.writeVarLong(match.orderId());
+    writer.writeByte(match.status().getCode());
+    writer.writeByte(match.reason().getCode());
+    writer.writeVarLong(match.filledQuantity());
+  }
+}

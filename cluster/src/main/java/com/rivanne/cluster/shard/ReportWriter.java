@@ -1,0 +1,90 @@
+package com.rivanne.cluster.shard;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.transport.Connection;
+
+/**
+ * Buffers one shard's reports, in sequence order, for a feed frame or a page. Either one holds all
+ * selected reports in the range (afterSequence, throughSequence]. {@link ReportReader} decodes
+ * both. Reusable and not thread-safe.
+ */
+public final class ReportWriter {
+  static final int KIND_MASK = 0b1111;
+  static final int SIDE_SHIFT = 4;
+  static final int AGGRESSOR = 1 << 5;
+
+  private final ByteWriter records = new ByteWriter();
+  private long previousSequence;
+  private long previousEpoch;
+
+  public int getByteCount() {
+    return records.getLength();
+  }
+
+  public boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  public void clear() {
+    records.clear();
+    previousSequence = 0;
+    previousEpoch = 0;
+  }
+
+  public void appendReport(ExecutionReport report) {
+    records.writeByte(
+        report.getKind().getCode()
+            | (report.getSide().getCode() << SIDE_SHIFT)
+            | (report.isAggressor() ? AGGRESSOR : 0));
+    records.writeVarLong(report.getSequence() - previousSequence);
+    records.writeVarLong(report.getEpoch() - previousEpoch);
+    records.writeVarInt(report.getFirm());
+    records.writeVarInt(report.getInstrumentId());
+    records.writeVarLong(report.getOrderId());
+    records.writeVarLong(report.getPrice());
+    records.writeVarLong(report.getQuantity());
+    records.writeVarLong(report.getRemainingQuantity());
+    records.writeVarLong(report.getFillSequence());
+    report.getClientOrderId().writeTo(records);
+    previousSequence = report.getSequence();
+    previousEpoch = report.getEpoch();
+  }
+
+  /**
+   * Sends the buffered reports as a feed frame and clears the buffer.
+   *
+   * @param filterVersion the version of the {@link FeedFilter} that held for the whole range
+   * @param afterSequence the end of the previous frame, even if that was dropped or never sent
+   * @param openEpoch a lower bound on the epoch of every report after {@code throughSequence}
+   */
+  public void sendFeed(
+      Connection connection,
+      int shard,
+      long filterVersion,
+      long afterSequence,
+      long throughSequence,
+      long openEpoch) {
+    ByteWriter frame = ShardMessageType.FEED.beginFrame(connection);
+    frame.writeVarLong(filterVersion);
+    frame.writeVarLong(openEpoch);
+    drainRange(frame, shard, afterSequence, throughSequence);
+    connection.endFrame();
+  }
+
+  /** Sends the buffered reports as the answer to {@code request} and clears the buffer. */
+  public void sendPage(Connection connection, PageRequest request, long throughSequence) {
+    ByteWriter frame = ShardMessageType.PAGE.beginFrame(connection);
+    frame.writeVarLong(request.pageId());
+    drainRange(frame, request.shard(), request.afterSequence(), throughSequence);
+    connection.endFrame();
+  }
+
+  private void drainRange(ByteWriter frame, int shard, long afterSequence, long throughSequence) {
+    frame.writeVarInt(shard);
+    frame.writeVarLong(afterSequence);
+    frame.writeVarLong(throughSequence - afterSequence);
+    frame.writeBytes(records);
+    clear();
+  }
+}
