@@ -1,0 +1,142 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.raft.HardState;
+import com.rivanne.raft.StoredState;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.Snapshot;
+import com.rivanne.storage.SnapshotStore;
+import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.storage.wal.RecoveredGroup;
+import com.rivanne.storage.wal.RecoveredWal;
+import com.rivanne.storage.wal.WalAppender;
+import com.rivanne.storage.wal.WalConfig;
+import com.rivanne.storage.wal.WriteAheadLog;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The data directory of a node at start: its identity, its write-ahead log and a subdirectory for
+ * each replica. Every method blocks.
+ */
+public final class DataDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 1);
+  private static final String IDENTITY_FILE_NAME = "identity";
+  private static final String WAL_DIRECTORY_NAME = "wal";
+
+  private final Directory root;
+  private final RecoveredWal recoveredWal;
+
+  /** What storage holds for one group. */
+  record StoredReplica(int groupId, SnapshotStore snapshots, StoredState raftState) {}
+
+  private DataDirectory(Directory root, RecoveredWal recoveredWal) {
+    this.root = root;
+    this.recoveredWal = recoveredWal;
+  }
+
+  /**
+   * Creates the groups of a new cluster's node in the empty directory {@code root}. A node that
+   * starts without this step assumes that it lost its disk, and copies its groups from peers.
+   */
+  public static void format(Directory root, ClusterConfig cluster, int nodeId, WalConfig config) {
+    if (root.hasFile(IDENTITY_FILE_NAME)) {
+      throw new StorageException("the data directory of node " + nodeId + " is already in use");
+    }
+    writeIdentity(root, describeIdentity(cluster, nodeId));
+    Directory walDirectory = root.openSubdirectory(WAL_DIRECTORY_NAME);
+    try (WriteAheadLog log =
+        WriteAheadLog.open(walDirectory, config, Runnable::run, Runnable::run).log()) {
+      WalAppender appender = log.createAppender(Runnable::run);
+      for (int groupId : cluster.getGroupIds(nodeId)) {
+        appender.appendHardState(groupId, WalCodec.encodeHardState(HardState.NEW_GROUP));
+      }
+      appender.submitRecords(() -> {});
+    }
+  }
+
+  static DataDirectory open(
+      Directory root, ClusterConfig cluster, int nodeId, WalConfig config, Host host) {
+    String expectedIdentity = describeIdentity(cluster, nodeId);
+    String identity = readIdentity(root);
+    if (identity == null) {
+      writeIdentity(root, expectedIdentity);
+    } else if (!identity.equals(expectedIdentity)) {
+      throw new StorageException(
+          "the data directory belongs to " + identity + ", not to " + expectedIdentity);
+    }
+    RecoveredWal recoveredWal =
+        WriteAheadLog.open(
+            root.openSubdirectory(WAL_DIRECTORY_NAME),
+            config,
+            host.createWorker("wal", WorkerKind.DEDICATED),
+            host.createWorker("wal-segments", WorkerKind.BACKGROUND));
+    if (recoveredWal.damage() != null) {
+      LOG.warn("Recovering the write-ahead log from peers: {}", recoveredWal.damage());
+    }
+    return new DataDirectory(root, recoveredWal);
+  }
+
+  WriteAheadLog getLog() {
+    return recoveredWal.log();
+  }
+
+  StoredReplica recoverReplica(int groupId) {
+    SnapshotStore snapshots = new SnapshotStore(root.openSubdirectory(getGroupName(groupId)));
+    RecoveredGroup group = recoveredWal.getGroup(groupId);
+    Snapshot snapshot = null;
+    try {
+      snapshot = snapshots.loadSnapshot();
+    } catch (CorruptDataException e) {
+      // The log then starts after a gap, which marks the replica as damaged.
+      LOG.warn("Discarding the snapshot of {}: {}", getGroupName(groupId), e.getMessage());
+      snapshots.deleteSnapshot();
+    }
+    return new StoredReplica(groupId, snapshots, WalCodec.decodeState(group, snapshot));
+  }
+
+  /** Returns the name of a group in log messages, which is also the name of its subdirectory. */
+  static String getGroupName(int groupId) {
+    return groupId == ClusterConfig.LEDGER_GROUP_ID ? "ledger" : "shard-" + groupId;
+  }
+
+  private static String describeIdentity(ClusterConfig cluster, int nodeId) {
+    return "node " + nodeId + " of cluster " + cluster.clusterId();
+  }
+
+  private static void writeIdentity(Directory root, String identity) {
+    ByteWriter content = new ByteWriter();
+    content.writeString(identity);
+    Checksums.appendChecksum(content);
+    try (StorageFile file = root.createFile(IDENTITY_FILE_NAME)) {
+      IDENTITY_FORMAT.writeHeader(file);
+      file.write(FileFormat.HEADER_BYTES, content.getArray(), 0, content.getLength());
+      file.sync();
+    }
+    root.sync();
+  }
+
+  /** Returns null if the file is missing or corrupt. */
+  private static @Nullable String readIdentity(Directory root) {
+    try (StorageFile file = root.openFile(IDENTITY_FILE_NAME)) {
+      IDENTITY_FORMAT.verifyHeader(file);
+      int length = Math.toIntExact(file.getLength() - FileFormat.HEADER_BYTES);
+      byte[] content = file.readBytes(FileFormat.HEADER_BYTES, length);
+      return Checksums.endsWithChecksum(content, 0, length)
+          ? new ByteReader(content).readString()
+          : null;
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+}

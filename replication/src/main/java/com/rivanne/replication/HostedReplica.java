@@ -1,0 +1,177 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.raft.Message;
+import com.rivanne.raft.RaftConfig;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.DataDirectory.StoredReplica;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One replica on its event loop: Raft, its state machine, and flow control between them. */
+final class HostedReplica {
+  static final int TICK_MS = 10;
+
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+  private static final int STAGGER_TICKS = 3;
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+  private static final long MAX_CAUGHT_UP_BACKLOG_BYTES = 4L << 20;
+  private static final long MAX_BACKLOG_BYTES = 64L << 20;
+
+  private final LoopContext context;
+  private final int groupId;
+  private final int[] peerIds;
+  private final Consumer<HostedReplica> flushQueue;
+  private final RaftReplica raft;
+  private final StateMachineLifecycle lifecycle;
+  private final LeadershipPolicy leadership;
+  private boolean flushRequested;
+  private boolean snapshotRequested;
+
+  HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
+    this.context = context;
+    this.groupId = stored.groupId();
+    this.flushQueue = flushQueue;
+    peerIds = context.getPeerIds(groupId).stream().mapToInt(Integer::intValue).toArray();
+    List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
+    raft =
+        new RaftReplica(
+            createRaftConfig(context, memberIds),
+            stored.raftState(),
+            context.loop().getRandom(),
+            new RaftEffects(context, groupId, this::onPersisted, this::onSnapshotNeeded));
+    lifecycle =
+        new StateMachineLifecycle(context, groupId, raft, stored.snapshots(), this::requestFlush);
+    // The ledger is one group on nodes of its own, so it has no load to spread.
+    int preferredLeaderId =
+        groupId == ClusterConfig.LEDGER_GROUP_ID ? Replica.NO_LEADER : memberIds.getFirst();
+    leadership =
+        new LeadershipPolicy(
+            raft, preferredLeaderId, context.getElectionTimeoutNs(), context.loop().getTimeNs());
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  StateMachineLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  ReplicaStatus getStatus() {
+    return new ReplicaStatus(groupId, raft.getStatus(), lifecycle.getAppliedIndex(), isCaughtUp());
+  }
+
+  boolean hasPeer(int nodeId) {
+    for (int peerId : peerIds) {
+      if (peerId == nodeId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void onTick() {
+    raft.onTick();
+    requestFlush();
+  }
+
+  void onMessage(int peerId, Message message) {
+    // The leader sends dropped entries again, so a slow disk or state machine bounds memory.
+    if (message.isBulk()
+        && (context.disk().isCongested() || getBacklogBytes() > MAX_BACKLOG_BYTES)) {
+      return;
+    }
+    raft.onMessage(peerId, message);
+    requestFlush();
+  }
+
+  void onConnectionChange(int peerId, boolean connected) {
+    if (connected) {
+      raft.onPeerConnected(peerId);
+    } else {
+      raft.onPeerDisconnected(peerId);
+    }
+    requestFlush();
+  }
+
+  /** Takes the assertion that the disk is current. Returns false if it is known to be damaged. */
+  boolean trustDisk() {
+    requestFlush();
+    return raft.trust();
+  }
+
+  void reviewLeadership() {
+    boolean healthy = isCaughtUp() && !context.disk().isStalled() && !context.disk().isSpaceLow();
+    leadership.reviewLeadership(context.loop().getTimeNs(), healthy);
+    requestFlush();
+  }
+
+  /** Notes that a peer found no usable snapshot at {@code minIndex} or later. */
+  void requestSnapshot(long minIndex) {
+    snapshotRequested |= lifecycle.getAppliedIndex() >= minIndex;
+  }
+
+  /** Starts a snapshot if one is due, and returns whether it did. */
+  boolean saveSnapshotIfDue(boolean pinsWal) {
+    long logBytes = lifecycle.getLogBytesSinceSnapshot();
+    long thresholdBytes = pinsWal ? 0 : context.config().snapshotLogBytes();
+    if ((snapshotRequested || logBytes > thresholdBytes) && lifecycle.saveSnapshot()) {
+      snapshotRequested = false;
+      return true;
+    }
+    return false;
+  }
+
+  /** Emits Raft's writes and messages. */
+  void flushRaft() {
+    flushRequested = false;
+    raft.flush();
+  }
+
+  void driveStateMachine() {
+    StateMachineDriver driver = lifecycle.getDriver();
+    if (driver != null && driver.deliverEvents()) {
+      context.loop().schedule(0, this::requestFlush);
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      flushQueue.accept(this);
+    }
+  }
+
+  private void onPersisted(long writeNumber) {
+    raft.onPersisted(writeNumber);
+    requestFlush();
+  }
+
+  private void onSnapshotNeeded(int leaderId) {
+    context.loop().execute(() -> lifecycle.requestDownload(leaderId));
+  }
+
+  private boolean isCaughtUp() {
+    return lifecycle.getDriver() != null && getBacklogBytes() <= MAX_CAUGHT_UP_BACKLOG_BYTES;
+  }
+
+  /** Returns the size of the committed entries that are not applied yet. */
+  private long getBacklogBytes() {
+    return raft.getLogBytesAfter(lifecycle.getAppliedIndex())
+        - raft.getLogBytesAfter(raft.getCommitIndex());
+  }
+
+  private static RaftConfig createRaftConfig(LoopContext context, List<Integer> memberIds) {
+    int electionTicks = context.cluster().electionTimeoutMs() / TICK_MS;
+    return new RaftConfig(
+        context.nodeId(),
+        memberIds,
+        Math.max(1, electionTicks / HEARTBEATS_PER_ELECTION_TIMEOUT),
+        electionTicks,
+        STAGGER_TICKS,
+        MAX_APPEND_BYTES,
+        MAX_IN_FLIGHT_BYTES);
+  }
+}

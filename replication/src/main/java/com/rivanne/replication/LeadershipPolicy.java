@@ -1,0 +1,53 @@
+package com.rivanne.replication;
+
+import com.rivanne.raft.FollowerStatus;
+import com.rivanne.raft.RaftReplica;
+
+/**
+ * Keeps a group's leadership on a healthy replica, and on the preferred one where possible. Owned
+ * by the event loop.
+ */
+final class LeadershipPolicy {
+  private static final int STABLE_ELECTION_TIMEOUTS = 4;
+
+  private final RaftReplica raft;
+  private final int preferredLeaderId;
+  private final long electionTimeoutNs;
+  private long leaderSeenTimeNs;
+  private long preferredUnreadyTimeNs;
+  private long previousCommitIndex;
+
+  LeadershipPolicy(RaftReplica raft, int preferredLeaderId, long electionTimeoutNs, long nowNs) {
+    this.raft = raft;
+    this.preferredLeaderId = preferredLeaderId;
+    this.electionTimeoutNs = electionTimeoutNs;
+    leaderSeenTimeNs = nowNs;
+    preferredUnreadyTimeNs = nowNs;
+  }
+
+  /** Called periodically. A {@code healthy} replica could serve orders at once if it led. */
+  void reviewLeadership(long nowNs, boolean healthy) {
+    if (raft.getLeaderId() != RaftReplica.NO_LEADER) {
+      leaderSeenTimeNs = nowNs;
+    }
+    // An unhealthy replica may have the only log that can win. It leads until it can hand over.
+    raft.setCampaigningAllowed(healthy || nowNs - leaderSeenTimeNs > electionTimeoutNs);
+
+    if (raft.getFollowers().stream().noneMatch(this::isPreferredAndReady)) {
+      preferredUnreadyTimeNs = nowNs;
+    }
+    previousCommitIndex = raft.getCommitIndex();
+    if (!healthy) {
+      raft.transferLeadership();
+    } else if (nowNs - preferredUnreadyTimeNs > STABLE_ELECTION_TIMEOUTS * electionTimeoutNs) {
+      preferredUnreadyTimeNs = nowNs;
+      raft.transferLeadership(preferredLeaderId);
+    }
+  }
+
+  private boolean isPreferredAndReady(FollowerStatus follower) {
+    return follower.nodeId() == preferredLeaderId
+        && follower.electable()
+        && follower.matchIndex() >= previousCommitIndex;
+  }
+}

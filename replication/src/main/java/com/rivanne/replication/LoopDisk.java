@@ -1,0 +1,100 @@
+package com.rivanne.replication;
+
+import com.rivanne.raft.Entry;
+import com.rivanne.raft.HardState;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.wal.WalAppender;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's writes to the write-ahead log, and what they show about the disk's health. The
+ * writes of all groups in an iteration form one submission. Owned by the event loop.
+ */
+final class LoopDisk {
+  private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final long SPACE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private record Submission(long timeNs, List<Runnable> completions) {}
+
+  private final EventLoop loop;
+  private final WalAppender appender;
+  private final long stallTimeoutNs;
+  private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
+  private List<Runnable> completions = new ArrayList<>();
+  private boolean spaceLow;
+
+  LoopDisk(EventLoop loop, WalAppender appender, long stallTimeoutNs) {
+    this.loop = loop;
+    this.appender = appender;
+    this.stallTimeoutNs = stallTimeoutNs;
+  }
+
+  /** Polls the free space of {@code directory} on {@code worker} from now on. */
+  void monitorSpace(Directory directory, long minFreeBytes, Executor worker) {
+    worker.execute(
+        () -> {
+          boolean isLow = directory.getUsableBytes() < minFreeBytes;
+          loop.execute(
+              () -> {
+                spaceLow = isLow;
+                loop.schedule(
+                    SPACE_POLL_INTERVAL_NS, () -> monitorSpace(directory, minFreeBytes, worker));
+              });
+        });
+  }
+
+  void appendHardState(int groupId, HardState hardState, Runnable onSynced) {
+    appender.appendHardState(groupId, WalCodec.encodeHardState(hardState));
+    completions.add(onSynced);
+  }
+
+  void appendEntries(int groupId, long firstIndex, List<Entry> entries, Runnable onSynced) {
+    for (int offset = 0; offset < entries.size(); offset++) {
+      Entry entry = entries.get(offset);
+      appender.appendEntry(groupId, firstIndex + offset, entry.term(), entry.payload());
+    }
+    completions.add(onSynced);
+  }
+
+  /** Discards a group's entries in favor of a durable snapshot. */
+  void resetLog(int groupId, long snapshotIndex, long snapshotTerm, Runnable onSynced) {
+    appender.appendReset(groupId, snapshotIndex, snapshotTerm);
+    completions.add(onSynced);
+  }
+
+  /** Lets the log recycle the entries that a durable snapshot covers. */
+  void releaseEntries(int groupId, long throughIndex, Runnable onReleased) {
+    appender.releaseEntries(groupId, throughIndex);
+    completions.add(onReleased);
+  }
+
+  /** Hands everything appended since the last call to the log's writer. */
+  void submitWrites() {
+    if (!completions.isEmpty()) {
+      unsyncedSubmissions.add(new Submission(loop.getTimeNs(), completions));
+      completions = new ArrayList<>();
+      appender.submitRecords(
+          () -> unsyncedSubmissions.remove().completions().forEach(Runnable::run));
+    }
+  }
+
+  /** Returns whether so many bytes await a sync that no more entries may be appended. */
+  boolean isCongested() {
+    return appender.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+  }
+
+  boolean isStalled() {
+    Submission oldest = unsyncedSubmissions.peek();
+    return oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
+  }
+
+  boolean isSpaceLow() {
+    return spaceLow;
+  }
+}

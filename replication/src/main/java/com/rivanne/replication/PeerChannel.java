@@ -1,0 +1,108 @@
+package com.rivanne.replication;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.raft.Message;
+import com.rivanne.raft.MessageCodec;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the Raft messages of all groups, in both directions, between this event loop and one loop
+ * of a peer. It outlives its connections and drops messages while it has none, or a congested one.
+ *
+ * <p>A frame is a group ID and a message, or empty as a keepalive. The side that connects first
+ * sends a greeting with the protocol version and its loop index.
+ */
+final class PeerChannel implements ConnectionHandler {
+  private static final long MAX_QUEUED_BYTES = 64L << 20;
+  private static final int MAX_SILENT_INTERVALS = 4;
+
+  /** Receives the events of all channels. */
+  interface Listener {
+    void onMessage(int peerId, int groupId, Message message);
+
+    void onConnectionChange(int peerId, int peerLoopIndex, boolean connected);
+  }
+
+  private final int peerId;
+  private final int peerLoopIndex;
+  private final Listener listener;
+  private @Nullable Connection connection;
+  private int silentIntervalCount;
+
+  PeerChannel(int peerId, int peerLoopIndex, Listener listener) {
+    this.peerId = peerId;
+    this.peerLoopIndex = peerLoopIndex;
+    this.listener = listener;
+  }
+
+  static void sendGreeting(Connection connection, int localLoopIndex) {
+    ByteWriter frame = connection.beginFrame();
+    frame.writeVarInt(MessageCodec.VERSION);
+    frame.writeVarInt(localLoopIndex);
+    connection.endFrame();
+  }
+
+  /** Returns the sender's loop index. */
+  static int readGreeting(ByteReader frame) {
+    int version = frame.readVarInt();
+    if (version != MessageCodec.VERSION) {
+      throw new MalformedDataException(
+          "Raft protocol version " + version + " differs from " + MessageCodec.VERSION);
+    }
+    return frame.readVarInt();
+  }
+
+  void sendMessage(int groupId, Message message) {
+    Connection current = connection;
+    if (current != null && current.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      ByteWriter frame = current.beginFrame();
+      frame.writeVarInt(groupId);
+      MessageCodec.writeMessage(message, frame);
+      current.endFrame();
+    }
+  }
+
+  /** Sends a keepalive, or closes a connection whose peer has been silent for several calls. */
+  void checkLiveness() {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
+      current.close();
+    } else {
+      current.beginFrame();
+      current.endFrame();
+    }
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = opened;
+    silentIntervalCount = 0;
+    listener.onConnectionChange(peerId, peerLoopIndex, true);
+  }
+
+  @Override
+  public void onFrame(Connection source, ByteReader frame) {
+    silentIntervalCount = 0;
+    if (frame.hasRemaining()) {
+      listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
+    }
+  }
+
+  @Override
+  public void onClose(Connection closed, String reason) {
+    if (closed.equals(connection)) {
+      connection = null;
+      listener.onConnectionChange(peerId, peerLoopIndex, false);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.raft.Message;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.ReconnectingLink;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The channels from one event loop to the loops that own the other replicas of its groups. Each
+ * pair of loops has one channel for entries and one for control messages, and the node with the
+ * lower ID connects. Owned by the event loop.
+ */
+final class PeerNetwork {
+  /** The two channels to one loop of a peer. */
+  record Route(PeerChannel control, PeerChannel entries) {
+    void sendMessage(int groupId, Message message) {
+      // Acknowledgements and commit notices share the write that carries other groups' entries.
+      boolean isOnOrderPath =
+          message.isBulk()
+              || message.body() instanceof Message.AppendAccepted
+              || message.body() instanceof Message.CommitNotice;
+      (isOnOrderPath ? entries : control).sendMessage(groupId, message);
+    }
+  }
+
+  private final EventLoop loop;
+  private final int loopIndex;
+  private final ClusterConfig cluster;
+  private final int nodeId;
+  private final PeerChannel.Listener listener;
+  private final Map<Endpoint.Service, PeerChannel> channels = new LinkedHashMap<>();
+
+  PeerNetwork(
+      Host host, int loopIndex, ClusterConfig cluster, int nodeId, PeerChannel.Listener listener) {
+    this.loop = host.getEventLoops().get(loopIndex);
+    this.loopIndex = loopIndex;
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.listener = listener;
+    host.listen(loopIndex, ServiceId.RAFT_CONTROL, _ -> new Inbound(ServiceId.RAFT_CONTROL));
+    host.listen(loopIndex, ServiceId.RAFT_ENTRIES, _ -> new Inbound(ServiceId.RAFT_ENTRIES));
+    loop.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(cluster.electionTimeoutMs()),
+        () -> channels.values().forEach(PeerChannel::checkLiveness));
+  }
+
+  /** Returns the route to the replica of {@code groupId} on {@code peerId}. */
+  Route openRoute(int peerId, int groupId) {
+    return new Route(
+        openChannel(cluster.getEndpoint(peerId, groupId, ServiceId.RAFT_CONTROL)),
+        openChannel(cluster.getEndpoint(peerId, groupId, ServiceId.RAFT_ENTRIES)));
+  }
+
+  private PeerChannel openChannel(Endpoint.Service endpoint) {
+    PeerChannel channel = channels.get(endpoint);
+    if (channel == null) {
+      channel = new PeerChannel(endpoint.nodeId(), endpoint.loopIndex(), listener);
+      channels.put(endpoint, channel);
+      if (nodeId < endpoint.nodeId()) {
+        new ReconnectingLink(loop, endpoint, new Outbound(channel, loopIndex));
+      }
+    }
+    return channel;
+  }
+
+  private record Outbound(PeerChannel channel, int localLoopIndex) implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      PeerChannel.sendGreeting(connection, localLoopIndex);
+      channel.onOpen(connection);
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteReader frame) {
+      channel.onFrame(connection, frame);
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+      channel.onClose(connection, reason);
+    }
+  }
+
+  /** Attaches an accepted connection to the channel that its greeting names. */
+  private final class Inbound implements ConnectionHandler {
+    private final int serviceId;
+    private @Nullable PeerChannel channel;
+
+    Inbound(int serviceId) {
+      this.serviceId = serviceId;
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteReader frame) {
+      if (channel != null) {
+        channel.onFrame(connection, frame);
+        return;
+      }
+      int peerLoopIndex = PeerChannel.readGreeting(frame);
+      var peer = new Endpoint.Service(connection.getPeerNodeId(), peerLoopIndex, serviceId);
+      channel = channels.get(peer);
+      if (channel == null) {
+        throw new MalformedDataException(peer + " shares no group with loop " + loopIndex);
+      }
+      channel.onOpen(connection);
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+      if (channel != null) {
+        channel.onClose(connection, reason);
+      }
+    }
+  }
+}

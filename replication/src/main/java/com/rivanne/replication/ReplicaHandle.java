@@ -1,0 +1,139 @@
+package com.rivanne.replication;
+
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.transport.WorkerKind;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The {@link Replica} of one state machine instance. It has no effect once that has stopped. */
+final class ReplicaHandle implements Replica {
+  private final LoopContext context;
+  private final int groupId;
+  private final RaftReplica raft;
+  private final Runnable requestFlush;
+  private final Consumer<String> onCorruption;
+  private final PendingReads reads;
+  private final WorkerGroup workers;
+  private final Executor writer;
+  private long appliedIndex;
+  private boolean suspended;
+  private boolean stopped;
+
+  ReplicaHandle(
+      LoopContext context,
+      int groupId,
+      RaftReplica raft,
+      Runnable requestFlush,
+      Consumer<String> onCorruption) {
+    this.context = context;
+    this.groupId = groupId;
+    this.raft = raft;
+    this.requestFlush = requestFlush;
+    this.onCorruption = onCorruption;
+    reads = new PendingReads(raft);
+    workers = new WorkerGroup(context.host(), e -> reportCorruption(e.getFileName()));
+    writer = workers.createWorker("replica-writer", WorkerKind.BACKGROUND);
+  }
+
+  PendingReads getReads() {
+    return reads;
+  }
+
+  void setAppliedIndex(long appliedIndex) {
+    this.appliedIndex = appliedIndex;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void setSuspended(boolean suspended) {
+    this.suspended = suspended;
+  }
+
+  /** Stops {@code machine}, and runs {@code onDrained} on any thread once its workers are idle. */
+  void stopMachine(StateMachine machine, Runnable onDrained) {
+    stopped = true;
+    reads.failReads();
+    machine.onStop();
+    workers.drainTasks(onDrained);
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return !stopped && appliedIndex >= raft.getTermStartIndex();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return raft.getLeaderId();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    if (payload.length == 0 || payload.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "payload length " + payload.length + " is outside 1.." + MAX_ENTRY_BYTES);
+    }
+    if (!isLeader() || context.disk().isCongested()) {
+      return NOT_PROPOSED;
+    }
+    requestFlush.run();
+    return raft.propose(payload);
+  }
+
+  @Override
+  public void confirmRead(ReadCallback callback) {
+    reads.addRead(callback);
+    requestFlush.run();
+  }
+
+  @Override
+  public void resumeApply() {
+    suspended = false;
+    requestFlush.run();
+  }
+
+  @Override
+  public void transferLeadership() {
+    if (isLeader() && raft.transferLeadership()) {
+      requestFlush.run();
+    }
+  }
+
+  @Override
+  public boolean isDiskSpaceLow() {
+    return context.disk().isSpaceLow();
+  }
+
+  @Override
+  public void reportCorruption(String fileName) {
+    Runnable report =
+        () -> {
+          if (!stopped) {
+            onCorruption.accept(fileName);
+          }
+        };
+    context.loop().execute(report);
+  }
+
+  @Override
+  public Executor getWriter() {
+    return writer;
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    return workers.createWorker(name, kind);
+  }
+}

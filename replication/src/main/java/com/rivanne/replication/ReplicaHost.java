@@ -1,0 +1,130 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.raft.Message;
+import com.rivanne.replication.DataDirectory.StoredReplica;
+import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Runs the replicas that one event loop owns. Input only marks a replica; at the end of the
+ * iteration all marked replicas emit their writes and messages together, and then apply entries.
+ */
+public final class ReplicaHost {
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(HostedReplica.TICK_MS);
+  private static final int TICKS_PER_REVIEW = 5;
+
+  private final LoopContext context;
+  private final List<HostedReplica> replicas = new ArrayList<>();
+  private final Int2ObjectHashMap<HostedReplica> replicaByGroupId = new Int2ObjectHashMap<>();
+  private final DeferredTask flushTask;
+  private final SnapshotScheduler snapshots;
+  private List<HostedReplica> markedReplicas = new ArrayList<>();
+  private List<HostedReplica> flushingReplicas = new ArrayList<>();
+  private long tickCount;
+
+  /** Starts the replicas of loop {@code loopIndex}. Call on that loop. */
+  public ReplicaHost(Host host, int loopIndex, RecoveredNode node, StateMachineFactory factory) {
+    EventLoop loop = host.getEventLoops().get(loopIndex);
+    ClusterConfig cluster = node.getCluster();
+    ReplicationConfig config = node.getConfig();
+    long stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(cluster.electionTimeoutMs());
+    var disk = new LoopDisk(loop, node.getLog().createAppender(loop), stallTimeoutNs);
+    disk.monitorSpace(
+        node.getRoot(),
+        config.minFreeDiskBytes(),
+        host.createWorker("disk-space", WorkerKind.FOREGROUND));
+    var network = new PeerNetwork(host, loopIndex, cluster, node.getNodeId(), new PeerEvents());
+    context =
+        new LoopContext(host, loop, cluster, node.getNodeId(), config, disk, network, factory);
+    flushTask = new DeferredTask(loop, this::flushReplicas);
+    for (StoredReplica stored : node.takeReplicas(loopIndex)) {
+      HostedReplica replica = new HostedReplica(context, stored, this::markReplica);
+      replicas.add(replica);
+      replicaByGroupId.put(stored.groupId(), replica);
+    }
+    snapshots = new SnapshotScheduler(node.getLog(), replicas);
+    host.listen(loopIndex, ServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, this::getReplica));
+    loop.scheduleRepeating(TICK_NS, this::onTick);
+    if (config.trustRestartedDisk()) {
+      trustDisk();
+    }
+  }
+
+  public List<ReplicaStatus> getStatuses() {
+    return replicas.stream().map(HostedReplica::getStatus).toList();
+  }
+
+  /**
+   * Takes the operator's assertion that the disk holds everything that was ever synced to it.
+   *
+   * @return the groups for which it was refused, because their data is known to be lost or corrupt
+   */
+  public List<Integer> trustDisk() {
+    List<Integer> damagedGroupIds = new ArrayList<>();
+    for (HostedReplica replica : replicas) {
+      if (!replica.trustDisk()) {
+        damagedGroupIds.add(replica.getGroupId());
+      }
+    }
+    return damagedGroupIds;
+  }
+
+  private HostedReplica getReplica(int peerId, int groupId) {
+    HostedReplica replica = replicaByGroupId.get(groupId);
+    if (replica == null || !replica.hasPeer(peerId)) {
+      throw new MalformedDataException(
+          "node " + peerId + " does not share group " + groupId + " with this event loop");
+    }
+    return replica;
+  }
+
+  private void onTick() {
+    replicas.forEach(HostedReplica::onTick);
+    if (++tickCount % TICKS_PER_REVIEW == 0) {
+      replicas.forEach(HostedReplica::reviewLeadership);
+      snapshots.startDueWork();
+    }
+  }
+
+  private void markReplica(HostedReplica replica) {
+    markedReplicas.add(replica);
+    flushTask.requestRun();
+  }
+
+  private void flushReplicas() {
+    List<HostedReplica> batch = markedReplicas;
+    markedReplicas = flushingReplicas;
+    flushingReplicas = batch;
+    batch.forEach(HostedReplica::flushRaft);
+    context.disk().submitWrites();
+    batch.forEach(HostedReplica::driveStateMachine);
+    batch.clear();
+  }
+
+  private final class PeerEvents implements PeerChannel.Listener {
+    @Override
+    public void onMessage(int peerId, int groupId, Message message) {
+      getReplica(peerId, groupId).onMessage(peerId, message);
+    }
+
+    @Override
+    public void onConnectionChange(int peerId, int peerLoopIndex, boolean connected) {
+      NodeConfig peer = context.cluster().getNode(peerId);
+      for (HostedReplica replica : replicas) {
+        if (replica.hasPeer(peerId) && peer.getLoopIndex(replica.getGroupId()) == peerLoopIndex) {
+          replica.onConnectionChange(peerId, connected);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package com.rivanne.replication;
+
+import com.rivanne.raft.RaftStatus;
+
+/**
+ * The state of one replica.
+ *
+ * @param caughtUp whether the state machine runs and has applied nearly all committed entries
+ */
+public record ReplicaStatus(int groupId, RaftStatus raft, long appliedIndex, boolean caughtUp) {}

@@ -1,0 +1,25 @@
+package com.rivanne.replication;
+
+import com.rivanne.storage.wal.WalConfig;
+
+/**
+ * The sizes and limits of a node's replication. They may differ between nodes and starts.
+ *
+ * @param snapshotLogBytes log bytes of one group after which it takes a snapshot, which bounds the
+ *     replay after a restart
+ * @param transferChunkBytes the size of one read of a snapshot download
+ * @param minFreeDiskBytes free space below which a node refuses orders and gives up leadership
+ * @param trustRestartedDisk whether to assume at every start that an intact disk is current. With
+ *     it, a group recovers when one replica is dead and another restarts. It is off by default,
+ *     because a disk restored from a backup could then lose acknowledged orders. Turn it on only
+ *     where disks are never rolled back; see journal/replica-hosting.md.
+ */
+public record ReplicationConfig(
+    WalConfig wal,
+    long snapshotLogBytes,
+    int transferChunkBytes,
+    long minFreeDiskBytes,
+    boolean trustRestartedDisk) {
+  public static final ReplicationConfig DEFAULT =
+      new ReplicationConfig(WalConfig.DEFAULT, 64L << 20, 1 << 20, 1L << 30, false);
+}

@@ -1,0 +1,57 @@
+package com.rivanne.replication;
+
+import com.rivanne.storage.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/** Staggers the snapshots and snapshot downloads of one event loop's replicas. */
+final class SnapshotScheduler {
+  private static final int MAX_CONCURRENT_SAVES = 2;
+  private static final int MAX_CONCURRENT_DOWNLOADS = 2;
+
+  private final WriteAheadLog log;
+  // Rotated at every call, so that no replica waits for good.
+  private final List<HostedReplica> replicas;
+
+  SnapshotScheduler(WriteAheadLog log, List<HostedReplica> replicas) {
+    this.log = log;
+    this.replicas = new ArrayList<>(replicas);
+  }
+
+  /** Called periodically. Starts at most one snapshot. */
+  void startDueWork() {
+    Collections.rotate(replicas, 1);
+    startSave();
+    startDownloads();
+  }
+
+  private void startSave() {
+    long saveCount =
+        replicas.stream().filter(replica -> replica.getLifecycle().isSavingSnapshot()).count();
+    if (saveCount >= MAX_CONCURRENT_SAVES) {
+      return;
+    }
+    List<Integer> pinningGroupIds = log.getPinningGroups();
+    for (HostedReplica replica : replicas) {
+      if (replica.saveSnapshotIfDue(pinningGroupIds.contains(replica.getGroupId()))) {
+        return;
+      }
+    }
+  }
+
+  private void startDownloads() {
+    List<SnapshotDownload> downloads =
+        replicas.stream()
+            .map(replica -> replica.getLifecycle().getDownload())
+            .filter(Objects::nonNull)
+            .toList();
+    downloads.forEach(SnapshotDownload::checkTimeout);
+    long activeCount = downloads.stream().filter(SnapshotDownload::isAttemptActive).count();
+    downloads.stream()
+        .filter(download -> !download.isAttemptActive())
+        .limit(MAX_CONCURRENT_DOWNLOADS - activeCount)
+        .forEach(SnapshotDownload::startAttempt);
+  }
+}

@@ -1,0 +1,18 @@
+package com.rivanne.replication;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.storage.Directory;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the state machines of one event loop. */
+@FunctionalInterface
+public interface StateMachineFactory {
+  /**
+   * Restores a state machine. Runs on a worker and may block. A {@code CorruptDataException} causes
+   * a repair of the named file from a peer.
+   *
+   * @param retainedFiles holds exactly the files of the snapshot
+   * @param state the output of {@link CapturedSnapshot#writeTo}, or null before the first snapshot
+   */
+  StateMachine restore(Replica replica, Directory retainedFiles, @Nullable ByteReader state);
+}

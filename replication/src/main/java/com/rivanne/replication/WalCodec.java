@@ -1,0 +1,47 @@
+package com.rivanne.replication;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.raft.Entry;
+import com.rivanne.raft.EntryType;
+import com.rivanne.raft.HardState;
+import com.rivanne.raft.StoredState;
+import com.rivanne.storage.Snapshot;
+import com.rivanne.storage.wal.RecoveredGroup;
+import com.rivanne.storage.wal.WalEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between Raft's state and write-ahead log records. The log stores no entry type: commands
+ * are never empty, so an empty payload is a leader's first entry.
+ */
+final class WalCodec {
+  private WalCodec() {}
+
+  static byte[] encodeHardState(HardState hardState) {
+    ByteWriter writer = new ByteWriter();
+    hardState.writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  static StoredState decodeState(RecoveredGroup group, @Nullable Snapshot snapshot) {
+    long snapshotIndex = snapshot == null ? 0 : snapshot.index();
+    byte[] encoded = group.getHardState();
+    HardState hardState =
+        encoded == null ? HardState.EMPTY_STORAGE : HardState.readFrom(new ByteReader(encoded));
+    boolean isSnapshotLost = group.getResetIndex() > snapshotIndex;
+    List<WalEntry> entries = group.getEntries();
+    return new StoredState(
+        new HardState(hardState.term(), hardState.damaged() || isSnapshotLost),
+        snapshotIndex,
+        snapshot == null ? 0 : snapshot.term(),
+        entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),
+        entries.stream().map(WalCodec::decodeEntry).toList());
+  }
+
+  private static Entry decodeEntry(WalEntry entry) {
+    EntryType type = entry.payload().length == 0 ? EntryType.NO_OP : EntryType.COMMAND;
+    return new Entry(entry.term(), type, entry.payload());
+  }
+}
