@@ -1,0 +1,122 @@
+package com.rivanne.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.testkit.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class BlockLogTest {
+  private final MemoryDisk disk = new MemoryDisk(1);
+  private final BlockLog log = openLog(disk.getRoot());
+
+  @Test
+  void shouldFindTheBlockThatHoldsAKeyAfterReopening() {
+    assertThat(log.findBlock(5)).isNull();
+    for (long key = 10; key <= 500; key += 10) {
+      log.appendBlock(key, createPayload(key));
+    }
+    assertThat(log.syncFiles()).hasSizeGreaterThan(6);
+
+    BlockLog reopened = openLog(disk.getRoot());
+
+    assertThat(reopened.getLastKey()).isEqualTo(500);
+    assertThat(reopened.findBlock(9)).isNull();
+    for (long key = 10; key < 510; key++) {
+      assertThat(reopened.findBlock(key).key()).isEqualTo(key / 10 * 10);
+    }
+    assertThat(readVerifiedKeys(reopened)).hasSize(50).isSorted();
+    assertThat(disk.getOpenFileCount()).isZero();
+  }
+
+  @Test
+  void shouldWriteTheSameFilesRegardlessOfSyncsAndRestarts() {
+    MemoryDisk otherDisk = new MemoryDisk(2);
+    for (long key = 0; key < 50; key++) {
+      log.appendBlock(key, createPayload(key));
+      BlockLog restartedLog = openLog(otherDisk.getRoot());
+      restartedLog.appendBlock(key, createPayload(key));
+      restartedLog.syncFiles();
+    }
+
+    assertThat(otherDisk.captureImage()).usingRecursiveComparison().isEqualTo(disk.captureImage());
+  }
+
+  @Test
+  void shouldNameTheFileOfEveryBitFlip() {
+    for (long key = 0; key < 20; key++) {
+      log.appendBlock(key, createPayload(key));
+    }
+    MemoryDisk.Image image = disk.captureImage();
+
+    for (RetainedFile file : log.syncFiles()) {
+      for (int position = 0; position < file.length(); position++) {
+        disk.restoreImage(image);
+        disk.flipBit(file.name(), position);
+        assertThatThrownBy(() -> readVerifiedKeys(openLog(disk.getRoot())))
+            .isInstanceOfSatisfying(
+                CorruptDataException.class,
+                e -> assertThat(e.getFileName()).isEqualTo(file.name()));
+      }
+    }
+  }
+
+  @Test
+  void shouldRejectAKeyThatDoesNotRise() {
+    log.appendBlock(5, createPayload(5));
+
+    assertThatThrownBy(() -> log.appendBlock(5, createPayload(5)))
+        .hasMessage("key 5 must exceed last key 5");
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void shouldDeliverEveryBlockToAReaderThatFollowsTheWriter() {
+    int blockCount = 5000;
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (long key = 0; key < blockCount; key++) {
+                log.appendBlock(key, createPayload(key));
+              }
+            });
+
+    try (BlockReader reader = log.openReader(0)) {
+      long expectedKey = 0;
+      while (expectedKey < blockCount) {
+        Block block = reader.readNextBlock();
+        if (block != null) {
+          assertThat(block.key()).isEqualTo(expectedKey++);
+        }
+      }
+    }
+    writer.join();
+  }
+
+  static BlockLog openLog(Directory directory) {
+    return BlockLog.open(directory, "events", 200);
+  }
+
+  static byte[] createPayload(long key) {
+    SplittableRandom random = new SplittableRandom(key);
+    byte[] payload = new byte[random.nextInt(60)];
+    random.nextBytes(payload);
+    return payload;
+  }
+
+  static List<Long> readVerifiedKeys(BlockLog log) {
+    List<Long> keys = new ArrayList<>();
+    try (BlockReader reader = log.openReader(0)) {
+      for (Block block = reader.readNextBlock(); block != null; block = reader.readNextBlock()) {
+        assertThat(block.payload()).isEqualTo(createPayload(block.key()));
+        keys.add(block.key());
+      }
+    }
+    return keys;
+  }
+}

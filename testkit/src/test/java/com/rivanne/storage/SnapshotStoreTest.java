@@ -1,0 +1,114 @@
+package com.rivanne.storage;
+
+import static com.rivanne.storage.BlockLogTest.createPayload;
+import static com.rivanne.storage.BlockLogTest.openLog;
+import static com.rivanne.storage.BlockLogTest.readVerifiedKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SnapshotStoreTest {
+  private static final int ENTRIES_PER_SNAPSHOT = 5;
+  private static final int LAST_INDEX = 20;
+
+  private final MemoryDisk disk = new MemoryDisk(1);
+  private final SnapshotStore store = new SnapshotStore(disk.getRoot());
+  private long savedIndex;
+
+  @Test
+  void shouldRestoreTheLastOrTheInterruptedSnapshotAfterAPowerLossAtAnyOperation() {
+    applyEntriesAfter(0);
+    long operationCount = disk.getOperationCount();
+    MemoryDisk.Image expectedImage = disk.captureImage();
+
+    for (int attempt = 0; attempt < 5 * operationCount; attempt++) {
+      disk.wipeFiles();
+      savedIndex = 0;
+      disk.crashAfterOperations(attempt % operationCount);
+      assertThatThrownBy(() -> applyEntriesAfter(0)).isInstanceOf(SimulatedCrashException.class);
+      disk.losePower();
+
+      Snapshot snapshot = store.loadSnapshot();
+      long index = snapshot == null ? 0 : snapshot.index();
+      store.restoreFiles(snapshot == null ? List.of() : snapshot.files());
+      assertThat(index).isIn(savedIndex, savedIndex + ENTRIES_PER_SNAPSHOT);
+      assertThat(readVerifiedKeys(openLog(store.getFilesDirectory())))
+          .isEqualTo(LongStream.rangeClosed(1, index).boxed().toList());
+
+      applyEntriesAfter(index);
+      assertThat(disk.captureImage().contentsByPath())
+          .containsExactlyInAnyOrderEntriesOf(expectedImage.contentsByPath());
+    }
+  }
+
+  @Test
+  void shouldLoadEveryFieldUntilTheSnapshotIsDeleted() {
+    byte[] state = new byte[5 << 20];
+    state[state.length - 1] = 1;
+    store.saveSnapshot(new Snapshot(7, 3, state, List.of(new RetainedFile("a", 9))));
+    disk.losePower();
+
+    Snapshot snapshot = store.loadSnapshot();
+    assertThat(snapshot.index()).isEqualTo(7);
+    assertThat(snapshot.term()).isEqualTo(3);
+    assertThat(snapshot.state()).isEqualTo(state);
+    assertThat(snapshot.files()).containsExactly(new RetainedFile("a", 9));
+
+    store.deleteSnapshot();
+    disk.losePower();
+    assertThat(store.loadSnapshot()).isNull();
+  }
+
+  @Test
+  void shouldDetectEveryBitFlipAndTruncation() {
+    applyEntriesAfter(0);
+    MemoryDisk.Image image = disk.captureImage();
+
+    for (int position = 0; position < image.contentsByPath().get("snapshot").length; position++) {
+      disk.restoreImage(image);
+      disk.flipBit("snapshot", position);
+      assertThatThrownBy(store::loadSnapshot).isInstanceOf(CorruptDataException.class);
+
+      disk.restoreImage(image);
+      disk.getRoot().openFile("snapshot").truncate(position);
+      assertThatThrownBy(store::loadSnapshot).isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void shouldNameAMissingOrShortRetainedFile() {
+    applyEntriesAfter(0);
+    List<RetainedFile> manifest = store.loadSnapshot().files();
+    String name = manifest.getLast().name();
+
+    store.getFilesDirectory().openFile(name).truncate(1);
+    assertThatThrownBy(() -> store.restoreFiles(manifest)).hasMessageContaining(name);
+    store.getFilesDirectory().deleteFile(name);
+    assertThatThrownBy(() -> store.restoreFiles(manifest)).hasMessageContaining(name);
+  }
+
+  @Test
+  void shouldNotMistakeAnotherFormatVersionForCorruption() {
+    new FileFormat("RVSN", 2).writeHeader(disk.getRoot().createFile("snapshot"));
+
+    assertThatThrownBy(store::loadSnapshot)
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining("format version 2");
+  }
+
+  private void applyEntriesAfter(long appliedIndex) {
+    BlockLog log = openLog(store.getFilesDirectory());
+    for (long index = appliedIndex + 1; index <= LAST_INDEX; index++) {
+      log.appendBlock(index, createPayload(index));
+      if (index % ENTRIES_PER_SNAPSHOT == 0) {
+        store.saveSnapshot(new Snapshot(index, 1, createPayload(index), log.syncFiles()));
+        savedIndex = index;
+      }
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package com.rivanne.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WriteAheadLogTest {
+  private static final WalConfig CONFIG = new WalConfig(512, 2048);
+  private static final byte[] PAYLOAD = new byte[40];
+
+  private final MemoryDisk disk = new MemoryDisk(1);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private RecoveredWal wal;
+  private WalAppender appender;
+
+  @BeforeEach
+  void restartLog() {
+    restartWithConfig(CONFIG);
+  }
+
+  @Test
+  void shouldCommitSubmissionsOfSeveralLoopsInOneWrite() {
+    WalAppender otherAppender = wal.log().createAppender(Runnable::run);
+    List<Integer> completedGroups = new ArrayList<>();
+    long operationCount = disk.getOperationCount();
+
+    appender.appendEntry(1, 1, 1, new byte[2]);
+    appender.submitRecords(() -> completedGroups.add(1));
+    otherAppender.appendEntry(2, 1, 1, new byte[1]);
+    otherAppender.submitRecords(() -> completedGroups.add(2));
+    assertThat(completedGroups).isEmpty();
+    assertThat(appender.getUnsyncedBytes()).isEqualTo(2);
+    runTasks();
+
+    assertThat(completedGroups).containsExactly(1, 2);
+    assertThat(appender.getUnsyncedBytes()).isZero();
+    assertThat(disk.getOperationCount() - operationCount).as("one write and its sync").isEqualTo(2);
+  }
+
+  @Test
+  void shouldReplaceTheSuffixFromAnOverwrittenIndex() {
+    commitEntries(1, 1, 9);
+    appender.appendEntry(1, 3, 2, PAYLOAD);
+    commitRecords();
+
+    restartLog();
+
+    assertThat(wal.getGroup(1).getEntries()).extracting(WalEntry::term).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void shouldDiscardAllEntriesAtAReset() {
+    commitEntries(1, 1, 9);
+    appender.appendReset(1, 5, 3);
+    commitRecords();
+
+    restartLog();
+
+    assertThat(wal.getGroup(1).getEntries()).isEmpty();
+    assertThat(wal.getGroup(1).getResetIndex()).isEqualTo(5);
+    assertThat(wal.getGroup(1).getResetTerm()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldRecycleSegmentsAndKeepTheHardStateOfAnIdleGroup() {
+    appender.appendHardState(7, new byte[] {42});
+    for (int index = 1; index <= 500; index++) {
+      appender.releaseEntries(1, index - 1);
+      commitEntries(1, index, index);
+    }
+
+    restartLog();
+
+    assertThat(disk.getUsedBytes()).isLessThanOrEqualTo(5L * CONFIG.segmentBytes());
+    assertThat(wal.getGroup(7).getHardState()).containsExactly(42);
+  }
+
+  @Test
+  void shouldNameTheGroupsThatPinSegmentsBeyondTheBudget() {
+    commitEntries(2, 1, 1);
+    commitEntries(1, 1, 5);
+    assertThat(wal.log().getPinningGroups()).isEmpty();
+
+    commitEntries(1, 6, 40);
+    assertThat(wal.log().getPinningGroups()).containsExactly(2, 1);
+
+    appender.releaseEntries(1, 40);
+    commitRecords();
+    assertThat(wal.log().getPinningGroups()).containsExactly(2);
+
+    long peakBytes = disk.getUsedBytes();
+    appender.releaseEntries(2, 1);
+    commitRecords();
+    assertThat(wal.log().getPinningGroups()).isEmpty();
+    assertThat(disk.getUsedBytes()).isLessThan(peakBytes);
+  }
+
+  @Test
+  void shouldNotLetReplacedEntriesPinSegments() {
+    commitEntries(1, 1, 40);
+    appender.appendEntry(1, 2, 2, PAYLOAD);
+    appender.releaseEntries(1, 2);
+    commitRecords();
+
+    assertThat(wal.log().getPinningGroups()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepEntriesWhenTheSegmentSizeChanges() {
+    commitEntries(1, 1, 10);
+    restartWithConfig(new WalConfig(4096, 8192));
+    commitEntries(1, 11, 50);
+
+    restartLog();
+
+    assertThat(wal.getGroup(1).getEntries()).hasSize(50);
+  }
+
+  @Test
+  void shouldCompleteNothingAfterAFailedSync() {
+    List<String> completions = new ArrayList<>();
+    disk.failNextSync();
+    appender.appendEntry(1, 1, 1, new byte[1]);
+    appender.submitRecords(() -> completions.add("first"));
+    assertThatThrownBy(this::runTasks).isInstanceOf(StorageException.class);
+
+    appender.appendEntry(1, 2, 1, new byte[1]);
+    appender.submitRecords(() -> completions.add("second"));
+    runTasks();
+
+    assertThat(completions).isEmpty();
+  }
+
+  @Test
+  void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
+    commitEntries(1, 1, 12);
+    MemoryDisk.Image image = disk.captureImage();
+    int reportedCount = 0;
+    int lastBatchLossCount = 0;
+
+    for (var file : image.contentsByPath().entrySet()) {
+      for (int position = 0; position < file.getValue().length; position++) {
+        disk.restoreImage(image);
+        disk.flipBit(file.getKey(), position);
+        restartLog();
+        List<WalEntry> entries = wal.getGroup(1).getEntries();
+        if (wal.damage() != null) {
+          assertThat(wal.groups()).isEmpty();
+          reportedCount++;
+        } else {
+          assertThat(entries).hasSizeBetween(11, 12);
+          assertThat(entries).extracting(WalEntry::payload).containsOnly(PAYLOAD);
+          lastBatchLossCount += 12 - entries.size();
+        }
+      }
+    }
+
+    assertThat(reportedCount).isPositive().isEqualTo(11 * lastBatchLossCount);
+  }
+
+  @Test
+  void shouldReportEveryMissingOrTruncatedSegmentThatHeldEntries() {
+    commitEntries(1, 1, 12);
+    MemoryDisk.Image image = disk.captureImage();
+
+    for (String path : image.contentsByPath().keySet()) {
+      disk.restoreImage(image);
+      disk.getRoot().deleteFile(path);
+      assertIntactOrDamagedAfterRestart(12);
+      for (int length = 0; length < CONFIG.segmentBytes(); length += 32) {
+        disk.restoreImage(image);
+        try (StorageFile file = disk.getRoot().openFile(path)) {
+          file.truncate(length);
+          file.sync();
+        }
+        assertIntactOrDamagedAfterRestart(12);
+      }
+    }
+  }
+
+  @Test
+  void shouldStayEmptyAndUsableAfterACrashWhileSettingADamagedLogAside() {
+    appender.appendHardState(1, new byte[] {1});
+    commitEntries(1, 1, 12);
+    disk.flipBit(disk.listPaths().get(1), 0);
+    MemoryDisk.Image image = disk.captureImage();
+
+    for (int operationCount = 0; operationCount < 10; operationCount++) {
+      disk.restoreImage(image);
+      disk.crashAfterOperations(operationCount);
+      assertThatThrownBy(() -> WriteAheadLog.open(disk.getRoot(), CONFIG, tasks::add, tasks::add))
+          .isInstanceOf(SimulatedCrashException.class);
+      restartLog();
+      assertThat(wal.groups()).isEmpty();
+
+      commitEntries(1, 20, 21);
+      restartLog();
+      assertThat(wal.getGroup(1).getEntries())
+          .extracting(WalEntry::index)
+          .containsExactly(20L, 21L);
+    }
+  }
+
+  private void assertIntactOrDamagedAfterRestart(int entryCount) {
+    disk.getRoot().sync();
+    restartLog();
+    assertThat(wal.getGroup(1).getEntries()).hasSize(wal.damage() == null ? entryCount : 0);
+  }
+
+  private void restartWithConfig(WalConfig config) {
+    tasks.clear();
+    disk.losePower();
+    wal = WriteAheadLog.open(disk.getRoot(), config, tasks::add, tasks::add);
+    appender = wal.log().createAppender(Runnable::run);
+    runTasks();
+  }
+
+  private void commitEntries(int groupId, long firstIndex, long lastIndex) {
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      appender.appendEntry(groupId, index, 1, PAYLOAD);
+      commitRecords();
+    }
+  }
+
+  private void commitRecords() {
+    appender.submitRecords(() -> {});
+    runTasks();
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}

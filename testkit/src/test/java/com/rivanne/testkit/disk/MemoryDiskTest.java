@@ -1,0 +1,77 @@
+package com.rivanne.testkit.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MemoryDiskTest {
+  private final MemoryDisk disk = new MemoryDisk(1);
+  private final Directory root = disk.getRoot();
+
+  @Test
+  void shouldKeepTearOrDropOnlyUnsyncedWrites() {
+    Set<Long> lengths = new HashSet<>();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      createDurableFile().write(1, new byte[128], 0, 128);
+      disk.losePower();
+      StorageFile file = root.openFile("a");
+      assertThat(file.readBytes(0, 1)).containsExactly(7);
+      lengths.add(file.getLength());
+    }
+
+    assertThat(lengths).containsExactlyInAnyOrder(1L, 65L, 129L);
+  }
+
+  @Test
+  void shouldKeepOrUndoAnUnsyncedRenameAtomically() {
+    Set<List<String>> listings = new HashSet<>();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      disk.wipeFiles();
+      createDurableFile();
+      root.renameFile("a", "b");
+      disk.losePower();
+      listings.add(root.listFiles());
+    }
+
+    assertThat(listings).isEqualTo(Set.of(List.of("a"), List.of("b")));
+  }
+
+  @Test
+  void shouldNotPersistTheWritesOfAFailedSyncOnRetry() {
+    StorageFile file = createDurableFile();
+    file.write(0, new byte[] {8}, 0, 1);
+    disk.failNextSync();
+    assertThatThrownBy(file::sync).isInstanceOf(StorageException.class);
+
+    file.sync();
+    disk.losePower();
+
+    assertThat(root.openFile("a").readBytes(0, 1)).containsExactly(7);
+  }
+
+  @Test
+  void shouldAllowOnlyOverwritesWhenFull() {
+    StorageFile file = createDurableFile();
+    disk.setCapacityBytes(1);
+
+    file.write(0, new byte[1], 0, 1);
+
+    assertThat(root.getUsableBytes()).isZero();
+    assertThatThrownBy(() -> file.write(1, new byte[1], 0, 1)).hasMessageContaining("no space");
+  }
+
+  private StorageFile createDurableFile() {
+    StorageFile file = root.createFile("a");
+    file.write(0, new byte[] {7}, 0, 1);
+    file.sync();
+    root.sync();
+    return file;
+  }
+}
