@@ -1,0 +1,101 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.storage.wal.WalConfig;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.testkit.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** One group of three {@link ListMachine} replicas on simulated hosts. Node 0 is preferred. */
+final class ListCluster {
+  static final ReplicationConfig CONFIG =
+      new ReplicationConfig(new WalConfig(2048, 8192), 1000, 512, 10_000, false);
+  static final ClusterConfig TOPOLOGY =
+      new ClusterConfig(
+          new UUID(1, 2),
+          IntStream.range(0, 3)
+              .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
+              .toList(),
+          List.of(List.of(0, 1, 2)),
+          List.of(),
+          1,
+          200);
+
+  final Simulator simulator = new Simulator(1);
+  final MemoryDisk[] disks = new MemoryDisk[3];
+  final SimulatedHost[] hosts = new SimulatedHost[3];
+  final ReplicaHost[] replicaHosts = new ReplicaHost[3];
+  final ListMachine[] machines = new ListMachine[3];
+  final List<Integer> committedValues = new ArrayList<>();
+
+  ListCluster() {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      disks[nodeId] = new MemoryDisk(nodeId);
+      DataDirectory.format(disks[nodeId].getRoot(), TOPOLOGY, nodeId, CONFIG.wal());
+      startNode(nodeId);
+    }
+    runUntilStable();
+  }
+
+  void startNode(int nodeId) {
+    SimulatedHost host = simulator.startNode(nodeId, 1);
+    hosts[nodeId] = host;
+    machines[nodeId] = null;
+    var node = new RecoveredNode(host, disks[nodeId].getRoot(), TOPOLOGY, nodeId, CONFIG);
+    StateMachineFactory factory =
+        (replica, files, state) -> {
+          machines[nodeId] = new ListMachine(replica, files, state);
+          return machines[nodeId];
+        };
+    replicaHosts[nodeId] = callOnLoop(nodeId, () -> new ReplicaHost(host, 0, node, factory));
+  }
+
+  void cutPower(int nodeId) {
+    hosts[nodeId].cutPower();
+    disks[nodeId].losePower();
+  }
+
+  <T> T callOnLoop(int nodeId, Supplier<T> action) {
+    var result = CompletableFuture.supplyAsync(action, hosts[nodeId].getEventLoop(0));
+    runUntil(result::isDone);
+    return result.join();
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, Duration.ofSeconds(30));
+  }
+
+  void runUntilStable() {
+    simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  List<Integer> findLeaderIds() {
+    return IntStream.range(0, 3)
+        .filter(
+            id -> hosts[id].isAlive() && machines[id] != null && machines[id].replica.isLeader())
+        .boxed()
+        .toList();
+  }
+
+  void commitValues(int count) {
+    runUntil(() -> findLeaderIds().size() == 1);
+    int leaderId = findLeaderIds().getFirst();
+    ListMachine leader = machines[leaderId];
+    for (int index = 0; index < count; index++) {
+      int value = 31 * committedValues.size();
+      callOnLoop(leaderId, () -> leader.replica.propose(ListMachine.encodeValue(value)));
+      committedValues.add(value);
+      runUntil(() -> leader.values.size() == committedValues.size());
+    }
+  }
+}

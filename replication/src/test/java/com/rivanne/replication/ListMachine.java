@@ -1,0 +1,78 @@
+package com.rivanne.replication;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.RetainedFile;
+import com.rivanne.storage.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A list of integers that is stored in one retained file, with a checksum for each value. */
+final class ListMachine implements StateMachine {
+  static final String FILE_NAME = "values";
+  private static final int RECORD_BYTES = 8;
+
+  final Replica replica;
+  final List<Integer> values = new ArrayList<>();
+  boolean suspended;
+  private final StorageFile file;
+
+  ListMachine(Replica replica, Directory files, ByteReader state) {
+    this.replica = replica;
+    file = state == null ? files.createFile(FILE_NAME) : files.openFile(FILE_NAME);
+    int valueCount = state == null ? 0 : state.readVarInt();
+    for (long index = 0; index < valueCount; index++) {
+      byte[] record = file.readBytes(index * RECORD_BYTES, RECORD_BYTES);
+      if (!Checksums.endsWithChecksum(record, 0, RECORD_BYTES)) {
+        throw new CorruptDataException(FILE_NAME, "checksum mismatch in record " + index);
+      }
+      values.add(new ByteReader(record).readInt());
+    }
+  }
+
+  static byte[] encodeValue(int value) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeInt(value);
+    Checksums.appendChecksum(writer);
+    return writer.toByteArray();
+  }
+
+  @Override
+  public boolean apply(long index, long term, byte[] payload) {
+    if (suspended) {
+      return false;
+    }
+    long position = (long) values.size() * RECORD_BYTES;
+    values.add(new ByteReader(payload).readInt());
+    replica.getWriter().execute(() -> file.write(position, payload, 0, RECORD_BYTES));
+    return true;
+  }
+
+  @Override
+  public CapturedSnapshot captureSnapshot() {
+    int valueCount = values.size();
+    return state -> {
+      state.writeVarInt(valueCount);
+      file.sync();
+      var retained = new RetainedFile(FILE_NAME, (long) valueCount * RECORD_BYTES);
+      return new CapturedSnapshot.Files(List.of(retained), List.of());
+    };
+  }
+
+  @Override
+  public void closeFiles() {
+    file.close();
+  }
+
+  @Override
+  public void onStart() {}
+
+  @Override
+  public void onLeadershipChange() {}
+
+  @Override
+  public void onStop() {}
+}
