@@ -4,11 +4,10 @@ import com.rivanne.cluster.ListCodec;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * exports the delta, so it costs the order path nothing.
  */
 public final class ShardEpochs {
+  public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
   public static final int MAX_LAG_EPOCHS = 100;
 
   private static final int SNAPSHOT_VERSION = 1;
@@ -54,11 +54,6 @@ public final class ShardEpochs {
   /** Returns the number of fills since the shard was created. */
   public long getFillCount() {
     return sealedTotals.fillCount() + openFillCount;
-  }
-
-  /** Returns the totals of all fills through the sealed epoch. */
-  public FillTotals getSealedTotals() {
-    return sealedTotals;
   }
 
   /** Adds a fill to the open epoch. {@code price * quantity} must be positive and fit a long. */
@@ -104,9 +99,22 @@ public final class ShardEpochs {
     return unsettledDeltas.get(epoch);
   }
 
-  /** Returns a view of the unsettled deltas after {@code epoch}, in epoch order. */
-  public Collection<ShardDelta> getDeltasAfter(long epoch) {
-    return Collections.unmodifiableCollection(unsettledDeltas.tailMap(epoch, false).values());
+  /**
+   * Returns the history from {@code firstEpoch}, which lies from the settled to the sealed epoch.
+   */
+  public SealHistory getHistoryFrom(long firstEpoch) {
+    if (firstEpoch < settledEpoch || firstEpoch > sealedEpoch) {
+      throw new IllegalArgumentException(
+          "firstEpoch " + firstEpoch + " is outside " + settledEpoch + ".." + sealedEpoch);
+    }
+    NavigableMap<Long, FillTotals> totalsByEpoch = new TreeMap<>();
+    FillTotals totals = sealedTotals;
+    for (ShardDelta delta : unsettledDeltas.tailMap(firstEpoch, false).descendingMap().values()) {
+      totalsByEpoch.put(delta.epoch(), totals);
+      totals = totals.addFills(-delta.fillCount(), -delta.digest());
+    }
+    totalsByEpoch.put(firstEpoch, totals);
+    return new SealHistory(totalsByEpoch, sealedEpoch);
   }
 
   public Snapshot captureSnapshot() {
@@ -136,9 +144,7 @@ public final class ShardEpochs {
   }
 
   private ShardDelta copyOpenFills() {
-    long firstFillNumber = sealedTotals.fillCount() + 1;
-    return new ShardDelta(
-        getOpenEpoch(), firstFillNumber, openFillCount, openDigest, openFills.toByteArray());
+    return new ShardDelta(getOpenEpoch(), openFillCount, openDigest, openFills.toByteArray());
   }
 
   /** An immutable copy of the state, which any thread may encode. */

@@ -1,17 +1,160 @@
 package com.rivanne.node.sealing;
 
+import java.util.ArrayList;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.NodeConfig;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.HashMap;
 import com.rivanne.transport.Host;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.settlement.SealHistory;
+import com.rivanne.cluster.ServiceId;
+import java.util.Set;
+import com.rivanne.settlement.ShardDelta;
+import com.rivanne.settlement.ShardEpochs;
+import java.util.TreeMap;
+import com.rivanne.transport.WorkerKind;
+import com.rivanne.node.sealing.SettlementMessage.Cut;
+import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
+import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
+import com.rivanne.node.sealing.SettlementMessage.SealReport;
 
-/** Seals the epochs of the shards on one event loop, and exports their deltas to the ledger. */
+/**
+ * Seals the epochs of the shards on one event loop, and exports their deltas to the ledger. Serves
+ * {@link ServiceId#SETTLEMENT} on that loop, which owns it.
+ *
+ * <p>Only leaders propose seals, but every replica reports them and serves deltas. All of that is
+ * read from applied state, so nothing uncommitted leaves a shard.
+ */
 public final class Sealer {
-  public Sealer(Host host, int loopIndex, ClusterConfig config, NodeConfig node) {}
+  private static final long TIMER_PERIOD_NS = ShardEpochs.EPOCH_DURATION_NS / 2;
 
-  public void addShard(SealableShard shard) {}
+  private final EventLoop loop;
+  private final CutRelay relay;
+  private final DeltaExporter exporter;
+  private final List<Integer> ledgerNodeIds;
+  private final Map<Integer, HostedShard> shards = new TreeMap<>();
+  private final List<LedgerSession> subscribers = new ArrayList<>();
 
-  public void removeShard(SealableShard shard) {}
+  public Sealer(Host host, int loopIndex, ClusterConfig config, NodeConfig node) {
+    loop = host.getEventLoops().get(loopIndex);
+    relay = new CutRelay(loop, listPeers(config, node, loopIndex), this::onCut);
+    // A pooled worker would wait behind snapshots, or delay the reads that orders wait for.
+    exporter =
+        new DeltaExporter(loop, host.createWorker("netting-" + loopIndex, WorkerKind.DEDICATED));
+    ledgerNodeIds = config.getReplicaNodeIds(ClusterConfig.LEDGER_GROUP_ID);
+    host.listen(loopIndex, ServiceId.SETTLEMENT, this::acceptConnection);
+    loop.scheduleRepeating(TIMER_PERIOD_NS, this::onTimer);
+  }
+
+  public void addShard(SealableShard shard) {
+    shards.put(shard.getReplica().getGroupId(), new HostedShard(shard, new SealPacer(shard, loop)));
+    onShardChange(shard);
+  }
+
+  public void removeShard(SealableShard shard) {
+    int shardNumber = shard.getReplica().getGroupId();
+    shards.remove(shardNumber);
+    subscribers.forEach(subscriber -> subscriber.reportedEpochs.remove(shardNumber));
+  }
 
   /** Reports that {@code shard} has applied a seal or that its leadership has changed. */
-  public void onShardChange(SealableShard shard) {}
+  public void onShardChange(SealableShard shard) {
+    HostedShard hosted = shards.get(shard.getReplica().getGroupId());
+    if (hosted != null) {
+      subscribers.forEach(subscriber -> subscriber.reportSeals(shard));
+      hosted.pacer().proposeSealIfDue();
+    }
+  }
+
+  private static List<Endpoint.Service> listPeers(
+      ClusterConfig config, NodeConfig node, int loopIndex) {
+    Set<Endpoint.Service> peers = new LinkedHashSet<>();
+    for (int shard : config.getGroupIds(node.id(), loopIndex)) {
+      for (int nodeId : config.getReplicaNodeIds(shard)) {
+        if (nodeId != node.id()) {
+          peers.add(config.getEndpoint(nodeId, shard, ServiceId.SETTLEMENT));
+        }
+      }
+    }
+    return List.copyOf(peers);
+  }
+
+  private ConnectionHandler acceptConnection(Connection connection) {
+    return ledgerNodeIds.contains(connection.getPeerNodeId())
+        ? new LedgerSession(connection)
+        : relay.addSubscriber(connection);
+  }
+
+  private void onCut(Cut cut) {
+    shards.values().forEach(hosted -> hosted.pacer().onCut(cut));
+  }
+
+  private void onTimer() {
+    relay.onTimer();
+    shards.values().forEach(hosted -> hosted.pacer().proposeSealIfDue());
+  }
+
+  private record HostedShard(SealableShard shard, SealPacer pacer) {}
+
+  /** A connection from a ledger node, which is silent unless that node leads. */
+  private final class LedgerSession implements ConnectionHandler {
+    private final Connection connection;
+    private final Map<Integer, Long> reportedEpochs = new HashMap<>();
+
+    LedgerSession(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteReader frame) {
+      SettlementMessage message = SettlementMessage.readFrom(frame);
+      switch (message) {
+        case Cut cut -> handleCut(cut);
+        case DeltaRequest request -> handleDeltaRequest(request);
+        default -> throw message.createUnexpectedException();
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed, String reason) {
+      subscribers.remove(this);
+    }
+
+    private void handleCut(Cut cut) {
+      if (!subscribers.contains(this)) {
+        subscribers.add(this);
+        shards.values().forEach(hosted -> reportSeals(hosted.shard()));
+      }
+      new CutAcknowledgement().send(connection);
+      relay.onDirectCut(cut);
+    }
+
+    private void handleDeltaRequest(DeltaRequest request) {
+      HostedShard hosted = shards.get(request.shard());
+      ShardDelta delta =
+          hosted == null ? null : hosted.shard().getEpochs().findDelta(request.epoch());
+      if (delta != null) {
+        exporter.exportDelta(request.shard(), delta, connection);
+      }
+    }
+
+    private void reportSeals(SealableShard shard) {
+      int shardNumber = shard.getReplica().getGroupId();
+      ShardEpochs epochs = shard.getEpochs();
+      long reportedEpoch = reportedEpochs.getOrDefault(shardNumber, -1L);
+      if (epochs.getSealedEpoch() > reportedEpoch) {
+        reportedEpochs.put(shardNumber, epochs.getSealedEpoch());
+        long settledEpoch = epochs.getSettledEpoch();
+        SealHistory history = epochs.getHistoryFrom(Math.max(reportedEpoch, settledEpoch));
+        new SealReport(shardNumber, settledEpoch, history).send(connection);
+      }
+    }
+  }
 }

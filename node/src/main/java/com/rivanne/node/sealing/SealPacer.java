@@ -1,0 +1,106 @@
+package com.rivanne.node.sealing;
+
+import com.rivanne.settlement.DivergenceException;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.node.sealing.SettlementMessage.Cut;
+
+/**
+ * Decides when one shard's leader proposes a seal, and through which epoch. Owned by the shard's
+ * event loop.
+ *
+ * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
+ * last cut plus the epoch durations since. Counting from the shard's own seals instead would let
+ * shards push each other ahead through causal cuts.
+ */
+final class SealPacer {
+  static final long GRACE_PERIOD_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
+
+  private final SealableShard shard;
+  private final EventLoop loop;
+  private boolean hasOrigin;
+  private long originEpoch;
+  private long originTimeNs;
+  private long ledgerSettledEpoch;
+  private long proposedTerm;
+  private long proposedThroughEpoch;
+  private long proposedSettledEpoch;
+  private boolean checkingRollback;
+
+  SealPacer(SealableShard shard, EventLoop loop) {
+    this.shard = shard;
+    this.loop = loop;
+  }
+
+  void onCut(Cut cut) {
+    setOrigin(cut.throughEpoch());
+    ledgerSettledEpoch = Math.max(ledgerSettledEpoch, cut.settledEpoch());
+    proposeSealIfDue();
+  }
+
+  void proposeSealIfDue() {
+    Replica replica = shard.getReplica();
+    ShardEpochs epochs = shard.getEpochs();
+    if (!replica.isLeader()) {
+      return;
+    }
+    if (ledgerSettledEpoch > epochs.getSealedEpoch()) {
+      checkRollback(ledgerSettledEpoch);
+      return;
+    }
+    if (!hasOrigin) {
+      // The window must also close on a shard that has never heard from the ledger since it started.
+      setOrigin(epochs.getSealedEpoch());
+    }
+    if (proposedTerm != replica.getTerm()) {
+      proposedTerm = replica.getTerm();
+      proposedThroughEpoch = 0;
+      proposedSettledEpoch = 0;
+    }
+    long settledEpoch = Math.max(ledgerSettledEpoch, epochs.getSettledEpoch());
+    long throughEpoch = Math.min(getTargetEpoch(), settledEpoch + ShardEpochs.MAX_LAG_EPOCHS);
+    boolean due =
+        throughEpoch > Math.max(proposedThroughEpoch, epochs.getSealedEpoch())
+            || settledEpoch > Math.max(proposedSettledEpoch, epochs.getSettledEpoch());
+    if (due && shard.proposeSeal(throughEpoch, settledEpoch)) {
+      proposedThroughEpoch = Math.max(proposedThroughEpoch, throughEpoch);
+      proposedSettledEpoch = settledEpoch;
+    }
+  }
+
+  private void setOrigin(long epoch) {
+    hasOrigin = true;
+    originEpoch = epoch;
+    originTimeNs = loop.getTimeNs();
+  }
+
+  private long getTargetEpoch() {
+    long elapsedNs = loop.getTimeNs() - originTimeNs;
+    return elapsedNs < GRACE_PERIOD_NS
+        ? originEpoch
+        : originEpoch + elapsedNs / ShardEpochs.EPOCH_DURATION_NS;
+  }
+
+  /**
+   * The ledger has settled an epoch that this replica has not sealed. That is normal for a deposed
+   * leader or one that applies slowly, so only a linearizable read can prove a loss.
+   */
+  private void checkRollback(long settledEpoch) {
+    if (checkingRollback) {
+      return;
+    }
+    checkingRollback = true;
+    Replica replica = shard.getReplica();
+    replica.confirmRead(
+        confirmed -> {
+          checkingRollback = false;
+          long sealedEpoch = shard.getEpochs().getSealedEpoch();
+          if (confirmed && sealedEpoch < settledEpoch) {
+            throw new DivergenceException(
+                "shard %d has lost committed state: it has sealed epoch %d, but epoch %d is settled"
+                    .formatted(replica.getGroupId(), sealedEpoch, settledEpoch));
+          }
+        });
+  }
+}

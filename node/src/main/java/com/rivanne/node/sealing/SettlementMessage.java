@@ -1,0 +1,125 @@
+package com.rivanne.node.sealing;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.transport.Connection;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.settlement.SealHistory;
+import com.rivanne.cluster.ServiceId;
+/** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
+public sealed interface SettlementMessage {
+  int VERSION = 1;
+
+  /** A connection with more unsent bytes has a peer that stopped reading, and is closed. */
+  long MAX_QUEUED_BYTES = 256L << 20;
+
+  /** Writes the type byte and the fields. */
+  void writeTo(ByteWriter writer);
+
+  default void send(Connection connection) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      connection.close();
+      return;
+    }
+    ByteWriter frame = connection.beginFrame();
+    frame.writeByte(VERSION);
+    writeTo(frame);
+    connection.endFrame();
+  }
+
+  static SettlementMessage readFrom(ByteReader frame) {
+    int version = frame.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "settlement protocol version is " + version + ", expected " + VERSION);
+    }
+    int type = frame.readByte();
+    return switch (type) {
+      case Cut.TYPE -> new Cut(frame.readVarLong(), frame.readVarLong());
+      case CutAcknowledgement.TYPE -> new CutAcknowledgement();
+      case SealReport.TYPE ->
+          new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
+      case DeltaRequest.TYPE -> new DeltaRequest(frame.readVarInt(), frame.readVarLong());
+      case DeltaPart.TYPE ->
+          new DeltaPart(
+              frame.readVarInt(), frame.readVarLong(), frame.readBoolean(), frame.readByteArray());
+      default -> throw new MalformedDataException("unknown settlement message type " + type);
+    };
+  }
+
+  /** Returns the exception for a message that arrived at the wrong end of a connection. */
+  default MalformedDataException createUnexpectedException() {
+    return new MalformedDataException("unexpected " + getClass().getSimpleName() + " message");
+  }
+
+  /**
+   * Tells shards to seal through {@code throughEpoch}. The first cut on a connection from a ledger
+   * node also subscribes it to seal reports.
+   *
+   * @param settledEpoch an epoch that the ledger has committed
+   */
+  record Cut(long throughEpoch, long settledEpoch) implements SettlementMessage {
+    private static final int TYPE = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(throughEpoch);
+      writer.writeVarLong(settledEpoch);
+    }
+  }
+
+  /** Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal. */
+  record CutAcknowledgement() implements SettlementMessage {
+    private static final int TYPE = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+    }
+  }
+
+  /**
+   * The seals that a replica has applied since its last report on this connection.
+   *
+   * @param settledEpoch the replica has discarded its deltas through this epoch
+   */
+  record SealReport(int shard, long settledEpoch, SealHistory history)
+      implements SettlementMessage {
+    private static final int TYPE = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(shard);
+      writer.writeVarLong(settledEpoch);
+      history.writeTo(writer);
+    }
+  }
+
+  /** Asks for the netted rows of a reported delta. A replica that cannot serve it stays silent. */
+  record DeltaRequest(int shard, long epoch) implements SettlementMessage {
+    private static final int TYPE = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(shard);
+      writer.writeVarLong(epoch);
+    }
+  }
+
+  /** The next bytes of a delta's rows. The parts of one delta are consecutive frames. */
+  record DeltaPart(int shard, long epoch, boolean last, byte[] bytes) implements SettlementMessage {
+    private static final int TYPE = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(shard);
+      writer.writeVarLong(epoch);
+      writer.writeBoolean(last);
+      writer.writeByteArray(bytes);
+    }
+  }
+}

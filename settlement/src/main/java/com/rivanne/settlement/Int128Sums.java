@@ -1,0 +1,35 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ledger.Int128;
+import java.util.Arrays;
+
+/** Signed 128-bit sums in an array that grows to the highest index in use. */
+final class Int128Sums {
+  // The halves of a sum are adjacent, so an addition touches one cache line.
+  private long[] halves = new long[0];
+
+  /** Returns a bound on the indexes in use. Every sum at or above it is zero. */
+  int getCapacity() {
+    return halves.length / 2;
+  }
+
+  long getHigh(int index) {
+    return halves[2 * index];
+  }
+
+  long getLow(int index) {
+    return halves[2 * index + 1];
+  }
+
+  boolean isZero(int index) {
+    return (getHigh(index) | getLow(index)) == 0;
+  }
+
+  void addValue(int index, long high, long low) {
+    if (index >= getCapacity()) {
+      halves = Arrays.copyOf(halves, Math.max(2 * (index + 1), 2 * halves.length));
+    }
+    halves[2 * index] = Int128.addHigh(getHigh(index), getLow(index), high, low);
+    halves[2 * index + 1] += low;
+  }
+}

@@ -1,0 +1,155 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.cluster.ledger.EpochHash;
+import com.rivanne.cluster.ledger.EpochSummary;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of the settlement ledger, without I/O. Owned by the ledger's event loop;
+ * changed only by log entries.
+ *
+ * <p>Every replica checks each epoch itself and applies all of it or nothing. So a leader with a
+ * faulty accumulator can delay settlement, but cannot commit an epoch that skips or repeats a fill
+ * range, or whose rows differ from the shards' digests.
+ */
+public final class Ledger {
+  private static final int SNAPSHOT_VERSION = 1;
+
+  private final Consumer<SettledEpoch> epochConsumer;
+  private final NavigableMap<Integer, FillTotals> totalsByShard = new TreeMap<>();
+  private long settledEpoch;
+  private EpochHash hash = EpochHash.INITIAL;
+  private StagedEpoch staged = new StagedEpoch(0, 0);
+
+  /** Creates an empty ledger that passes each epoch with fills to {@code epochConsumer}. */
+  public Ledger(Consumer<SettledEpoch> epochConsumer) {
+    this.epochConsumer = epochConsumer;
+  }
+
+  public long getSettledEpoch() {
+    return settledEpoch;
+  }
+
+  /** Returns the hash of the last settled epoch with fills. */
+  public EpochHash getHash() {
+    return hash;
+  }
+
+  /** Returns the totals of the settled fills of {@code shard}. */
+  public FillTotals getFillTotals(int shard) {
+    return totalsByShard.getOrDefault(shard, FillTotals.NONE);
+  }
+
+  /**
+   * Applies an entry that was proposed in {@code term}.
+   *
+   * @return null, or the check that a closing record failed; its chunks are then discarded
+   */
+  public @Nullable String applyEntry(long term, LedgerEntry entry) {
+    return switch (entry) {
+      case LedgerEntry.Chunk chunk -> {
+        staged = getStagedEpoch(term, chunk.epoch());
+        staged.addChunk(chunk.rows());
+        yield null;
+      }
+      case LedgerEntry.Close close -> closeEpoch(getStagedEpoch(term, close.epoch()), close);
+    };
+  }
+
+  /** Copies the state, and returns a function that encodes the copy on any thread. */
+  public Consumer<ByteWriter> captureSnapshot() {
+    ByteWriter header = new ByteWriter();
+    header.writeByte(SNAPSHOT_VERSION);
+    header.writeVarLong(settledEpoch);
+    hash.writeTo(header);
+    header.writeVarInt(totalsByShard.size());
+    totalsByShard.forEach(
+        (shard, totals) -> {
+          header.writeVarInt(shard);
+          totals.writeTo(header);
+        });
+    header.writeVarLong(staged.getTerm());
+    header.writeVarLong(staged.getEpoch());
+    List<byte[]> stagedChunks = staged.getChunks();
+    return writer -> {
+      writer.writeBytes(header);
+      ListCodec.writeList(writer, stagedChunks, (rows, target) -> target.writeByteArray(rows));
+    };
+  }
+
+  /** Restores the output of {@link #captureSnapshot}. */
+  public static Ledger readFrom(ByteReader reader, Consumer<SettledEpoch> epochConsumer) {
+    int version = reader.readByte();
+    if (version != SNAPSHOT_VERSION) {
+      throw new MalformedDataException(
+          "ledger snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
+    }
+    Ledger ledger = new Ledger(epochConsumer);
+    ledger.settledEpoch = reader.readVarLong();
+    ledger.hash = EpochHash.readFrom(reader);
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      ledger.totalsByShard.put(reader.readVarInt(), FillTotals.readFrom(reader));
+    }
+    ledger.staged = new StagedEpoch(reader.readVarLong(), reader.readVarLong());
+    ListCodec.readList(reader, ByteReader::readByteArray).forEach(ledger.staged::addChunk);
+    return ledger;
+  }
+
+  /** Chunks of another term belong to a deposed leader's unfinished epoch, and are dropped. */
+  private StagedEpoch getStagedEpoch(long term, long epoch) {
+    return staged.getTerm() == term && staged.getEpoch() == epoch
+        ? staged
+        : new StagedEpoch(term, epoch);
+  }
+
+  private @Nullable String closeEpoch(StagedEpoch rows, LedgerEntry.Close close) {
+    staged = new StagedEpoch(0, 0);
+    String violation = findDiscontinuity(close);
+    if (violation == null) {
+      violation = rows.findViolation(close);
+    }
+    if (violation != null) {
+      return "epoch " + close.epoch() + " was refused: " + violation;
+    }
+    settledEpoch = close.epoch();
+    if (!close.fillRanges().isEmpty()) {
+      for (FillRange range : close.fillRanges()) {
+        FillTotals totals = getFillTotals(range.shard());
+        totalsByShard.put(range.shard(), totals.addFills(range.fillCount(), range.digest()));
+      }
+      hash = rows.computeHash(hash, close.fillRanges());
+      EpochSummary summary = new EpochSummary(hash, close.fillRanges());
+      epochConsumer.accept(new SettledEpoch(settledEpoch, rows.getChunks(), summary));
+    }
+    return null;
+  }
+
+  private @Nullable String findDiscontinuity(LedgerEntry.Close close) {
+    if (close.previousEpoch() != settledEpoch || close.epoch() <= settledEpoch) {
+      return "it follows epoch %d, but the settled epoch is %d"
+          .formatted(close.previousEpoch(), settledEpoch);
+    }
+    int previousShard = -1;
+    for (FillRange range : close.fillRanges()) {
+      if (range.shard() <= previousShard) {
+        return "shard " + range.shard() + " follows shard " + previousShard;
+      }
+      previousShard = range.shard();
+      long expectedFillNumber = getFillTotals(range.shard()).fillCount() + 1;
+      if (range.firstFillNumber() != expectedFillNumber) {
+        return "shard %d starts at fill %d, expected %d"
+            .formatted(range.shard(), range.firstFillNumber(), expectedFillNumber);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,75 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import java.util.List;
+
+/** An entry of the ledger's log. An epoch takes zero or more chunks and then a closing record. */
+public sealed interface LedgerEntry {
+  int VERSION = 1;
+
+  /** Writes the type byte and the fields. */
+  void writeTo(ByteWriter writer);
+
+  default byte[] toPayload() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(VERSION);
+    writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  static LedgerEntry fromPayload(byte[] payload) {
+    ByteReader reader = new ByteReader(payload);
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "ledger entry version is " + version + ", expected " + VERSION);
+    }
+    int type = reader.readByte();
+    return switch (type) {
+      case Chunk.TYPE -> new Chunk(reader.readVarLong(), reader.readByteArray());
+      case Close.TYPE ->
+          new Close(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              ListCodec.readList(reader, FillRange::readFrom));
+      default -> throw new MalformedDataException("unknown ledger entry type " + type);
+    };
+  }
+
+  /** The rows of the next firms of {@code epoch}, which take effect only with its {@link Close}. */
+  record Chunk(long epoch, byte[] rows) implements LedgerEntry {
+    private static final int TYPE = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(epoch);
+      writer.writeByteArray(rows);
+    }
+  }
+
+  /**
+   * Settles all epochs after {@code previousEpoch} through {@code epoch}. Only the last of them can
+   * have fills.
+   *
+   * @param fillRanges one for each shard with fills, by shard
+   */
+  record Close(long previousEpoch, long epoch, int chunkCount, List<FillRange> fillRanges)
+      implements LedgerEntry {
+    private static final int TYPE = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(previousEpoch);
+      writer.writeVarLong(epoch);
+      writer.writeVarInt(chunkCount);
+      ListCodec.writeList(writer, fillRanges, FillRange::writeTo);
+    }
+  }
+}

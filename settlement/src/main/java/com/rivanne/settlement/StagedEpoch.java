@@ -1,0 +1,120 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.cluster.ledger.EpochHash;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks that one leader has committed for an epoch that is not closed yet. Each chunk is
+ * summed and hashed when it is added, so closing a large epoch does not stall the event loop.
+ */
+final class StagedEpoch {
+  private static final int MAX_INSTRUMENT_ID = 0xFFFF;
+
+  private final long term;
+  private final long epoch;
+  private final List<byte[]> chunks = new ArrayList<>();
+  private final Int128Sums sumsByAsset = new Int128Sums();
+  private final MessageDigest rowsHash = createSha256();
+  private long digest;
+  private int lastFirm;
+  private @Nullable String encodingError;
+
+  StagedEpoch(long term, long epoch) {
+    this.term = term;
+    this.epoch = epoch;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  List<byte[]> getChunks() {
+    return List.copyOf(chunks);
+  }
+
+  void addChunk(byte[] rows) {
+    chunks.add(rows);
+    rowsHash.update(rows);
+    try {
+      sumRows(rows);
+    } catch (MalformedDataException exception) {
+      encodingError = "chunk " + (chunks.size() - 1) + " is malformed: " + exception.getMessage();
+    }
+  }
+
+  /** Returns why the chunks are not the rows that {@code close} describes, or null if they are. */
+  @Nullable String findViolation(LedgerEntry.Close close) {
+    if (encodingError != null) {
+      return encodingError;
+    }
+    if (chunks.size() != close.chunkCount()) {
+      return chunks.size() + " chunks are staged, expected " + close.chunkCount();
+    }
+    for (int index = 0; index < sumsByAsset.getCapacity(); index++) {
+      if (!sumsByAsset.isZero(index)) {
+        int asset = index + NetsReader.CASH;
+        return (asset == NetsReader.CASH ? "cash" : "instrument " + asset)
+            + " does not sum to zero";
+      }
+    }
+    long expectedDigest = close.fillRanges().stream().mapToLong(FillRange::digest).sum();
+    return digest == expectedDigest
+        ? null
+        : "the rows have digest " + digest + ", but the fills have digest " + expectedDigest;
+  }
+
+  /** Returns the epoch's link in the hash chain. Call once, after the last chunk. */
+  EpochHash computeHash(EpochHash previousHash, List<FillRange> fillRanges) {
+    ByteWriter input = new ByteWriter();
+    previousHash.writeTo(input);
+    input.writeLong(epoch);
+    input.writeBytes(rowsHash.digest());
+    ListCodec.writeList(input, fillRanges, FillRange::writeTo);
+    return EpochHash.readFrom(new ByteReader(createSha256().digest(input.toByteArray())));
+  }
+
+  private void sumRows(byte[] rows) {
+    if (rows.length == 0) {
+      throw new MalformedDataException("it has no rows");
+    }
+    NetsReader reader = new NetsReader().wrap(rows);
+    while (reader.nextFirm()) {
+      int firm = reader.getFirm();
+      if (firm <= lastFirm) {
+        throw new MalformedDataException("firm " + firm + " follows firm " + lastFirm);
+      }
+      lastFirm = firm;
+      while (reader.nextRow()) {
+        int asset = reader.getAsset();
+        if (asset > MAX_INSTRUMENT_ID) {
+          throw new MalformedDataException("instrument " + asset + " exceeds " + MAX_INSTRUMENT_ID);
+        }
+        sumsByAsset.addValue(
+            asset - NetsReader.CASH, reader.getChangeHigh(), reader.getChangeLow());
+        digest += NetsDigest.digestRow(firm, asset, reader.getChangeLow());
+      }
+    }
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("every Java platform must provide SHA-256", exception);
+    }
+  }
+}
