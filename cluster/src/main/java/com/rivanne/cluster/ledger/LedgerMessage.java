@@ -1,0 +1,42 @@
+package com.rivanne.cluster.ledger;
+
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Connection;
+
+/** One frame of {@link ServiceId#LEDGER}: a version byte, a type byte and the message's fields. */
+public sealed interface LedgerMessage
+    permits NetsRequest, NetsPage, SettledEpochRequest, SettledEpochResponse {
+  int VERSION = 1;
+
+  /** Returns the number that the caller chose for its request, which the response repeats. */
+  long requestId();
+
+  /** Writes the type byte and the fields. */
+  void writeTo(ByteWriter writer);
+
+  default void send(Connection connection) {
+    ByteWriter frame = connection.beginFrame();
+    frame.writeByte(VERSION);
+    writeTo(frame);
+    connection.endFrame();
+  }
+
+  static LedgerMessage readFrom(ByteReader frame) {
+    int version = frame.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "ledger protocol version is " + version + ", expected " + VERSION);
+    }
+    int type = frame.readByte();
+    return switch (type) {
+      case NetsRequest.TYPE -> NetsRequest.readFields(frame);
+      case NetsPage.TYPE -> NetsPage.readFields(frame);
+      case SettledEpochRequest.TYPE -> SettledEpochRequest.readFields(frame);
+      case SettledEpochResponse.TYPE -> SettledEpochResponse.readFields(frame);
+      default -> throw new MalformedDataException("unknown ledger message type " + type);
+    };
+  }
+}
