@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
@@ -12,6 +13,12 @@ public record FillTotals(long fillCount, long digest) {
 
   public FillTotals addFills(long addedFillCount, long addedDigest) {
     return new FillTotals(fillCount + addedFillCount, digest + addedDigest);
+  }
+
+  /** Returns the fills that lead from these totals to {@code later}. */
+  FillRange getRangeTo(int shard, FillTotals later) {
+    int addedFillCount = Math.toIntExact(later.fillCount - fillCount);
+    return new FillRange(shard, fillCount + 1, addedFillCount, later.digest - digest);
   }
 
   public void writeTo(ByteWriter writer) {

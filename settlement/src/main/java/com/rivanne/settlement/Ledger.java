@@ -1,12 +1,12 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.ListCodec;
 import com.rivanne.cluster.ledger.EpochHash;
 import com.rivanne.cluster.ledger.EpochSummary;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -88,11 +88,7 @@ public final class Ledger {
 
   /** Restores the output of {@link #captureSnapshot}. */
   public static Ledger readFrom(ByteReader reader, Consumer<SettledEpoch> epochConsumer) {
-    int version = reader.readByte();
-    if (version != SNAPSHOT_VERSION) {
-      throw new MalformedDataException(
-          "ledger snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
-    }
+    FormatVersions.checkVersion(reader, SNAPSHOT_VERSION, "ledger snapshot");
     Ledger ledger = new Ledger(epochConsumer);
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);

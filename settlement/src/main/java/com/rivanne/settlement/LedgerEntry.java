@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.ListCodec;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
@@ -23,11 +24,7 @@ public sealed interface LedgerEntry {
 
   static LedgerEntry fromPayload(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    int version = reader.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "ledger entry version is " + version + ", expected " + VERSION);
-    }
+    FormatVersions.checkVersion(reader, VERSION, "ledger entry");
     int type = reader.readByte();
     return switch (type) {
       case Chunk.TYPE -> new Chunk(reader.readVarLong(), reader.readByteArray());

@@ -1,9 +1,9 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.ListCodec;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -124,11 +124,7 @@ public final class ShardEpochs {
 
   /** Restores the output of {@link Snapshot#writeTo}. */
   public static ShardEpochs readFrom(ByteReader reader) {
-    int version = reader.readByte();
-    if (version != SNAPSHOT_VERSION) {
-      throw new MalformedDataException(
-          "shard epoch snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
-    }
+    FormatVersions.checkVersion(reader, SNAPSHOT_VERSION, "shard epoch snapshot");
     ShardEpochs epochs = new ShardEpochs();
     epochs.settledEpoch = reader.readVarLong();
     epochs.sealedTotals = FillTotals.readFrom(reader);

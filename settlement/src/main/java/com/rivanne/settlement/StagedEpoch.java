@@ -94,8 +94,8 @@ final class StagedEpoch {
     NetsReader reader = new NetsReader().wrap(rows);
     while (reader.nextFirm()) {
       int firm = reader.getFirm();
-      if (firm <= lastFirm) {
-        throw new MalformedDataException("firm " + firm + " follows firm " + lastFirm);
+      if (firm <= lastFirm || firm > EpochStore.MAX_FIRM) {
+        throw new MalformedDataException("firm " + firm + " cannot follow firm " + lastFirm);
       }
       lastFirm = firm;
       while (reader.nextRow()) {

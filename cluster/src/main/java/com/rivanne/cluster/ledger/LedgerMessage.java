@@ -1,5 +1,6 @@
 package com.rivanne.cluster.ledger;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -25,11 +26,7 @@ public sealed interface LedgerMessage
   }
 
   static LedgerMessage readFrom(ByteReader frame) {
-    int version = frame.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "ledger protocol version is " + version + ", expected " + VERSION);
-    }
+    FormatVersions.checkVersion(frame, VERSION, "ledger protocol");
     int type = frame.readByte();
     return switch (type) {
       case NetsRequest.TYPE -> NetsRequest.readFields(frame);

@@ -2,6 +2,7 @@ package com.rivanne.cluster.ledger;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
 
 /**
  * A position in the settled nets, which are ordered by epoch and then by firm. It lies just before
@@ -18,12 +19,16 @@ public record NetsPosition(long epoch, int firm) implements Comparable<NetsPosit
     return order != 0 ? order : Integer.compare(firm, other.firm);
   }
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeVarLong(epoch);
     writer.writeVarInt(firm);
   }
 
-  static NetsPosition readFrom(ByteReader reader) {
-    return new NetsPosition(reader.readVarLong(), reader.readVarInt());
+  public static NetsPosition readFrom(ByteReader reader) {
+    long epoch = reader.readVarLong();
+    if (epoch < 0) {
+      throw new MalformedDataException("epoch " + epoch + " is negative");
+    }
+    return new NetsPosition(epoch, reader.readVarInt());
   }
 }

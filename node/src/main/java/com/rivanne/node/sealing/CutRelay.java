@@ -1,16 +1,16 @@
 package com.rivanne.node.sealing;
 
-import java.util.ArrayList;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
-import java.util.function.Consumer;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
-import java.util.List;
 import com.rivanne.transport.ReconnectingLink;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import com.rivanne.node.sealing.SettlementMessage.Cut;
+import java.util.function.Consumer;
 
 /**
  * Passes cuts between the matching loops that share a shard, so that a shard leader cut off from

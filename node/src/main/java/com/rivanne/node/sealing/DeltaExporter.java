@@ -1,12 +1,12 @@
 package com.rivanne.node.sealing;
 
-import java.util.Arrays;
-import com.rivanne.transport.Connection;
-import com.rivanne.settlement.DeltaNetter;
-import com.rivanne.transport.EventLoop;
-import java.util.concurrent.Executor;
-import com.rivanne.settlement.ShardDelta;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.settlement.DeltaNetter;
+import com.rivanne.settlement.ShardDelta;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
 
 /** Nets requested deltas on a worker and sends their rows. Owned by its event loop. */
 final class DeltaExporter {

@@ -1,10 +1,10 @@
 package com.rivanne.node.sealing;
 
-import com.rivanne.settlement.DivergenceException;
-import com.rivanne.transport.EventLoop;
-import com.rivanne.replication.Replica;
-import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.DivergenceException;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.transport.EventLoop;
 
 /**
  * Decides when one shard's leader proposes a seal, and through which epoch. Owned by the shard's
@@ -50,7 +50,8 @@ final class SealPacer {
       return;
     }
     if (!hasOrigin) {
-      // The window must also close on a shard that has never heard from the ledger since it started.
+      // The window must also close on a shard that has never heard from the ledger since it
+      // started.
       setOrigin(epochs.getSealedEpoch());
     }
     if (proposedTerm != replica.getTerm()) {

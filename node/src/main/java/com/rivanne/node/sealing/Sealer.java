@@ -1,29 +1,29 @@
 package com.rivanne.node.sealing;
 
-import java.util.ArrayList;
-import com.rivanne.codec.ByteReader;
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
-import com.rivanne.transport.Endpoint;
-import com.rivanne.transport.EventLoop;
-import java.util.HashMap;
-import com.rivanne.transport.Host;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.settlement.SealHistory;
 import com.rivanne.cluster.ServiceId;
-import java.util.Set;
-import com.rivanne.settlement.ShardDelta;
-import com.rivanne.settlement.ShardEpochs;
-import java.util.TreeMap;
-import com.rivanne.transport.WorkerKind;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
+import com.rivanne.settlement.SealHistory;
+import com.rivanne.settlement.ShardDelta;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Seals the epochs of the shards on one event loop, and exports their deltas to the ledger. Serves

@@ -1,11 +1,13 @@
 package com.rivanne.node.sealing;
 
+import com.rivanne.cluster.FormatVersions;
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.transport.Connection;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.settlement.SealHistory;
-import com.rivanne.cluster.ServiceId;
+import com.rivanne.transport.Connection;
+
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
   int VERSION = 1;
@@ -28,11 +30,7 @@ public sealed interface SettlementMessage {
   }
 
   static SettlementMessage readFrom(ByteReader frame) {
-    int version = frame.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "settlement protocol version is " + version + ", expected " + VERSION);
-    }
+    FormatVersions.checkVersion(frame, VERSION, "settlement protocol");
     int type = frame.readByte();
     return switch (type) {
       case Cut.TYPE -> new Cut(frame.readVarLong(), frame.readVarLong());

@@ -1,0 +1,79 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.EpochAccumulator;
+import com.rivanne.settlement.LedgerEntry;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/**
+ * Turns complete epochs into log entries on the netting worker, and proposes the entries in order
+ * without waiting for earlier ones to commit. Owned by the ledger's event loop for one term.
+ */
+final class EpochProposer {
+  private final Replica replica;
+  private final EventLoop loop;
+  private final Executor nettingWorker;
+  private final int chunkBytes;
+  private final long term;
+  private final Queue<byte[]> payloads = new ArrayDeque<>();
+  private long closedEpoch;
+  private boolean stopped;
+
+  EpochProposer(LedgerContext context, Replica replica, long settledEpoch) {
+    this.replica = replica;
+    this.loop = context.loop();
+    this.nettingWorker = context.nettingWorker();
+    this.chunkBytes = context.config().chunkBytes();
+    this.term = replica.getTerm();
+    this.closedEpoch = settledEpoch;
+  }
+
+  /** Returns the last epoch that was passed to {@link #closeThrough} or settled before the term. */
+  long getClosedEpoch() {
+    return closedEpoch;
+  }
+
+  /**
+   * Closes {@code epoch} and the epochs without fills before it.
+   *
+   * @param accumulator belongs to the netting worker, on which all its deltas are already queued
+   */
+  void closeThrough(long epoch, List<FillRange> fillRanges, EpochAccumulator accumulator) {
+    long previousEpoch = closedEpoch;
+    closedEpoch = epoch;
+    nettingWorker.execute(
+        () -> {
+          List<byte[]> entries = new ArrayList<>();
+          for (byte[] rows : accumulator.buildChunks(chunkBytes)) {
+            entries.add(new LedgerEntry.Chunk(epoch, rows).toPayload());
+          }
+          entries.add(
+              new LedgerEntry.Close(previousEpoch, epoch, entries.size(), fillRanges).toPayload());
+          loop.execute(
+              () -> {
+                payloads.addAll(entries);
+                proposeEntries();
+              });
+        });
+  }
+
+  /** Proposes queued entries. Some stay queued during a handover, which may fail. */
+  void proposeEntries() {
+    while (!stopped
+        && replica.getTerm() == term
+        && !payloads.isEmpty()
+        && replica.propose(payloads.element()) != Replica.NOT_PROPOSED) {
+      payloads.remove();
+    }
+  }
+
+  void stopProposing() {
+    stopped = true;
+  }
+}

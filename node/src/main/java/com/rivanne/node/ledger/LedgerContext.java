@@ -1,0 +1,13 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.settlement.LedgerConfig;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.Executor;
+
+/**
+ * The parts of a ledger node that outlive its state machines and terms.
+ *
+ * @param nettingWorker folds deltas and builds chunks, so that the loop is free for Raft
+ */
+record LedgerContext(
+    EventLoop loop, Executor nettingWorker, MatchingLinks links, LedgerConfig config) {}

@@ -1,0 +1,160 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.node.sealing.SettlementMessage.Cut;
+import com.rivanne.node.sealing.SettlementMessage.SealReport;
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.DivergenceException;
+import com.rivanne.settlement.Ledger;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives settlement during one term as the ledger's leader: announces cuts, collects deltas and
+ * proposes epochs. Owned by the ledger's event loop.
+ */
+final class LedgerLeader implements MatchingLink.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerLeader.class);
+  private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EventLoop loop;
+  private final MatchingLinks links;
+  private final Replica replica;
+  private final Ledger ledger;
+  private final long term;
+  private final EpochProposer proposer;
+  private final DeltaCollector collector;
+  private final DeferredTask advanceTask;
+  private long cutEpoch;
+  private long nextCutAtNs;
+  private long handoverAtNs;
+  private boolean checkingRollback;
+  private boolean stopped;
+
+  /** Every entry of earlier terms must have been applied to {@code ledger}. */
+  LedgerLeader(LedgerContext context, Replica replica, Ledger ledger) {
+    this.loop = context.loop();
+    this.links = context.links();
+    this.replica = replica;
+    this.ledger = ledger;
+    term = replica.getTerm();
+    proposer = new EpochProposer(context, replica, ledger.getSettledEpoch());
+    collector = new DeltaCollector(context, ledger, proposer);
+    advanceTask = new DeferredTask(loop, this::advanceSettlement);
+    cutEpoch = ledger.getSettledEpoch();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void startLeading() {
+    links.getAllLinks().forEach(link -> link.attachListener(this));
+    nextCutAtNs = loop.getTimeNs();
+    handoverAtNs = nextCutAtNs + HANDOVER_TIMEOUT_NS;
+    announceCut();
+  }
+
+  void stopLeading() {
+    stopped = true;
+    proposer.stopProposing();
+    links.getAllLinks().forEach(MatchingLink::detachListener);
+  }
+
+  void onEpochSettled() {
+    handoverAtNs = loop.getTimeNs() + HANDOVER_TIMEOUT_NS;
+    collector.discardThrough(ledger.getSettledEpoch());
+    advanceTask.requestRun();
+  }
+
+  @Override
+  public void onLinkOpen(MatchingLink link) {
+    sendCut(link);
+  }
+
+  @Override
+  public void onSealReport(SealReport report) {
+    if (report.shard() >= links.getShardCount()) {
+      throw new MalformedDataException("seal report of unknown shard " + report.shard());
+    }
+    if (report.settledEpoch() > ledger.getSettledEpoch()) {
+      checkRollback(report);
+      return;
+    }
+    // Shards that sealed at their own pace are ahead; the numbering continues from the highest.
+    cutEpoch = Math.max(cutEpoch, report.history().getSealedEpoch());
+    collector.addReport(report.shard(), report.history());
+    advanceTask.requestRun();
+  }
+
+  @Override
+  public void onDeltaRows(int shard, long epoch, byte[] rows) {
+    collector.addRows(shard, epoch, rows);
+    advanceTask.requestRun();
+  }
+
+  private void announceCut() {
+    if (stopped) {
+      return;
+    }
+    // Numbering pauses at the cap. Running on through an outage would refill the shards' windows
+    // with empty epochs as fast as settlement drains them.
+    cutEpoch = Math.min(cutEpoch + 1, ledger.getSettledEpoch() + ShardEpochs.MAX_LAG_EPOCHS);
+    for (MatchingLink link : links.getAllLinks()) {
+      link.reconnectIfSilent();
+      sendCut(link);
+    }
+    advanceTask.requestRun();
+    handOverIfCutOff();
+    // Deadlines keep the timer's lateness from adding up. Missed cuts are not made up.
+    long nowNs = loop.getTimeNs();
+    long missedCutCount = Math.max(0, nowNs - nextCutAtNs) / ShardEpochs.EPOCH_DURATION_NS;
+    nextCutAtNs += (missedCutCount + 1) * ShardEpochs.EPOCH_DURATION_NS;
+    loop.schedule(nextCutAtNs - nowNs, this::announceCut);
+  }
+
+  private void sendCut(MatchingLink link) {
+    link.sendMessage(new Cut(cutEpoch, ledger.getSettledEpoch()));
+  }
+
+  private void advanceSettlement() {
+    if (!stopped) {
+      collector.requestDeltas();
+      collector.closeCompleteEpochs();
+      proposer.proposeEntries();
+    }
+  }
+
+  /** A dead shard looks like an unreachable one, and a needless handover then delays nothing. */
+  private void handOverIfCutOff() {
+    if (loop.getTimeNs() - handoverAtNs > 0 && !links.reachesEveryShard()) {
+      LOGGER.warn(
+          "Handing over ledger leadership: settlement is stalled after epoch {}, and a majority of"
+              + " some shard's replicas is unreachable",
+          ledger.getSettledEpoch());
+      handoverAtNs = loop.getTimeNs() + HANDOVER_TIMEOUT_NS;
+      replica.transferLeadership();
+    }
+  }
+
+  /** Either a later leader has settled the reported epoch, or the ledger has lost it. */
+  private void checkRollback(SealReport report) {
+    if (checkingRollback) {
+      return;
+    }
+    checkingRollback = true;
+    replica.confirmRead(
+        confirmed -> {
+          checkingRollback = false;
+          if (confirmed && !stopped && replica.getTerm() == term) {
+            throw new DivergenceException(
+                "the ledger has lost committed state: it is at epoch %d, but shard %d saw %d settle"
+                    .formatted(ledger.getSettledEpoch(), report.shard(), report.settledEpoch()));
+          }
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.replication.Replica;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.replication.StateMachineFactory;
+import com.rivanne.settlement.LedgerConfig;
+import com.rivanne.storage.Directory;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a ledger node does besides replication. Construct it on its event loop. */
+public final class LedgerRole implements StateMachineFactory {
+  private final LedgerContext context;
+  private final NetsService netsService;
+
+  public LedgerRole(
+      Host host, int loopIndex, ClusterConfig config, NodeConfig node, LedgerConfig ledgerConfig) {
+    EventLoop loop = host.getEventLoops().get(loopIndex);
+    Executor nettingWorker = host.createWorker(node.name() + "-netting", WorkerKind.DEDICATED);
+    context = new LedgerContext(loop, nettingWorker, new MatchingLinks(loop, config), ledgerConfig);
+    netsService = new NetsService(loop);
+    host.listen(loopIndex, ServiceId.LEDGER, netsService);
+  }
+
+  /** Returns the last epoch that this replica has applied, or 0 while it is being restored. */
+  public long getSettledEpoch() {
+    return netsService.getSettledEpoch();
+  }
+
+  @Override
+  public StateMachine restore(
+      Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
+    return new LedgerStateMachine(context, netsService, replica, retainedFiles, state);
+  }
+}

@@ -1,0 +1,142 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.node.sealing.SettlementMessage;
+import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
+import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.node.sealing.SettlementMessage.SealReport;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.ReconnectingLink;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger node's connection to one matching loop. Followers keep theirs open but unused, so that a
+ * new leader needs no handshake. Owned by the ledger's event loop.
+ */
+final class MatchingLink implements ConnectionHandler {
+  private static final long RESPONSE_TIMEOUT_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
+  private static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final ReconnectingLink link;
+  // These two describe the current connection only.
+  private final Map<Integer, Long> sealedEpochsByShard = new HashMap<>();
+  private final ByteWriter partialRows = new ByteWriter();
+  private @Nullable Connection connection;
+  private @Nullable Listener listener;
+  private long connectionNumber;
+  private long lastHeardAtNs;
+
+  /** The leader that uses the link. */
+  interface Listener {
+    void onLinkOpen(MatchingLink link);
+
+    void onSealReport(SealReport report);
+
+    void onDeltaRows(int shard, long epoch, byte[] rows);
+  }
+
+  MatchingLink(EventLoop loop, Endpoint endpoint) {
+    this.loop = loop;
+    this.link = new ReconnectingLink(loop, endpoint, this);
+  }
+
+  void attachListener(Listener newListener) {
+    listener = newListener;
+    lastHeardAtNs = loop.getTimeNs();
+  }
+
+  /** Replaces the connection, so the next leader gets reports from the first unsettled epoch. */
+  void detachListener() {
+    listener = null;
+    reconnect();
+  }
+
+  /** Returns a number that changes whenever messages in transit may have been lost. */
+  long getConnectionNumber() {
+    return connectionNumber;
+  }
+
+  /** Returns whether the matching loop, which acknowledges every cut, has been heard recently. */
+  boolean isResponsive() {
+    return connection != null && loop.getTimeNs() - lastHeardAtNs < RESPONSE_TIMEOUT_NS;
+  }
+
+  /** Returns whether the loop's replica of {@code shard} has reported {@code epoch} as sealed. */
+  boolean hasSealed(int shard, long epoch) {
+    return sealedEpochsByShard.getOrDefault(shard, 0L) >= epoch;
+  }
+
+  /** Sends {@code message} if the connection is open. */
+  void sendMessage(SettlementMessage message) {
+    if (connection != null) {
+      message.send(connection);
+    }
+  }
+
+  void reconnectIfSilent() {
+    if (loop.getTimeNs() - lastHeardAtNs > RECONNECT_TIMEOUT_NS) {
+      reconnect();
+    }
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    connection = opened;
+    lastHeardAtNs = loop.getTimeNs();
+    if (listener != null) {
+      listener.onLinkOpen(this);
+    }
+  }
+
+  @Override
+  public void onFrame(Connection source, ByteReader frame) {
+    SettlementMessage message = SettlementMessage.readFrom(frame);
+    if (listener == null) {
+      throw message.createUnexpectedException();
+    }
+    lastHeardAtNs = loop.getTimeNs();
+    switch (message) {
+      case CutAcknowledgement _ -> {}
+      case SealReport report -> {
+        sealedEpochsByShard.put(report.shard(), report.history().getSealedEpoch());
+        listener.onSealReport(report);
+      }
+      case DeltaPart part -> {
+        partialRows.writeBytes(part.bytes());
+        if (part.last()) {
+          listener.onDeltaRows(part.shard(), part.epoch(), partialRows.toByteArray());
+          partialRows.clear();
+        }
+      }
+      default -> throw message.createUnexpectedException();
+    }
+  }
+
+  @Override
+  public void onClose(Connection closed, String reason) {
+    forgetConnection();
+  }
+
+  private void reconnect() {
+    if (connection != null) {
+      link.reconnect();
+      forgetConnection();
+    }
+  }
+
+  private void forgetConnection() {
+    connection = null;
+    connectionNumber++;
+    sealedEpochsByShard.clear();
+    partialRows.clear();
+  }
+}

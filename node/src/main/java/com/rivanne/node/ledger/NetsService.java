@@ -1,0 +1,147 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.ledger.LedgerMessage;
+import com.rivanne.cluster.ledger.NetsPage;
+import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.cluster.ledger.SettledEpochRequest;
+import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Acceptor;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link ServiceId#LEDGER} to gateways and the operator. Settled epochs are immutable, so
+ * any replica can answer for those that it has applied. Owned by the ledger's event loop.
+ */
+final class NetsService implements Acceptor {
+  private static final long MAX_QUEUED_BYTES = 32L << 20;
+  private static final int MAX_PENDING_CONFIRMATIONS = 1024;
+
+  private final EventLoop loop;
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private @Nullable LedgerStateMachine stateMachine;
+
+  NetsService(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns the last applied epoch, or 0 while the replica is being restored. */
+  long getSettledEpoch() {
+    return stateMachine == null ? 0 : stateMachine.getSettledEpoch();
+  }
+
+  void startServing(LedgerStateMachine started) {
+    stateMachine = started;
+  }
+
+  /** Closes all connections, so that their readers turn to another replica at once. */
+  void stopServing() {
+    stateMachine = null;
+    sessions.forEach(session -> session.connection.close());
+  }
+
+  void onEpochSettled() {
+    sessions.forEach(Session::answerIfReady);
+  }
+
+  @Override
+  public ConnectionHandler accept(Connection connection) {
+    Session session = new Session(connection);
+    sessions.add(session);
+    return session;
+  }
+
+  /** One reader, with at most one unanswered nets request and one read on a worker. */
+  private final class Session implements ConnectionHandler {
+    private final Connection connection;
+    // Set until its read starts. If it is set again by the end of that read, the read is obsolete.
+    private @Nullable NetsRequest waitingRequest;
+    private EventLoop.@Nullable Timer waitTimer;
+    private boolean reading;
+    private int pendingConfirmationCount;
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteReader frame) {
+      if (stateMachine == null
+          || connection.getQueuedBytes() > MAX_QUEUED_BYTES
+          || pendingConfirmationCount >= MAX_PENDING_CONFIRMATIONS) {
+        connection.close();
+        return;
+      }
+      switch (LedgerMessage.readFrom(frame)) {
+        case NetsRequest request -> replaceRequest(request);
+        case SettledEpochRequest request -> {
+          pendingConfirmationCount++;
+          stateMachine.readSettledEpoch(request.requestId(), this::onSettledEpochRead);
+        }
+        default -> throw new MalformedDataException("expected a request, found a response");
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed, String reason) {
+      clearRequest();
+      sessions.remove(this);
+    }
+
+    private void replaceRequest(NetsRequest request) {
+      clearRequest();
+      waitingRequest = request;
+      if (request.from().epoch() > getSettledEpoch()) {
+        long maxWaitNs = TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs());
+        waitTimer = loop.schedule(maxWaitNs, this::onWaitTimeout);
+      }
+      answerIfReady();
+    }
+
+    private void onWaitTimeout() {
+      waitTimer = null;
+      answerIfReady();
+    }
+
+    private void answerIfReady() {
+      NetsRequest request = waitingRequest;
+      if (request == null || reading || stateMachine == null) {
+        return;
+      }
+      if (waitTimer == null || request.from().epoch() <= getSettledEpoch()) {
+        reading = true;
+        stateMachine.readPage(request, this::onPageRead);
+        clearRequest();
+      }
+    }
+
+    private void onPageRead(NetsPage page) {
+      reading = false;
+      if (waitingRequest == null) {
+        page.send(connection);
+      }
+      answerIfReady();
+    }
+
+    private void onSettledEpochRead(SettledEpochResponse response) {
+      pendingConfirmationCount--;
+      response.send(connection);
+    }
+
+    private void clearRequest() {
+      waitingRequest = null;
+      if (waitTimer != null) {
+        waitTimer.cancel();
+        waitTimer = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.FormatVersions;
+import com.rivanne.cluster.ledger.EpochSlice;
+import com.rivanne.cluster.ledger.NetsPage;
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Block;
+import com.rivanne.storage.BlockLog;
+import com.rivanne.storage.BlockReader;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.RetainedFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The settled epochs of one ledger replica, ordered by epoch and firm. Epochs without fills take no
+ * space. Owned by the ledger's event loop, which never touches a file.
+ *
+ * <p>Slices are packed into the blocks of a {@link BlockLog}. Only size ends a block, so the files
+ * are a pure function of the committed log; the unfinished block belongs to the snapshot. The
+ * latest slices, including all that are not written yet, are also cached.
+ */
+public final class EpochStore {
+  private static final int FIRM_BITS = 24;
+  static final int MAX_FIRM = (1 << FIRM_BITS) - 1;
+
+  private static final String FILE_PREFIX = "epochs";
+  private static final int BLOCK_VERSION = 1;
+
+  private final BlockLog blocks;
+  private final LedgerConfig config;
+  private final WriteScheduler writeScheduler;
+  private final NavigableMap<NetsPosition, StoredSlice> cachedSlicesByEnd = new TreeMap<>();
+  private final ByteWriter openBlock = new ByteWriter();
+  // The end of the slice before the open block, or before the first cached slice.
+  private NetsPosition openBlockStart = NetsPosition.atStartOf(0);
+  private NetsPosition cacheStart = openBlockStart;
+  // The end of the last slice that readers of the block log can see.
+  private NetsPosition writtenEnd = openBlockStart;
+  private long cachedBytes;
+  private long unwrittenBytes;
+
+  /** Runs writes on a serial worker. */
+  @FunctionalInterface
+  public interface WriteScheduler {
+    /** Runs {@code write} on the worker, and then {@code onWritten} on the event loop. */
+    void submitWrite(Runnable write, Runnable onWritten);
+  }
+
+  /** Opens the store, which must be empty unless {@link #restoreSnapshot} follows. Blocks. */
+  public EpochStore(Directory directory, LedgerConfig config, WriteScheduler writeScheduler) {
+    this.blocks = BlockLog.open(directory, FILE_PREFIX, config.maxFileBytes());
+    this.config = config;
+    this.writeScheduler = writeScheduler;
+    openBlock.writeByte(BLOCK_VERSION);
+  }
+
+  public void appendEpoch(SettledEpoch epoch) {
+    List<byte[]> chunks = epoch.chunks().isEmpty() ? List.of(new byte[0]) : epoch.chunks();
+    for (int index = 0; index < chunks.size() - 1; index++) {
+      NetsReader nextChunk = new NetsReader().wrap(chunks.get(index + 1));
+      nextChunk.nextFirm();
+      EpochSlice slice = new EpochSlice(epoch.epoch(), chunks.get(index), null);
+      appendSlice(new StoredSlice(slice, nextChunk.getFirm()));
+    }
+    appendSlice(
+        new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0));
+  }
+
+  /** Returns whether the caller must wait for a write to finish before it appends more. */
+  public boolean isWriteQueueFull() {
+    return unwrittenBytes > config.cacheBytes();
+  }
+
+  /**
+   * Returns a task for any worker that produces the page for {@code request}. The task may throw
+   * {@link CorruptDataException}.
+   *
+   * @param settledEpoch every epoch with fills through this one has been appended
+   */
+  public Supplier<NetsPage> prepareRead(NetsRequest request, long settledEpoch) {
+    PageBuilder page = new PageBuilder(request, settledEpoch);
+    if (request.from().compareTo(cacheStart) < 0) {
+      return () -> readBlocks(request.from(), page);
+    }
+    List<StoredSlice> slices = new ArrayList<>();
+    long sliceBytes = 0;
+    for (StoredSlice slice : cachedSlicesByEnd.tailMap(request.from(), false).values()) {
+      slices.add(slice);
+      sliceBytes += slice.estimateHeapBytes();
+      if (sliceBytes >= PageBuilder.MAX_SCANNED_BYTES) {
+        break;
+      }
+    }
+    boolean reachesEnd = sliceBytes < PageBuilder.MAX_SCANNED_BYTES;
+    return () -> {
+      if (slices.stream().allMatch(page::addSlice) && reachesEnd) {
+        page.skipToEnd();
+      }
+      return page.buildPage();
+    };
+  }
+
+  /**
+   * Copies the state. The returned function must run on the write scheduler's worker, ahead of any
+   * later write. It encodes the copy, and syncs and returns the files.
+   */
+  public Function<ByteWriter, List<RetainedFile>> captureSnapshot() {
+    ByteWriter state = new ByteWriter();
+    openBlockStart.writeTo(state);
+    state.writeByteArray(openBlock.toByteArray());
+    return writer -> {
+      writer.writeBytes(state);
+      return blocks.syncFiles();
+    };
+  }
+
+  /** Restores the output of {@link #captureSnapshot} into a store that was just opened. */
+  public void restoreSnapshot(ByteReader reader) {
+    openBlockStart = NetsPosition.readFrom(reader);
+    cacheStart = openBlockStart;
+    writtenEnd = openBlockStart;
+    decodeBlock(reader.readByteArray()).forEach(this::appendSlice);
+  }
+
+  /** Closes the files. Call on a worker once no write is queued. */
+  public void closeFiles() {
+    blocks.close();
+  }
+
+  private void appendSlice(StoredSlice slice) {
+    NetsPosition end = slice.getEnd();
+    cachedSlicesByEnd.put(end, slice);
+    cachedBytes += slice.estimateHeapBytes();
+    slice.writeTo(openBlock);
+    if (openBlock.getLength() < config.blockBytes()) {
+      return;
+    }
+    long key = toBlockKey(openBlockStart);
+    byte[] block = openBlock.toByteArray();
+    openBlock.clear();
+    openBlock.writeByte(BLOCK_VERSION);
+    openBlockStart = end;
+    unwrittenBytes += block.length;
+    writeScheduler.submitWrite(
+        () -> blocks.appendBlock(key, block),
+        () -> {
+          unwrittenBytes -= block.length;
+          writtenEnd = end;
+          evictSlices();
+        });
+  }
+
+  private void evictSlices() {
+    while (cachedBytes > config.cacheBytes() && cacheStart.compareTo(writtenEnd) < 0) {
+      StoredSlice oldest = Objects.requireNonNull(cachedSlicesByEnd.pollFirstEntry()).getValue();
+      cachedBytes -= oldest.estimateHeapBytes();
+      cacheStart = oldest.getEnd();
+    }
+  }
+
+  private NetsPage readBlocks(NetsPosition from, PageBuilder page) {
+    try (BlockReader reader = blocks.openReader(toBlockKey(from))) {
+      Block block = reader.readNextBlock();
+      while (block != null && decodeBlock(block.payload()).stream().allMatch(page::addSlice)) {
+        block = reader.readNextBlock();
+      }
+    }
+    return page.buildPage();
+  }
+
+  private static List<StoredSlice> decodeBlock(byte[] block) {
+    ByteReader reader = new ByteReader(block);
+    FormatVersions.checkVersion(reader, BLOCK_VERSION, "epoch block");
+    List<StoredSlice> slices = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      slices.add(StoredSlice.readFrom(reader));
+    }
+    return slices;
+  }
+
+  private static long toBlockKey(NetsPosition position) {
+    return (position.epoch() << FIRM_BITS) | Math.min(position.firm(), MAX_FIRM);
+  }
+}
