@@ -1,0 +1,126 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the outbound connections of one process. Thread-safe. */
+final class Dialer implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 2000;
+  private static final int RESOLVER_THREAD_COUNT = 4;
+
+  private final SslContext tlsContext;
+  private final int ownNodeId;
+  private final @Nullable NodeResolver resolver;
+  private final ExecutorService resolverPool =
+      ThreadPools.createPool("rivanne-resolver", RESOLVER_THREAD_COUNT);
+
+  /** Without a {@code resolver}, only client ports can be reached. */
+  Dialer(SslContext tlsContext, int ownNodeId, @Nullable NodeResolver resolver) {
+    this.tlsContext = tlsContext;
+    this.ownNodeId = ownNodeId;
+    this.resolver = resolver;
+  }
+
+  Connection dial(NettyEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
+    Attempt attempt = new Attempt(loop, endpoint);
+    attempt.connection.setHandler(handler);
+    loop.getIoLoop()
+        .register(attempt.channel)
+        .addListener(registration -> resolverPool.execute(attempt::resolveAddress));
+    return attempt.connection;
+  }
+
+  @Override
+  public void close() {
+    resolverPool.shutdownNow();
+  }
+
+  private NodeResolver getResolver() {
+    return Objects.requireNonNull(resolver, "a client cannot connect to a node port");
+  }
+
+  private final class Attempt {
+    private final NettyEventLoop loop;
+    private final Endpoint endpoint;
+    private final Channel channel = Sockets.createChannel();
+    private final NettyConnection connection;
+
+    Attempt(NettyEventLoop loop, Endpoint endpoint) {
+      this.loop = loop;
+      this.endpoint = endpoint;
+      int peerNodeId =
+          endpoint instanceof Endpoint.Service service ? service.nodeId() : Connection.NO_NODE;
+      PeerKind peerKind = peerNodeId == Connection.NO_NODE ? PeerKind.GATEWAY : PeerKind.NODE;
+      Sockets.configureChannel(channel, peerKind);
+      channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+      connection = new NettyConnection(loop, channel, peerKind, peerNodeId);
+    }
+
+    /** Runs on a resolver thread. Every other method runs on the loop. */
+    void resolveAddress() {
+      try {
+        InetSocketAddress named =
+            endpoint instanceof Endpoint.ClientPort port
+                ? InetSocketAddress.createUnresolved(port.host(), port.port())
+                : getResolver().findAddress(connection.getPeerNodeId());
+        InetSocketAddress address =
+            new InetSocketAddress(
+                InetAddress.getAllByName(named.getHostString())[0], named.getPort());
+        loop.execute(() -> connectSocket(address));
+      } catch (IOException | RuntimeException exception) {
+        String reason = "cannot resolve the address: " + Sockets.describeFailure(exception);
+        loop.execute(() -> connection.closeWithReason(reason));
+      }
+    }
+
+    private void connectSocket(InetSocketAddress address) {
+      channel
+          .connect(address)
+          .addListener(
+              connect -> {
+                if (connect.isSuccess()) {
+                  startHandshake();
+                } else {
+                  connection.closeWithReason(Sockets.describeFailure(connect.cause()));
+                }
+              });
+    }
+
+    private void startHandshake() {
+      if (endpoint instanceof Endpoint.Service service) {
+        new Handshake(1, reply -> checkReply(reply[0]), connection::closeWithReason)
+            .start(channel, tlsContext);
+        Preamble preamble = new Preamble(Preamble.VERSION, ownNodeId, service);
+        channel
+            .writeAndFlush(Unpooled.wrappedBuffer(preamble.toBytes()))
+            .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      } else {
+        new Handshake(0, empty -> connection.completeConnect(), connection::closeWithReason)
+            .start(channel, tlsContext);
+      }
+    }
+
+    private void checkReply(int code) {
+      int nodeId = connection.getPeerNodeId();
+      if (!Preamble.isCertifiedAs(channel, nodeId, getResolver().getNodeNames())) {
+        connection.closeWithReason(
+            "the certificate at " + channel.remoteAddress() + " is not that of node " + nodeId);
+      } else if (code == Preamble.Reply.ACCEPTED.ordinal()) {
+        connection.completeConnect();
+      } else {
+        connection.closeWithReason("refused: " + Preamble.Reply.describeCode(code));
+      }
+    }
+  }
+}

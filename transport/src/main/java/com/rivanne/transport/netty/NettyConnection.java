@@ -1,0 +1,194 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.FrameDecoder;
+import com.rivanne.transport.FrameEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Connection} over a Netty channel. Frames never enter the pipeline one by one: all frames
+ * of an iteration leave as one buffer, and received frames are views of one array.
+ */
+final class NettyConnection implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final PeerKind peerKind;
+  private final int peerNodeId;
+  private final FrameEncoder encoder;
+  private final FrameDecoder decoder;
+  private ConnectionHandler handler = (connection, frame) -> {};
+  private State state = State.CONNECTING;
+  private boolean readingEnabled = true;
+  // Handed to the channel but not yet accepted by the socket.
+  private long unwrittenBytes;
+
+  /** {@code channel} must be registered with {@code loop}. */
+  NettyConnection(NettyEventLoop loop, Channel channel, PeerKind peerKind, int peerNodeId) {
+    this.loop = loop;
+    this.channel = channel;
+    this.peerKind = peerKind;
+    this.peerNodeId = peerNodeId;
+    encoder = new FrameEncoder(peerKind.getRetainedBufferBytes());
+    decoder = new FrameDecoder(peerKind.getMaxFrameBytes(), peerKind.getRetainedBufferBytes());
+  }
+
+  @Override
+  public int getPeerNodeId() {
+    return peerNodeId;
+  }
+
+  @Override
+  public ByteWriter beginFrame() {
+    if (encoder.getLength() == 0) {
+      loop.requestFlush(this);
+    }
+    return encoder.beginFrame();
+  }
+
+  @Override
+  public void endFrame() {
+    encoder.endFrame();
+    if (state == State.CLOSED) {
+      encoder.clear();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return encoder.getLength() + unwrittenBytes;
+  }
+
+  @Override
+  public void setReadingEnabled(boolean enabled) {
+    readingEnabled = enabled;
+    if (state == State.OPEN) {
+      channel.config().setAutoRead(enabled);
+    }
+  }
+
+  @Override
+  public void close() {
+    flushFrames();
+    closeWithReason("closed locally");
+  }
+
+  void setHandler(ConnectionHandler newHandler) {
+    handler = newHandler;
+  }
+
+  /** Starts to exchange frames, once the handshake has succeeded. */
+  void completeConnect() {
+    if (!channel.isActive()) {
+      closeWithReason("closed by peer");
+    }
+    if (state == State.CONNECTING) {
+      state = State.OPEN;
+      channel.pipeline().addLast(new ChannelEvents());
+      setReadingEnabled(readingEnabled);
+      loop.requestFlush(this);
+      loop.runTask(() -> handler.onOpen(this));
+    }
+  }
+
+  void closeWithReason(String reason) {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      Sockets.closeChannel(channel);
+      loop.defer(() -> handler.onClose(this, reason));
+    }
+  }
+
+  void flushFrames() {
+    int byteCount = encoder.getLength();
+    if (state != State.OPEN || byteCount == 0) {
+      return;
+    }
+    ByteBuf frames =
+        channel.alloc().ioBuffer(byteCount).writeBytes(encoder.getArray(), 0, byteCount);
+    encoder.clear();
+    unwrittenBytes += byteCount;
+    channel
+        .writeAndFlush(frames)
+        .addListener(
+            write -> {
+              unwrittenBytes -= byteCount;
+              if (!write.isSuccess()) {
+                onChannelFailure(write.cause());
+              }
+            });
+  }
+
+  private void onChannelFailure(Throwable failure) {
+    if (failure instanceof Error) {
+      loop.reportFailure(failure);
+    }
+    closeWithReason(Sockets.describeFailure(failure));
+  }
+
+  private void receiveBytes(ByteBuf received) {
+    ByteWriter buffer = decoder.getBuffer();
+    int byteCount = received.readableBytes();
+    int offset = buffer.reserveBytes(byteCount);
+    received.readBytes(buffer.getArray(), offset, byteCount);
+    while (state == State.OPEN) {
+      ByteReader frame = decoder.pollFrame();
+      if (frame == null) {
+        break;
+      }
+      handler.onFrame(this, frame);
+    }
+  }
+
+  private final class ChannelEvents extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf received = (ByteBuf) message;
+      try {
+        if (state == State.OPEN) {
+          receiveBytes(received);
+        }
+      } catch (MalformedDataException exception) {
+        // A client must not be able to fill the log.
+        if (peerKind != PeerKind.CLIENT) {
+          LOGGER.warn("Malformed frame from {}", channel.remoteAddress(), exception);
+        }
+        encoder.discardOpenFrame();
+        flushFrames();
+        closeWithReason("malformed frame: " + exception.getMessage());
+      } catch (Throwable failure) {
+        loop.reportFailure(failure);
+        encoder.discardOpenFrame();
+        closeWithReason("frame handler failed: " + failure);
+      } finally {
+        received.release();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      closeWithReason("closed by peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      onChannelFailure(cause);
+    }
+  }
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSED
+  }
+}

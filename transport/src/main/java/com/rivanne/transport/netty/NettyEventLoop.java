@@ -1,0 +1,153 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} on one Netty thread, which sleeps in the kernel while it has no work. */
+final class NettyEventLoop implements EventLoop {
+  private final Dialer dialer;
+  private final Consumer<Throwable> failureHandler;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  // Netty drains its queue before it polls sockets again, so a task that resubmits itself would
+  // starve them. Tasks from this thread therefore wait here until the iteration has ended.
+  private final Queue<Runnable> nextIterationTasks = new ArrayDeque<>();
+  private final IoEventLoop ioLoop;
+
+  NettyEventLoop(String threadName, Dialer dialer, Consumer<Throwable> failureHandler) {
+    this.dialer = dialer;
+    this.failureHandler = failureHandler;
+    ThreadFactory threadFactory =
+        body -> {
+          Thread thread = new FastThreadLocalThread(body, threadName);
+          thread.setDaemon(true);
+          return thread;
+        };
+    ioLoop =
+        new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoHandlerFactory()) {
+          @Override
+          protected void afterRunningAllTasks() {
+            super.afterRunningAllTasks();
+            finishIteration();
+          }
+        };
+  }
+
+  @Override
+  public long getTimeNs() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (ioLoop.inEventLoop()) {
+      nextIterationTasks.add(task);
+    } else {
+      submitTask(task);
+    }
+  }
+
+  @Override
+  public void defer(Runnable task) {
+    requireLoopThread();
+    deferredTasks.add(task);
+  }
+
+  @Override
+  public Timer schedule(long delayNs, Runnable task) {
+    Future<?> future = ioLoop.schedule(() -> runTask(task), delayNs, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public Timer scheduleRepeating(long delayNs, Runnable task) {
+    Future<?> future =
+        ioLoop.scheduleWithFixedDelay(() -> runTask(task), delayNs, delayNs, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public Connection connect(Endpoint endpoint, ConnectionHandler handler) {
+    requireLoopThread();
+    return dialer.dial(this, endpoint, handler);
+  }
+
+  IoEventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  void requestFlush(NettyConnection connection) {
+    requireLoopThread();
+    unflushedConnections.add(connection);
+  }
+
+  /** Runs application code, whose exceptions Netty would only log. */
+  void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      reportFailure(failure);
+    }
+  }
+
+  void reportFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
+  private void finishIteration() {
+    // A failed write closes its connection, which defers the onClose call.
+    while (!deferredTasks.isEmpty() || !unflushedConnections.isEmpty()) {
+      try {
+        if (deferredTasks.isEmpty()) {
+          unflushedConnections.remove().flushFrames();
+        } else {
+          deferredTasks.remove().run();
+        }
+      } catch (Throwable failure) {
+        reportFailure(failure);
+      }
+    }
+    while (!nextIterationTasks.isEmpty() && !ioLoop.isShuttingDown()) {
+      submitTask(nextIterationTasks.remove());
+    }
+  }
+
+  /** Queues {@code task}, or drops it if this loop has been shut down. */
+  private void submitTask(Runnable task) {
+    try {
+      ioLoop.execute(() -> runTask(task));
+    } catch (RejectedExecutionException exception) {
+      if (!ioLoop.isShuttingDown()) {
+        throw exception;
+      }
+    }
+  }
+
+  private void requireLoopThread() {
+    if (!ioLoop.inEventLoop()) {
+      throw new IllegalStateException(
+          "thread " + Thread.currentThread().getName() + " does not own this event loop");
+    }
+  }
+}

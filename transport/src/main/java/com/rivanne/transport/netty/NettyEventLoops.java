@@ -1,0 +1,74 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Event loops on daemon threads. An exception that escapes a task or handler goes to the failure
+ * handler, on the thread that threw it. Thread-safe.
+ */
+public final class NettyEventLoops implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final Dialer dialer;
+  private final List<NettyEventLoop> loops;
+
+  NettyEventLoops(
+      String threadName, int loopCount, Dialer dialer, Consumer<Throwable> failureHandler) {
+    this.dialer = dialer;
+    loops =
+        IntStream.range(0, loopCount)
+            .mapToObj(index -> new NettyEventLoop(threadName + "-" + index, dialer, failureHandler))
+            .toList();
+  }
+
+  /** Creates loops that connect to the client ports of gateways certified by {@code authority}. */
+  public static NettyEventLoops createForClient(
+      String threadName,
+      int loopCount,
+      X509Certificate authority,
+      Consumer<Throwable> failureHandler) {
+    Dialer dialer = new Dialer(TlsContexts.createForClient(authority), Connection.NO_NODE, null);
+    return new NettyEventLoops(threadName, loopCount, dialer, failureHandler);
+  }
+
+  /** Creates one loop that connects to node ports with the operator's certificate. */
+  public static NettyEventLoops createForOperator(
+      NodeCredential credential, NodeResolver resolver, Consumer<Throwable> failureHandler) {
+    Dialer dialer =
+        new Dialer(TlsContexts.createForNodeDialer(credential), Connection.NO_NODE, resolver);
+    return new NettyEventLoops("operator", 1, dialer, failureHandler);
+  }
+
+  public List<EventLoop> getEventLoops() {
+    return List.copyOf(loops);
+  }
+
+  NettyEventLoop getLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  /** Closes all connections and stops the threads. Waits for them, unless called on one. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The termination futures are awaited below.
+  public void close() {
+    for (NettyEventLoop loop : loops) {
+      // As a task, so that frames written by earlier tasks are flushed first.
+      loop.execute(
+          () -> loop.getIoLoop().shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    }
+    dialer.close();
+    if (loops.stream().noneMatch(loop -> loop.getIoLoop().inEventLoop())) {
+      for (NettyEventLoop loop : loops) {
+        loop.getIoLoop()
+            .terminationFuture()
+            .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.transport.Acceptor;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The production {@link Host}: real threads, and TCP with TLS. */
+public final class NettyHost implements Host, AutoCloseable {
+  private static final int MAX_NODE_CONNECTION_COUNT = 16_384;
+  private static final int MAX_CLIENT_CONNECTION_COUNT = 65_536;
+  // Pool threads mostly wait for the disk, so their number does not follow the number of cores.
+  private static final int MIN_POOL_THREAD_COUNT = 4;
+
+  private final Consumer<Throwable> failureHandler;
+  private final NettyEventLoops loops;
+  private final NodePort nodePort;
+  private final ClientPort clientPort;
+  private final EventLoopGroup listenerThread;
+  private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
+  private final Executor foregroundPool;
+  private final Executor backgroundPool;
+  private final InetSocketAddress nodeAddress;
+  private final @Nullable InetSocketAddress clientAddress;
+
+  /**
+   * Binds the ports.
+   *
+   * @param failureHandler gets any exception that escapes a task or handler, on the thread that
+   *     threw it; it must stop the process, because the state of that thread is then undefined
+   */
+  public NettyHost(HostSettings settings, Consumer<Throwable> failureHandler) throws IOException {
+    this.failureHandler = failureHandler;
+    Dialer dialer =
+        new Dialer(
+            TlsContexts.createForNodeDialer(settings.credential()),
+            settings.nodeId(),
+            settings.resolver());
+    nodePort = new NodePort(settings);
+    clientPort = new ClientPort(settings.credential());
+    loops = new NettyEventLoops("loop", settings.eventLoopCount(), dialer, failureHandler);
+    int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());
+    foregroundPool = createPool("foreground", poolThreadCount);
+    backgroundPool = createPool("background", poolThreadCount);
+    listenerThread =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("listener", true), Sockets.createIoHandlerFactory());
+    try {
+      nodeAddress =
+          new PortListener(PeerKind.NODE, MAX_NODE_CONNECTION_COUNT, nodePort::acceptChannel)
+              .bind(listenerThread, settings.nodeAddress());
+      clientAddress =
+          settings.clientAddress() == null
+              ? null
+              : new PortListener(
+                      PeerKind.CLIENT, MAX_CLIENT_CONNECTION_COUNT, clientPort::acceptChannel)
+                  .bind(listenerThread, settings.clientAddress());
+    } catch (IOException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  public InetSocketAddress getNodeAddress() {
+    return nodeAddress;
+  }
+
+  public InetSocketAddress getClientAddress() {
+    return Objects.requireNonNull(clientAddress, "this node has no client port");
+  }
+
+  @Override
+  public List<EventLoop> getEventLoops() {
+    return loops.getEventLoops();
+  }
+
+  @Override
+  public void listen(int loopIndex, int serviceId, Acceptor acceptor) {
+    nodePort.addAcceptor(
+        loopIndex, serviceId, new LoopAcceptor(loops.getLoop(loopIndex), acceptor));
+  }
+
+  @Override
+  public void listenForClients(int loopIndex, Acceptor acceptor) {
+    clientPort.addAcceptor(new LoopAcceptor(loops.getLoop(loopIndex), acceptor));
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    Executor pool =
+        switch (kind) {
+          case DEDICATED -> createPool(name, 1);
+          case FOREGROUND -> foregroundPool;
+          case BACKGROUND -> backgroundPool;
+        };
+    return new SerialExecutor(pool, failureHandler);
+  }
+
+  @Override
+  public long getProcessId() {
+    return ProcessHandle.current().pid();
+  }
+
+  /** Closes the ports and connections. A worker's current task may still be running afterwards. */
+  @Override
+  public void close() {
+    listenerThread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    loops.close();
+    pools.forEach(ExecutorService::shutdown);
+  }
+
+  private Executor createPool(String name, int threadCount) {
+    ExecutorService pool = ThreadPools.createPool(name, threadCount);
+    pools.add(pool);
+    return pool;
+  }
+}

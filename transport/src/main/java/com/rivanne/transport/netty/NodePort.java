@@ -1,0 +1,88 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.netty.Preamble.Reply;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Authenticates connections to the node port and routes them by their {@link Preamble}. Both happen
+ * on the listener's thread, so an unauthenticated peer never uses an event loop's time.
+ */
+final class NodePort {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodePort.class);
+  private static final long MIN_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private final HostSettings settings;
+  private final SslContext tlsContext;
+  private final Map<Endpoint.Service, LoopAcceptor> acceptors = new ConcurrentHashMap<>();
+  private long nextWarningNs = System.nanoTime();
+
+  NodePort(HostSettings settings) {
+    this.settings = settings;
+    tlsContext = TlsContexts.createForListener(settings.credential(), ClientAuth.REQUIRE);
+  }
+
+  /** Thread-safe. */
+  void addAcceptor(int loopIndex, int serviceId, LoopAcceptor acceptor) {
+    acceptors.put(new Endpoint.Service(settings.nodeId(), loopIndex, serviceId), acceptor);
+  }
+
+  void acceptChannel(Channel channel) {
+    new Handshake(
+            Preamble.BYTES,
+            message -> routeChannel(channel, Preamble.fromBytes(message)),
+            reason -> logRefusal(channel, reason))
+        .start(channel, tlsContext);
+  }
+
+  private void routeChannel(Channel channel, Preamble preamble) {
+    LoopAcceptor acceptor = acceptors.get(preamble.target());
+    int peerNodeId = preamble.sourceNodeId();
+    if (preamble.version() != Preamble.VERSION) {
+      refuseChannel(channel, Reply.UNSUPPORTED_VERSION);
+    } else if (preamble.target().nodeId() != settings.nodeId()
+        || !Preamble.isCertifiedAs(channel, peerNodeId, settings.resolver().getNodeNames())) {
+      refuseChannel(channel, Reply.WRONG_IDENTITY);
+    } else if (acceptor == null) {
+      refuseChannel(channel, Reply.NO_SERVICE);
+    } else {
+      // The dialer waits for the reply, so no bytes are in the pipeline while the channel moves.
+      acceptor.adoptChannel(
+          channel,
+          () -> {
+            sendReply(channel, Reply.ACCEPTED).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            acceptor.openConnection(channel, PeerKind.NODE, peerNodeId);
+          });
+    }
+  }
+
+  private void refuseChannel(Channel channel, Reply reply) {
+    // A missing service is normal while this node starts.
+    if (reply != Reply.NO_SERVICE) {
+      logRefusal(channel, Reply.describeCode(reply.ordinal()));
+    }
+    sendReply(channel, reply).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ChannelFuture sendReply(Channel channel, Reply reply) {
+    return channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {(byte) reply.ordinal()}));
+  }
+
+  private void logRefusal(Channel channel, String reason) {
+    long nowNs = System.nanoTime();
+    if (nowNs - nextWarningNs >= 0) {
+      nextWarningNs = nowNs + MIN_WARNING_INTERVAL_NS;
+      LOGGER.warn("Refused a connection from {}: {}", channel.remoteAddress(), reason);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package com.rivanne.transport.netty;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.Endpoint;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * The dialer's first message on the node port, inside TLS: five little-endian 32-bit integers. The
+ * listener answers with one {@link Reply} byte, and frames follow if it accepted.
+ */
+record Preamble(int version, int sourceNodeId, Endpoint.Service target) {
+  static final int VERSION = 1;
+  static final int BYTES = 5 * Integer.BYTES;
+
+  static Preamble fromBytes(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    return new Preamble(
+        reader.readInt(),
+        reader.readInt(),
+        new Endpoint.Service(reader.readInt(), reader.readInt(), reader.readInt()));
+  }
+
+  byte[] toBytes() {
+    ByteWriter writer = new ByteWriter(BYTES);
+    writer.writeInt(version);
+    writer.writeInt(sourceNodeId);
+    writer.writeInt(target.nodeId());
+    writer.writeInt(target.loopIndex());
+    writer.writeInt(target.serviceId());
+    return writer.toByteArray();
+  }
+
+  /** Returns whether the peer of {@code channel} presented the certificate of {@code nodeId}. */
+  static boolean isCertifiedAs(Channel channel, int nodeId, List<String> nodeNames) {
+    if (nodeId < Connection.NO_NODE || nodeId >= nodeNames.size()) {
+      return false;
+    }
+    String name =
+        nodeId == Connection.NO_NODE ? NodeCredential.OPERATOR_NAME : nodeNames.get(nodeId);
+    try {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      return new X500Principal("CN=" + name).equals(tls.engine().getSession().getPeerPrincipal());
+    } catch (SSLPeerUnverifiedException exception) {
+      return false;
+    }
+  }
+
+  /** The listener's answer. The ordinal is the code on the wire. */
+  enum Reply {
+    ACCEPTED("accepted"),
+    UNSUPPORTED_VERSION("the nodes use different transport protocol versions"),
+    WRONG_IDENTITY("the node IDs do not match the certificates; the node lists may differ"),
+    NO_SERVICE("the service is not listening");
+
+    private final String description;
+
+    Reply(String description) {
+      this.description = description;
+    }
+
+    static String describeCode(int code) {
+      return code >= 0 && code < values().length ? values()[code].description : "code " + code;
+    }
+  }
+}

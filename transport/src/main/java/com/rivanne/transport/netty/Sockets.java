@@ -1,0 +1,73 @@
+package com.rivanne.transport.netty;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Selects epoll where it is available and NIO elsewhere, and sets socket options. */
+final class Sockets {
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 128 << 10;
+  private static final int KEEPALIVE_IDLE_SECONDS = 5;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
+  private static final int KEEPALIVE_PROBE_COUNT = 5;
+  // After a longer partition, reconnecting is quicker than TCP's retransmission backoff.
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 10_000;
+
+  private Sockets() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static Channel createChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static ServerChannel createServerChannel() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static void configureChannel(Channel channel, PeerKind peerKind) {
+    ChannelConfig config = channel.config();
+    config.setOption(ChannelOption.TCP_NODELAY, true);
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    config.setRecvByteBufAllocator(
+        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+            .maxMessagesPerRead(peerKind.getMaxReadsPerIteration()));
+    if (peerKind == PeerKind.NODE && config instanceof EpollSocketChannelConfig epollConfig) {
+      epollConfig
+          .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
+          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(KEEPALIVE_PROBE_COUNT)
+          .setTcpUserTimeout(UNACKNOWLEDGED_DATA_TIMEOUT_MS);
+    }
+  }
+
+  // A channel that fails to close is unusable either way.
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void closeChannel(Channel channel) {
+    channel.close();
+  }
+
+  /** Returns the message of the root cause of {@code failure}. */
+  static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      return describeFailure(cause);
+    }
+    String message = failure.getMessage();
+    return message == null ? failure.getClass().getSimpleName() : message;
+  }
+}

@@ -1,0 +1,61 @@
+package com.rivanne.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.UncheckedIOException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+
+/**
+ * TLS 1.3 under the cluster's own certificate authority. Netty uses BoringSSL if netty-tcnative is
+ * on the class path, and the JDK's implementation otherwise.
+ */
+final class TlsContexts {
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final long CLOSE_FLUSH_TIMEOUT_MS = 100;
+
+  private TlsContexts() {}
+
+  static SslContext createForClient(X509Certificate authority) {
+    return buildContext(createDialerBuilder(authority));
+  }
+
+  static SslContext createForNodeDialer(NodeCredential credential) {
+    return buildContext(
+        createDialerBuilder(credential.authority())
+            .keyManager(credential.privateKey(), credential.certificate()));
+  }
+
+  static SslContext createForListener(NodeCredential credential, ClientAuth clientAuth) {
+    return buildContext(
+        SslContextBuilder.forServer(credential.privateKey(), credential.certificate())
+            .trustManager(credential.authority())
+            .clientAuth(clientAuth));
+  }
+
+  /** Creates the TLS handler of {@code channel}. {@link Handshake} enforces the timeout. */
+  static SslHandler createHandler(SslContext context, Channel channel) {
+    SslHandler handler = context.newHandler(channel.alloc());
+    handler.setHandshakeTimeoutMillis(0);
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_FLUSH_TIMEOUT_MS);
+    return handler;
+  }
+
+  private static SslContextBuilder createDialerBuilder(X509Certificate authority) {
+    // The authority signs only this cluster's nodes, which are known by name and not by address.
+    return SslContextBuilder.forClient()
+        .trustManager(authority)
+        .endpointIdentificationAlgorithm(null);
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.protocols(PROTOCOL).build();
+    } catch (SSLException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,313 @@
+package com.rivanne.transport.netty;
+
+import static com.rivanne.transport.netty.RecordingHandler.TIMEOUT_SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.WorkerKind;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class NettyHostTest implements NodeResolver {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final Endpoint.Service ECHO_SERVICE = new Endpoint.Service(0, 1, 1);
+  private static final Endpoint.Service OTHER_SERVICE = new Endpoint.Service(0, 0, 2);
+  private static final byte[] PAYLOAD = {1, 2, 3};
+
+  private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private TestCertificates certificates;
+  private NettyHost server;
+  private EventLoop dialerLoop;
+
+  @Override
+  public List<String> getNodeNames() {
+    return List.of("server", "dialer", "other");
+  }
+
+  @Override
+  public InetSocketAddress findAddress(int nodeId) {
+    return addresses.get(nodeId);
+  }
+
+  @BeforeEach
+  void startHosts() throws Exception {
+    certificates = new TestCertificates();
+    server = startHost(0, certificates.issueCredential("server"));
+    dialerLoop = getFirstLoop(startHost(1, certificates.issueCredential("dialer")));
+  }
+
+  @AfterEach
+  void closeHosts() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void shouldDeliverFramesOfEverySizeInOrder() throws Exception {
+    Random random = new Random(1);
+    byte[][] frames =
+        IntStream.of(0, 1, 16_380, 16_384, 100_000, Connection.MAX_FRAME_BYTES, 5)
+            .mapToObj(byte[]::new)
+            .toArray(byte[][]::new);
+    for (byte[] frame : frames) {
+      random.nextBytes(frame);
+    }
+    RecordingHandler handler = connectAndSend(dialerLoop, ECHO_SERVICE, frames);
+    for (byte[] frame : frames) {
+      assertThat(handler.awaitFrame()).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void shouldRouteToRequestedLoopWithAuthenticatedPeerId() throws Exception {
+    BlockingQueue<String> accepted = new LinkedBlockingQueue<>();
+    server.listen(
+        1,
+        9,
+        connection -> {
+          accepted.add(Thread.currentThread().getName() + " " + connection.getPeerNodeId());
+          return new RecordingHandler();
+        });
+    Endpoint endpoint = new Endpoint.Service(0, 1, 9);
+
+    assertThat(connectAndSend(dialerLoop, endpoint).awaitOpen().getPeerNodeId()).isZero();
+    assertThat(accepted.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo("loop-1 1");
+
+    NodeCredential credential = certificates.issueCredential(NodeCredential.OPERATOR_NAME);
+    try (NettyEventLoops operator =
+        NettyEventLoops.createForOperator(credential, this, failures::add)) {
+      connectAndSend(operator.getEventLoops().get(0), endpoint);
+      assertThat(accepted.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo("loop-1 -1");
+    }
+  }
+
+  @Test
+  void shouldAcceptManyConcurrentConnections() throws Exception {
+    List<RecordingHandler> handlers =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD))
+            .toList();
+    for (RecordingHandler handler : handlers) {
+      assertThat(handler.awaitFrame()).isEqualTo(PAYLOAD);
+    }
+  }
+
+  @Test
+  void shouldRefuseServiceWithoutAcceptor() throws Exception {
+    assertRefused(connectAndSend(dialerLoop, OTHER_SERVICE), "not listening");
+  }
+
+  @Test
+  void shouldRefuseDialerOfAnotherCluster() throws Exception {
+    NodeCredential foreign = new TestCertificates().issueCredential("other");
+    NodeCredential trustingServer =
+        new NodeCredential(
+            certificates.issueCredential("other").authority(),
+            foreign.certificate(),
+            foreign.privateKey());
+    EventLoop loop = getFirstLoop(startHost(2, trustingServer));
+    assertRefused(connectAndSend(loop, ECHO_SERVICE), "handshake");
+  }
+
+  @Test
+  void shouldRefuseListenerOfAnotherCluster() throws Exception {
+    startHost(0, new TestCertificates().issueCredential("server"));
+    assertRefused(connectAndSend(dialerLoop, ECHO_SERVICE), "TLS handshake failed");
+  }
+
+  @Test
+  void shouldRefuseDialerWithAnotherNodesCertificate() throws Exception {
+    EventLoop loop = getFirstLoop(startHost(2, certificates.issueCredential("dialer")));
+    assertRefused(connectAndSend(loop, ECHO_SERVICE), "do not match the certificates");
+  }
+
+  @Test
+  void shouldRefuseListenerWithAnotherNodesCertificate() throws Exception {
+    startHost(0, certificates.issueCredential("other"));
+    assertRefused(connectAndSend(dialerLoop, ECHO_SERVICE), "is not that of node 0");
+  }
+
+  @Test
+  void shouldReachNodeAtNewAddress() throws Exception {
+    RecordingHandler first = connectAndSend(dialerLoop, ECHO_SERVICE);
+    first.awaitOpen();
+    startHost(0, certificates.issueCredential("server"));
+    server.close();
+
+    assertThat(first.awaitCloseReason()).isNotEmpty();
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void shouldSendQueuedFramesBeforeClosing() throws Exception {
+    listenWith(
+        (connection, _) -> {
+          sendFrame(connection, PAYLOAD);
+          connection.close();
+        });
+    RecordingHandler handler = connectAndSend(dialerLoop, OTHER_SERVICE, PAYLOAD);
+    assertThat(handler.awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(handler.awaitCloseReason()).isEqualTo("closed by peer");
+  }
+
+  @Test
+  void shouldCountQueuedBytesWhilePeerDoesNotRead() throws Exception {
+    RecordingHandler receiver = new RecordingHandler();
+    listenWith(receiver);
+    Connection sender = connectAndSend(dialerLoop, OTHER_SERVICE).awaitOpen();
+    Connection accepted = receiver.awaitOpen();
+    getFirstLoop(server).execute(() -> accepted.setReadingEnabled(false));
+    callOn(getFirstLoop(server), () -> true);
+    byte[] frame = new byte[1 << 20];
+    int frameCount = 64;
+    for (int index = 0; index < frameCount; index++) {
+      dialerLoop.execute(() -> sendFrame(sender, frame));
+    }
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(callOn(dialerLoop, sender::getQueuedBytes)).isGreaterThan(frame.length);
+
+    getFirstLoop(server).execute(() -> accepted.setReadingEnabled(true));
+    for (int index = 0; index < frameCount; index++) {
+      assertThat(receiver.awaitFrame()).hasSameSizeAs(frame);
+    }
+    assertThat(callOn(dialerLoop, sender::getQueuedBytes)).isZero();
+  }
+
+  @Test
+  void shouldCloseOnlyConnectionWithMalformedFrame() throws Exception {
+    listenWith((connection, frame) -> connection.beginFrame().writeLong(frame.readLong()));
+    connectAndSend(dialerLoop, OTHER_SERVICE, PAYLOAD).awaitCloseReason();
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void shouldReportEveryEscapedException() throws Exception {
+    IllegalStateException failure = new IllegalStateException("expected by the test");
+    Runnable failingTask =
+        () -> {
+          throw failure;
+        };
+    listenWith((_, _) -> failingTask.run());
+    List<Runnable> triggers =
+        List.of(
+            () -> dialerLoop.execute(failingTask),
+            () -> dialerLoop.execute(() -> dialerLoop.defer(failingTask)),
+            () -> dialerLoop.execute(() -> dialerLoop.schedule(1, failingTask)),
+            () -> server.createWorker("worker", WorkerKind.BACKGROUND).execute(failingTask),
+            () -> connectAndSend(dialerLoop, OTHER_SERVICE, PAYLOAD));
+    for (Runnable trigger : triggers) {
+      trigger.run();
+      assertThat(failures.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isSameAs(failure);
+    }
+  }
+
+  @Test
+  void shouldSpreadClientsOverLoops() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      byte[] loopIndex = {(byte) index};
+      server.listenForClients(index, _ -> (connection, _) -> sendFrame(connection, loopIndex));
+    }
+    InetSocketAddress address = server.getClientAddress();
+    Endpoint endpoint = new Endpoint.ClientPort(address.getHostString(), address.getPort());
+    try (NettyEventLoops client =
+        NettyEventLoops.createForClient(
+            "client", 1, certificates.issueCredential("other").authority(), failures::add)) {
+      for (int index = 0; index < 20; index++) {
+        RecordingHandler handler = connectAndSend(client.getEventLoops().get(0), endpoint, PAYLOAD);
+        assertThat(handler.awaitFrame()).containsExactly(index % 2);
+      }
+    }
+  }
+
+  @Test
+  void shouldServeSocketsWhileTaskResubmitsItself() throws Exception {
+    dialerLoop.execute(this::resubmitForever);
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldRunWorkerTasksInSubmissionOrder(WorkerKind kind) throws Exception {
+    Executor worker = server.createWorker("worker", kind);
+    List<Integer> order = new ArrayList<>();
+    IntStream.range(0, 10_000).forEach(index -> worker.execute(() -> order.add(index)));
+    assertThat(callOn(worker, () -> order)).hasSize(10_000).isSorted();
+  }
+
+  private void resubmitForever() {
+    dialerLoop.execute(this::resubmitForever);
+  }
+
+  private NettyHost startHost(int nodeId, NodeCredential credential) throws Exception {
+    NettyHost host =
+        new NettyHost(
+            new HostSettings(nodeId, 2, ANY_PORT, ANY_PORT, credential, this), failures::add);
+    resources.add(host);
+    addresses.put(nodeId, host.getNodeAddress());
+    host.listen(
+        ECHO_SERVICE.loopIndex(),
+        ECHO_SERVICE.serviceId(),
+        _ -> (connection, frame) -> sendFrame(connection, frame.readBytes(frame.getRemaining())));
+    return host;
+  }
+
+  private void listenWith(ConnectionHandler handler) {
+    server.listen(OTHER_SERVICE.loopIndex(), OTHER_SERVICE.serviceId(), _ -> handler);
+  }
+
+  private static EventLoop getFirstLoop(NettyHost host) {
+    return host.getEventLoops().get(0);
+  }
+
+  private static RecordingHandler connectAndSend(
+      EventLoop loop, Endpoint endpoint, byte[]... frames) {
+    RecordingHandler handler = new RecordingHandler();
+    loop.execute(
+        () -> {
+          Connection connection = loop.connect(endpoint, handler);
+          for (byte[] frame : frames) {
+            sendFrame(connection, frame);
+          }
+        });
+    return handler;
+  }
+
+  private static void sendFrame(Connection connection, byte[] payload) {
+    connection.beginFrame().writeBytes(payload);
+    connection.endFrame();
+  }
+
+  private static <T> T callOn(Executor executor, Supplier<T> function) throws Exception {
+    return CompletableFuture.supplyAsync(function, executor).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static void assertRefused(RecordingHandler handler, String reason) throws Exception {
+    assertThat(handler.awaitCloseReason()).contains(reason);
+    assertThat(handler.wasOpened()).isFalse();
+  }
+}
