@@ -3,6 +3,7 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.TimeoutNow;
 import com.rivanne.raft.Message.Vote;
@@ -159,12 +160,44 @@ class RecoveryTest {
   }
 
   @Test
-  void shouldNotVoteInTermOfRestart() {
-    group.blockPackets(packet -> packet.carries(VoteRequest.class));
-    group.getReplica(0).transferLeadership(1);
+  void shouldNotRegainTrustFromMessagesSentToEarlierBoot() {
+    group.settle();
+    List<Packet> oldPackets = List.copyOf(group.deliveredPackets);
+    group.replicateCommand(0, "a".repeat(TestGroup.MAX_APPEND_BYTES));
+    group.blockPackets(RecoveryTest::carriesCommand);
+    group.getNode(2).restartEmpty();
+    group.settle();
+
+    oldPackets.forEach(group::deliverPacket);
     group.deliverAll();
+
+    assertThat(group.getReplica(2).getLastIndex()).isEqualTo(1);
+    assertThat(group.getReplica(2).getTrust()).isEqualTo(Trust.DAMAGED);
+  }
+
+  @Test
+  void shouldNotRegainTrustWithoutUncommittedEntriesThatEarlierBootAcknowledged() {
+    group.blockPackets(packet -> packet.carries(AppendAccepted.class));
+    group.replicateCommand(0, "a".repeat(TestGroup.MAX_APPEND_BYTES));
+    group.blockPackets(
+        packet -> carriesCommand(packet) || (packet.involves(1) && packet.carries(AppendAccepted.class)));
+    group.getNode(2).restartEmpty();
+    group.settle();
+
+    assertThat(group.getReplica(2).getCommitIndex()).isEqualTo(group.getReplica(0).getCommitIndex());
+    assertThat(group.getReplica(2).getTrust()).isEqualTo(Trust.DAMAGED);
+  }
+
+  @Test
+  void shouldNotVoteInRestoredTerm() {
+    group.blockPackets(
+        packet -> packet.carries(VoteRequest.class) || (packet.involves(0) && packet.involves(2)));
     group.getNode(2).restart();
     group.deliverAll();
+    group.getReplica(0).transferLeadership(1);
+    group.deliverAll();
+    group.blockPackets(packet -> packet.carries(VoteRequest.class));
+    group.runTicks(TestGroup.HEARTBEAT_TICKS);
 
     deliverBlockedPackets(VoteRequest.class, 2);
 
@@ -240,6 +273,11 @@ class RecoveryTest {
 
     assertThat(group.getReplica(2).getStatus().awaitedIds()).isEmpty();
     assertThat(group.getReplica(2).getStatus().waitReason()).isEqualTo(WaitReason.HANDSHAKE);
+  }
+
+  private static boolean carriesCommand(Packet packet) {
+    return packet.message().body() instanceof Append append
+        && append.entries().stream().anyMatch(entry -> entry.type() == EntryType.COMMAND);
   }
 
   private void restartReplicaWhileAnotherIsDown() {
