@@ -180,11 +180,13 @@ class RecoveryTest {
     group.blockPackets(packet -> packet.carries(AppendAccepted.class));
     group.replicateCommand(0, "a".repeat(TestGroup.MAX_APPEND_BYTES));
     group.blockPackets(
-        packet -> carriesCommand(packet) || (packet.involves(1) && packet.carries(AppendAccepted.class)));
+        packet ->
+            carriesCommand(packet) || (packet.involves(1) && packet.carries(AppendAccepted.class)));
     group.getNode(2).restartEmpty();
     group.settle();
 
-    assertThat(group.getReplica(2).getCommitIndex()).isEqualTo(group.getReplica(0).getCommitIndex());
+    assertThat(group.getReplica(2).getCommitIndex())
+        .isEqualTo(group.getReplica(0).getCommitIndex());
     assertThat(group.getReplica(2).getTrust()).isEqualTo(Trust.DAMAGED);
   }
 
