@@ -1,5 +1,6 @@
 package com.rivanne.cluster.shard;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.transport.Connection;
@@ -14,16 +15,12 @@ public final class Ping {
   private Ping() {}
 
   public static void send(Connection connection) {
-    ShardMessageType.PING.beginFrame(connection).writeVarInt(PROTOCOL_VERSION);
+    ShardMessageType.PING.beginFrame(connection).writeByte(PROTOCOL_VERSION);
     connection.endFrame();
   }
 
   /** Throws {@link MalformedDataException} if the sender speaks another version. */
   public static void checkVersion(ByteReader frame) {
-    int version = frame.readVarInt();
-    if (version != PROTOCOL_VERSION) {
-      throw new MalformedDataException(
-          "expected shard protocol version " + PROTOCOL_VERSION + ", found " + version);
-    }
+    FormatVersions.checkVersion(frame, PROTOCOL_VERSION, "shard protocol");
   }
 }

@@ -1,0 +1,37 @@
+package com.rivanne.gateway;
+
+import java.util.ArrayDeque;
+
+/** Recycles the batches of all shards of one loop and counts their requests. Loop-owned. */
+final class BatchPool {
+  private static final int MAX_FREE_BATCHES = 2_048;
+
+  // A stack, so that the next batch is one that is still in the cache.
+  private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
+  private int requestCount;
+
+  /** Returns the number of requests in batches that are not released. */
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  void countRequest() {
+    requestCount++;
+  }
+
+  PendingBatch acquireBatch(int shard, long tick) {
+    PendingBatch batch = freeBatches.isEmpty() ? new PendingBatch() : freeBatches.removeLast();
+    batch.reset(shard, tick);
+    return batch;
+  }
+
+  void releaseBatch(PendingBatch batch) {
+    if (!batch.isAnswered()) {
+      throw new IllegalStateException("a released batch has unanswered requests");
+    }
+    requestCount -= batch.getRequestCount();
+    if (freeBatches.size() < MAX_FREE_BATCHES) {
+      freeBatches.addLast(batch);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.transport.Acceptor;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import java.util.List;
+
+/**
+ * The gateway role: authenticates clients, routes their requests and queries to shard leaders, and
+ * streams reports and nets back. It holds no durable state. Each event loop has its own sessions
+ * and links, and the loops share only an {@link EpochTracker}.
+ */
+public final class Gateway {
+  private Gateway() {}
+
+  /** Serves clients on every event loop of {@code host} until the host stops. Thread-safe. */
+  public static void start(
+      Host host, ClusterConfig cluster, List<Credential> credentials, GatewayLimits limits) {
+    Authenticator authenticator = new Authenticator(credentials, cluster.firmCount());
+    ReferenceData referenceData = createReferenceData(cluster);
+    EpochTracker epochs = new EpochTracker();
+    for (int index = 0; index < host.getEventLoops().size(); index++) {
+      int loopIndex = index;
+      EventLoop loop = host.getEventLoops().get(loopIndex);
+      LoopContext context =
+          new LoopContext(
+              loop, cluster, referenceData, limits, authenticator, epochs, new MessageEncoder());
+      loop.execute(() -> host.listenForClients(loopIndex, startLoop(context)));
+    }
+  }
+
+  private static Acceptor startLoop(LoopContext context) {
+    ShardRouter router = new ShardRouter(context);
+    SessionRegistry registry = new SessionRegistry(context.limits());
+    SessionProtocol protocol = new SessionProtocol(context, registry, router);
+    context.loop().scheduleRepeating(LoopContext.TICK_NS, router::onTick);
+    context.loop().scheduleRepeating(SessionRegistry.SWEEP_INTERVAL_NS, registry::sweepSessions);
+    return protocol::acceptConnection;
+  }
+
+  private static ReferenceData createReferenceData(ClusterConfig cluster) {
+    return new ReferenceData(
+        cluster.getShardCount(),
+        cluster.instruments().stream()
+            .map(
+                config ->
+                    new Instrument(config.id(), config.symbol(), config.tickSize(), config.shard()))
+            .toList());
+  }
+}

@@ -1,0 +1,34 @@
+package com.rivanne.gateway;
+
+/**
+ * The capacity of one gateway event loop. Sessions, requests and queries are shared out by {@link
+ * FairShare}, so a single holder gets at most half of a shared limit.
+ *
+ * @param maxSessions logged-on connections
+ * @param maxPendingLogons connections that have not logged on; the oldest is closed first
+ * @param maxRequests unanswered requests of all shards
+ * @param maxShardRequests unanswered requests of one shard
+ * @param maxSessionRequests unanswered requests of one session for one shard
+ * @param maxShardQueries unanswered queries, each counted once for every shard that it asks
+ * @param maxSessionOutputBytes unsent bytes beyond which a session's reports and nets wait
+ * @param maxOutputBytes unsent bytes of all sessions, beyond which the largest holders are closed
+ * @param pageBytes the size of one read of past reports or of nets
+ */
+public record GatewayLimits(
+    int maxSessions,
+    int maxPendingLogons,
+    int maxRequests,
+    int maxShardRequests,
+    int maxSessionRequests,
+    int maxShardQueries,
+    int maxSessionOutputBytes,
+    int maxOutputBytes,
+    int pageBytes) {
+  public static final GatewayLimits DEFAULT =
+      new GatewayLimits(
+          32_768, 4_096, 524_288, 131_072, 16_384, 8_192, 4 << 20, 256 << 20, 64 << 10);
+
+  /** Limits that a simulated workload reaches. */
+  public static final GatewayLimits SMALL =
+      new GatewayLimits(64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512);
+}

@@ -1,0 +1,23 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** What the components of one gateway event loop have in common. */
+record LoopContext(
+    EventLoop loop,
+    ClusterConfig cluster,
+    ReferenceData referenceData,
+    GatewayLimits limits,
+    Authenticator authenticator,
+    EpochTracker epochs,
+    MessageEncoder encoder) {
+  /**
+   * The period of every {@code onTick} method. Timeouts count ticks, not elapsed time, so a gateway
+   * that was paused does not blame its peers.
+   */
+  static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
+}

@@ -1,0 +1,84 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsReader;
+
+/** One subscription's position in the settled nets. Loop-owned. */
+final class NetsCursor {
+  private final Subscription subscription;
+  private NetsPosition position;
+  // The last epoch that the client was told is settled.
+  private long announcedEpoch;
+  private long lastRowEpoch;
+  private boolean receivingPage;
+  private boolean receivingFirm;
+
+  NetsCursor(Subscription subscription, long settledEpoch) {
+    this.subscription = subscription;
+    position = NetsPosition.atStartOf(Math.min(settledEpoch, Long.MAX_VALUE - 1) + 1);
+    announcedEpoch = settledEpoch;
+  }
+
+  Subscription getSubscription() {
+    return subscription;
+  }
+
+  /** Returns the position before which everything selected was sent. */
+  NetsPosition getPosition() {
+    return position;
+  }
+
+  /** Starts a page that holds all of this subscription's rows in [{@code from}, {@code next}). */
+  void beginPage(NetsPosition from, NetsPosition next) {
+    receivingPage = position.compareTo(from) >= 0 && position.compareTo(next) < 0;
+  }
+
+  /** Starts a firm's rows of one epoch, which are sent all or not at all. */
+  void beginFirm(long epoch, int firm) {
+    receivingFirm =
+        receivingPage
+            && (epoch > position.epoch() || (epoch == position.epoch() && firm >= position.firm()));
+    if (!receivingFirm) {
+      return;
+    }
+    if (subscription.getSession().checkCongestion()) {
+      position = new NetsPosition(epoch, firm);
+      receivingPage = false;
+      receivingFirm = false;
+    } else {
+      announceEpoch(epoch - 1);
+      lastRowEpoch = epoch;
+    }
+  }
+
+  void offerRow(long epoch, NetsReader rows) {
+    if (receivingFirm) {
+      subscription.getSession().sendNet(epoch, rows);
+    }
+  }
+
+  /**
+   * Ends the page. A client that awaits the settlement of a row or a fill is told at once, and any
+   * other once in {@code idleIntervalEpochs}.
+   */
+  void endPage(NetsPosition next, int idleIntervalEpochs) {
+    if (!receivingPage) {
+      return;
+    }
+    receivingPage = false;
+    position = next;
+    long settledEpoch = next.epoch() - 1;
+    boolean awaited =
+        Math.max(lastRowEpoch, subscription.getSession().getHighestReportEpoch()) > announcedEpoch;
+    if (awaited || settledEpoch - announcedEpoch >= idleIntervalEpochs) {
+      announceEpoch(settledEpoch);
+    }
+  }
+
+  private void announceEpoch(long settledEpoch) {
+    if (settledEpoch > announcedEpoch) {
+      announcedEpoch = settledEpoch;
+      subscription.getSession().sendEpochSettled(settledEpoch);
+    }
+  }
+}

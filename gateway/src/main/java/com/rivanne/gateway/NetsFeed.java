@@ -1,0 +1,167 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ledger.EpochSlice;
+import com.rivanne.cluster.ledger.NetsPage;
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers settled nets to a loop's subscriptions, in epoch order and without gap or repeat. One
+ * long poll follows the head of the ledger for all subscribed firms. A second one serves the
+ * cursors that are behind the head, so that they delay nobody else. Loop-owned.
+ */
+final class NetsFeed {
+  // Cursors share a catch-up page if they are this close. Others take turns.
+  private static final int MAX_SHARED_PAGE_EPOCHS = 50;
+
+  // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
+  private static final int IDLE_NOTICES_PER_EPOCH = 512;
+
+  private final LoopContext context;
+  private final LedgerPoller headPoller;
+  private final LedgerPoller catchUpPoller;
+  private final DeferredTask catchUpTask;
+  private final SubscriberIndex<NetsCursor> cursorsByFirm;
+  // The one that has waited longest for a catch-up page comes first.
+  private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();
+  // Subscriptions "from now" that arrived before the ledger's settled epoch was known.
+  private final Set<Subscription> unresolved = new LinkedHashSet<>();
+  private final NetsReader rows = new NetsReader();
+  private @Nullable NetsPosition head;
+  private long newestFilterVersion;
+
+  NetsFeed(LoopContext context) {
+    this.context = context;
+    headPoller = new LedgerPoller(context);
+    catchUpPoller = new LedgerPoller(context);
+    catchUpTask = new DeferredTask(context.loop(), this::pollCatchUpPage);
+    cursorsByFirm = new SubscriberIndex<>(context.cluster().firmCount(), new NetsCursor[0]);
+    headPoller.requestSettledEpoch(this::startHead);
+  }
+
+  void addSubscription(Subscription subscription) {
+    long settledEpoch = subscription.getRequest().settledEpoch();
+    if (settledEpoch == Subscribe.FROM_NOW) {
+      if (head == null) {
+        unresolved.add(subscription);
+        return;
+      }
+      settledEpoch = head.epoch() - 1;
+      subscription.getSession().sendEpochSettled(settledEpoch);
+    }
+    NetsCursor cursor = new NetsCursor(subscription, settledEpoch);
+    cursors.put(subscription, cursor);
+    cursorsByFirm.addSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
+    newestFilterVersion = Math.max(newestFilterVersion, subscription.getFilterVersion());
+    if (isBehindHead(cursor)) {
+      requestCatchUpPage();
+    }
+  }
+
+  void removeSubscription(Subscription subscription) {
+    unresolved.remove(subscription);
+    NetsCursor cursor = cursors.remove(subscription);
+    if (cursor != null) {
+      cursorsByFirm.removeSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
+    }
+  }
+
+  void requestCatchUpPage() {
+    catchUpTask.requestRun();
+  }
+
+  void onTick() {
+    headPoller.onTick();
+    catchUpPoller.onTick();
+  }
+
+  private void startHead(long settledEpoch) {
+    // Requests forwarded before the ledger first answered may have settled already.
+    NetsPosition start =
+        NetsPosition.atStartOf(Math.min(settledEpoch + 1, context.epochs().getLowestOpenEpoch()));
+    head = start;
+    unresolved.forEach(this::addSubscription);
+    unresolved.clear();
+    pollHead(start);
+  }
+
+  private void pollHead(NetsPosition from) {
+    head = from;
+    long coveredVersion = newestFilterVersion;
+    headPoller.requestPage(
+        from,
+        cursorsByFirm.getFirms(),
+        page -> {
+          pollHead(page.next());
+          List<NetsCursor> members = new ArrayList<>(cursors.values());
+          members.removeIf(cursor -> cursor.getSubscription().getFilterVersion() > coveredVersion);
+          deliverPage(from, page, members);
+        });
+  }
+
+  private void pollCatchUpPage() {
+    List<NetsCursor> members = catchUpPoller.isIdle() ? selectCatchUpMembers() : List.of();
+    if (members.isEmpty()) {
+      return;
+    }
+    FirmBits firms = new FirmBits();
+    for (NetsCursor member : members) {
+      firms.addFirms(member.getSubscription().getFirms(ReportTopic.NETS));
+      cursors.putLast(member.getSubscription(), member);
+    }
+    NetsPosition from = Collections.min(members.stream().map(NetsCursor::getPosition).toList());
+    catchUpPoller.requestPage(from, firms.toFirmSet(), page -> deliverPage(from, page, members));
+  }
+
+  private List<NetsCursor> selectCatchUpMembers() {
+    List<NetsCursor> members = new ArrayList<>();
+    for (NetsCursor cursor : cursors.values()) {
+      NetsCursor first = members.isEmpty() ? cursor : members.getFirst();
+      if (isBehindHead(cursor)
+          && Math.abs(cursor.getPosition().epoch() - first.getPosition().epoch())
+              <= MAX_SHARED_PAGE_EPOCHS
+          && !cursor.getSubscription().getSession().checkCongestion()) {
+        members.add(cursor);
+      }
+    }
+    return members;
+  }
+
+  private boolean isBehindHead(NetsCursor cursor) {
+    return head == null || cursor.getPosition().compareTo(head) < 0;
+  }
+
+  private void deliverPage(NetsPosition from, NetsPage page, List<NetsCursor> members) {
+    members.forEach(member -> member.beginPage(from, page.next()));
+    page.slices().forEach(this::deliverSlice);
+    int idleIntervalEpochs = Math.ceilDiv(cursors.size(), IDLE_NOTICES_PER_EPOCH);
+    members.forEach(member -> member.endPage(page.next(), idleIntervalEpochs));
+    requestCatchUpPage();
+  }
+
+  private void deliverSlice(EpochSlice slice) {
+    rows.wrap(slice.rows());
+    while (rows.nextFirm()) {
+      NetsCursor[] subscribers = cursorsByFirm.getSubscribers(rows.getFirm());
+      for (NetsCursor cursor : subscribers) {
+        cursor.beginFirm(slice.epoch(), rows.getFirm());
+      }
+      while (rows.nextRow()) {
+        for (NetsCursor cursor : subscribers) {
+          cursor.offerRow(slice.epoch(), rows);
+        }
+      }
+    }
+  }
+}

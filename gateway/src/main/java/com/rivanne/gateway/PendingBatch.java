@@ -1,0 +1,95 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded requests of one batch and the sessions that await their results. Each request is
+ * answered exactly once, in order. Pooled and loop-owned.
+ */
+final class PendingBatch {
+  private static final int INITIAL_CAPACITY = 8;
+
+  private final ByteWriter records = new ByteWriter();
+  private @Nullable Session[] sessions = new Session[INITIAL_CAPACITY];
+  private long[] sequences = new long[INITIAL_CAPACITY];
+  private int shard;
+  private long creationTick;
+  private int requestCount;
+  private int answeredCount;
+  private boolean possiblyApplied;
+
+  void reset(int newShard, long tick) {
+    records.clear();
+    shard = newShard;
+    creationTick = tick;
+    requestCount = 0;
+    answeredCount = 0;
+    possiblyApplied = false;
+  }
+
+  ByteWriter getRecords() {
+    return records;
+  }
+
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  long getCreationTick() {
+    return creationTick;
+  }
+
+  int getAnsweredCount() {
+    return answeredCount;
+  }
+
+  boolean isAnswered() {
+    return answeredCount == requestCount;
+  }
+
+  /** Returns whether a request that arrives in {@code tick} can share this batch's outcome. */
+  boolean canAppend(long tick) {
+    return requestCount < RequestBatch.MAX_REQUEST_COUNT
+        && creationTick == tick
+        && !possiblyApplied;
+  }
+
+  void appendRequest(Session session, RequestRecord request) {
+    if (requestCount == sessions.length) {
+      sessions = Arrays.copyOf(sessions, 2 * requestCount);
+      sequences = Arrays.copyOf(sequences, 2 * requestCount);
+    }
+    request.writeTo(records);
+    sessions[requestCount] = session;
+    sequences[requestCount++] = request.getSequence();
+    session.addRequestCount(shard, 1);
+  }
+
+  /** Records that a copy was sent whose outcome the gateway will never learn. */
+  void markPossiblyApplied() {
+    possiblyApplied = true;
+  }
+
+  /** Answers the next request. A refusal claims "did nothing", so doubt turns it into unknown. */
+  void answerNextRequest(Reason reason, long orderId) {
+    Session session = Objects.requireNonNull(sessions[answeredCount]);
+    sessions[answeredCount] = null;
+    boolean unknown = possiblyApplied && !reason.getStatus().isFinal();
+    session.sendResult(
+        shard, sequences[answeredCount++], unknown ? Reason.TIMEOUT : reason, orderId);
+    session.addRequestCount(shard, -1);
+  }
+
+  void answerRemainingRequests(Reason reason) {
+    while (!isAnswered()) {
+      answerNextRequest(reason, OrderIds.NONE);
+    }
+  }
+}

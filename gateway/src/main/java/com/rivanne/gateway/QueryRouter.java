@@ -1,0 +1,151 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.transport.Connection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Sends each query to the leaders of the shards that could hold the order, and merges their
+ * answers. A query fails unless all of them answer. Loop-owned.
+ */
+final class QueryRouter {
+  private static final int TIMEOUT_TICKS = 50;
+  private static final int NOT_SENT = 0;
+
+  private final ReferenceData referenceData;
+  private final int maxShardQueries;
+  private final List<ShardLeader> leaders;
+  private final Map<Long, PendingQuery> pendingQueries = new LinkedHashMap<>();
+  private long lastQueryId;
+  private int shardQueryCount;
+
+  QueryRouter(LoopContext context, List<ShardLeader> leaders) {
+    referenceData = context.referenceData();
+    maxShardQueries = context.limits().maxShardQueries();
+    this.leaders = leaders;
+  }
+
+  /** Starts {@code query} and returns {@link Reason#NONE}, or returns why it is refused. */
+  Reason offerQuery(Session session, Query query) {
+    if (query.instrumentId() != Query.ANY_INSTRUMENT
+        && !referenceData.hasInstrument(query.instrumentId())) {
+      return Reason.UNKNOWN_INSTRUMENT;
+    }
+    if (!FairShare.canAcquire(session.getShardQueryCount(), shardQueryCount, maxShardQueries)) {
+      return Reason.GATEWAY_QUEUE_FULL;
+    }
+    PendingQuery pending = new PendingQuery(session, query, ++lastQueryId);
+    pendingQueries.put(lastQueryId, pending);
+    shardQueryCount += pending.shardCount;
+    session.addShardQueryCount(pending.shardCount);
+    pending.sendRequests();
+    return Reason.NONE;
+  }
+
+  void onResponse(QueryResponse response) {
+    PendingQuery pending = pendingQueries.get(response.result().queryId());
+    if (pending != null) {
+      pending.addResponse(response);
+    }
+  }
+
+  void onTick() {
+    for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
+      if (++pending.ageTicks >= TIMEOUT_TICKS) {
+        pending.finishQuery(Reason.TIMEOUT);
+      } else {
+        pending.sendRequests();
+      }
+    }
+  }
+
+  private IntStream selectShards(Query query) {
+    if (query.orderId() != OrderIds.NONE) {
+      return IntStream.of(OrderIds.getShard(query.orderId()))
+          .filter(shard -> shard < leaders.size());
+    }
+    return query.instrumentId() == Query.ANY_INSTRUMENT
+        ? IntStream.range(0, leaders.size())
+        : IntStream.of(referenceData.getShard(query.instrumentId()));
+  }
+
+  private final class PendingQuery {
+    private final Session session;
+    private final long clientQueryId;
+    private final Query query;
+    private final int shardCount;
+    // For each shard that has not answered, the generation of the leader that was asked.
+    private final Map<Integer, Integer> askedGenerations = new TreeMap<>();
+    private final List<QueryResult.Match> matches = new ArrayList<>();
+    private int ageTicks;
+
+    PendingQuery(Session session, Query original, long queryId) {
+      this.session = session;
+      clientQueryId = original.queryId();
+      query =
+          new Query(
+              queryId,
+              original.firm(),
+              original.instrumentId(),
+              original.orderId(),
+              original.clientOrderId());
+      selectShards(query).forEach(shard -> askedGenerations.put(shard, NOT_SENT));
+      shardCount = askedGenerations.size();
+    }
+
+    void sendRequests() {
+      for (Map.Entry<Integer, Integer> entry : askedGenerations.entrySet()) {
+        ShardLeader leader = leaders.get(entry.getKey());
+        if (leader.isUnavailable()) {
+          finishQuery(Reason.NO_LEADER);
+          return;
+        }
+        Connection connection = leader.getConnection();
+        if (connection != null && entry.getValue() != leader.getGeneration()) {
+          entry.setValue(leader.getGeneration());
+          new QueryRequest(entry.getKey(), query).send(connection);
+        }
+      }
+      finishIfAnswered();
+    }
+
+    void addResponse(QueryResponse response) {
+      if (response.result().reason() != Reason.NONE) {
+        askedGenerations.replace(response.shard(), NOT_SENT);
+      } else if (askedGenerations.remove(response.shard()) != null) {
+        // Another firm's order must look exactly like one that does not exist.
+        if (session.getPermittedFirms().contains(response.firm())) {
+          matches.addAll(response.result().matches());
+        }
+        finishIfAnswered();
+      }
+    }
+
+    void finishQuery(Reason reason) {
+      pendingQueries.remove(query.queryId());
+      shardQueryCount -= shardCount;
+      session.addShardQueryCount(-shardCount);
+      matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
+      session.sendQueryResult(
+          new QueryResult(clientQueryId, reason, reason == Reason.NONE ? matches : List.of()));
+    }
+
+    private void finishIfAnswered() {
+      if (askedGenerations.isEmpty()) {
+        finishQuery(Reason.NONE);
+      }
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Reason;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
+
+/**
+ * The bounded queue of one shard's unanswered requests. The requests of a loop iteration leave as
+ * one batch, and a new leader gets all unanswered batches again in their original order.
+ * Loop-owned.
+ */
+final class RequestQueue {
+  private static final int TIMEOUT_TICKS = 50;
+
+  // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
+  private static final int MAX_IN_FLIGHT_BATCHES = 512;
+
+  private final GatewayLimits limits;
+  private final EpochTracker epochs;
+  private final int shard;
+  private final ShardLeader leader;
+  private final BatchPool pool;
+  private final DeferredTask sendTask;
+
+  // Sent to the latest leader, with consecutive numbers that end at lastBatchNumber. A batch that
+  // timed out stays until the leader answers or changes, since it still takes memory there.
+  private final ArrayDeque<PendingBatch> inFlightBatches = new ArrayDeque<>();
+  private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
+  private long lastBatchNumber;
+  private int inFlightRequestCount;
+  private int requestCount;
+  private long tick;
+
+  RequestQueue(LoopContext context, int shard, ShardLeader leader, BatchPool pool) {
+    limits = context.limits();
+    epochs = context.epochs();
+    this.shard = shard;
+    this.leader = leader;
+    this.pool = pool;
+    sendTask = new DeferredTask(context.loop(), this::sendBatches);
+  }
+
+  /** Queues {@code request} and returns {@link Reason#NONE}, or returns why it is refused. */
+  Reason offerRequest(Session session, RequestRecord request) {
+    if (leader.isUnavailable()) {
+      return Reason.NO_LEADER;
+    }
+    int sessionRequestCount = session.getRequestCount(shard);
+    if (sessionRequestCount >= limits.maxSessionRequests()
+        || !FairShare.canAcquire(sessionRequestCount, requestCount, limits.maxShardRequests())
+        || !FairShare.canAcquire(requestCount, pool.getRequestCount(), limits.maxRequests())) {
+      return Reason.GATEWAY_QUEUE_FULL;
+    }
+    PendingBatch batch = unsentBatches.peekLast();
+    if (batch == null || !batch.canAppend(tick)) {
+      batch = pool.acquireBatch(shard, tick);
+      unsentBatches.addLast(batch);
+      sendTask.requestRun();
+    }
+    batch.appendRequest(session, request);
+    requestCount++;
+    pool.countRequest();
+    return Reason.NONE;
+  }
+
+  void onResults(MatchingLink source, BatchReply reply, ByteReader results) {
+    if (!isFromLatestLeader(source, reply)) {
+      return;
+    }
+    PendingBatch batch = inFlightBatches.peekFirst();
+    if (batch == null || reply.getBatchNumber() != lastBatchNumber - inFlightBatches.size() + 1) {
+      throw new MalformedDataException(
+          "batchNumber " + reply.getBatchNumber() + " is not the oldest of shard " + shard);
+    }
+    while (!batch.isAnswered()) {
+      Reason reason = reply.readResult(results);
+      batch.answerNextRequest(reason, reply.getOrderId());
+    }
+    inFlightRequestCount -= batch.getRequestCount();
+    releaseBatch(inFlightBatches.removeFirst());
+    if (!unsentBatches.isEmpty()) {
+      sendTask.requestRun();
+    }
+  }
+
+  /** Takes back the refused batch and all later ones, none of which did anything. */
+  void onRefusal(MatchingLink source, BatchReply reply) {
+    if (isFromLatestLeader(source, reply)) {
+      leader.revokeLeadership(source);
+      while (lastBatchNumber >= reply.getBatchNumber() && !inFlightBatches.isEmpty()) {
+        requeueLastBatch();
+      }
+    }
+  }
+
+  void onNewLeader() {
+    while (!inFlightBatches.isEmpty()) {
+      inFlightBatches.getLast().markPossiblyApplied();
+      requeueLastBatch();
+    }
+    lastBatchNumber = 0;
+    sendTask.requestRun();
+  }
+
+  void onTick() {
+    tick++;
+    long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
+    for (PendingBatch batch : inFlightBatches) {
+      if (batch.getCreationTick() > expiredTick) {
+        break;
+      }
+      batch.answerRemainingRequests(Reason.TIMEOUT);
+    }
+    Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
+    while (!unsentBatches.isEmpty() && unsentBatches.getFirst().getCreationTick() <= expiredTick) {
+      PendingBatch batch = unsentBatches.removeFirst();
+      batch.answerRemainingRequests(refusal);
+      releaseBatch(batch);
+    }
+    // The leader's link may have become responsive again.
+    sendBatches();
+  }
+
+  private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {
+    return leader.isLatestLink(source) && reply.getTerm() == leader.getTerm();
+  }
+
+  private void sendBatches() {
+    Connection connection = leader.getConnection();
+    while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
+      PendingBatch batch = unsentBatches.removeFirst();
+      inFlightBatches.addLast(batch);
+      inFlightRequestCount += batch.getRequestCount();
+      RequestBatch.send(
+          connection,
+          shard,
+          leader.getTerm(),
+          ++lastBatchNumber,
+          epochs.getHighestFillEpoch(),
+          batch.getRequestCount(),
+          batch.getRecords());
+    }
+  }
+
+  private boolean hasWindowSpace() {
+    return inFlightBatches.size() < MAX_IN_FLIGHT_BATCHES
+        && inFlightRequestCount + RequestBatch.MAX_REQUEST_COUNT
+            <= RequestBatch.MAX_IN_FLIGHT_REQUESTS;
+  }
+
+  private void requeueLastBatch() {
+    PendingBatch batch = inFlightBatches.removeLast();
+    inFlightRequestCount -= batch.getRequestCount();
+    lastBatchNumber--;
+    if (batch.getAnsweredCount() == 0) {
+      unsentBatches.addFirst(batch);
+    } else {
+      batch.answerRemainingRequests(Reason.TIMEOUT);
+      releaseBatch(batch);
+    }
+  }
+
+  private void releaseBatch(PendingBatch batch) {
+    requestCount -= batch.getRequestCount();
+    pool.releaseBatch(batch);
+  }
+}

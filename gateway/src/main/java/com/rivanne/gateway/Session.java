@@ -1,0 +1,202 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection: its identity, its share of the limits and its output. Loop-owned. */
+final class Session {
+  private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int[] NO_COUNTS = {};
+
+  private final EventLoop loop;
+  private final MessageEncoder encoder;
+  private final Connection connection;
+  private final int maxOutputBytes;
+  private @Nullable Credential credential;
+  private FirmSet permittedFirms = FirmSet.EMPTY;
+  private long streamId;
+  private int[] requestCounts = NO_COUNTS;
+  private int shardQueryCount;
+  private int silentSweepCount;
+  private long highestReportEpoch;
+  private Runnable drainListener = () -> {};
+  private boolean congested;
+  private boolean closed;
+
+  Session(LoopContext context, Connection connection) {
+    loop = context.loop();
+    encoder = context.encoder();
+    maxOutputBytes = context.limits().maxSessionOutputBytes();
+    this.connection = connection;
+  }
+
+  /** Grants the rights of {@code logonCredential} and answers {@code logon}. */
+  void acceptLogon(Credential logonCredential, Logon logon, LogonAccepted accepted) {
+    credential = logonCredential;
+    permittedFirms = logonCredential.firms();
+    streamId = logonCredential.deriveStreamId(logon.streamId());
+    requestCounts = new int[accepted.referenceData().getShardCount()];
+    silentSweepCount = 0;
+    encoder.writeLogonAccepted(connection.beginFrame(), accepted, logon.referenceDigest());
+    connection.endFrame();
+  }
+
+  /** Returns null until the logon is accepted. */
+  @Nullable Credential getCredential() {
+    return credential;
+  }
+
+  FirmSet getPermittedFirms() {
+    return permittedFirms;
+  }
+
+  long getStreamId() {
+    return streamId;
+  }
+
+  int getRequestCount(int shard) {
+    return requestCounts[shard];
+  }
+
+  void addRequestCount(int shard, int change) {
+    requestCounts[shard] += change;
+  }
+
+  int getShardQueryCount() {
+    return shardQueryCount;
+  }
+
+  void addShardQueryCount(int change) {
+    shardQueryCount += change;
+  }
+
+  /**
+   * Accounts for a received frame. Answers cannot be deferred as reports can, so reading stops
+   * while the client leaves too many of them unread.
+   */
+  void recordFrame() {
+    if (credential != null) {
+      silentSweepCount = 0;
+    }
+    if (connection.getQueuedBytes() > 2L * maxOutputBytes) {
+      connection.setReadingEnabled(false);
+      enterCongestion();
+    }
+  }
+
+  /** Counts a sweep, and returns their number since the last frame or, before logon, the start. */
+  int countSilentSweep() {
+    return ++silentSweepCount;
+  }
+
+  long getOutputBytes() {
+    return connection.getQueuedBytes();
+  }
+
+  /** Returns whether reports and nets must wait. If so, the drain listener runs later. */
+  boolean checkCongestion() {
+    if (connection.getQueuedBytes() > maxOutputBytes) {
+      enterCongestion();
+    }
+    return congested;
+  }
+
+  void setDrainListener(Runnable listener) {
+    drainListener = listener;
+  }
+
+  void sendHeartbeat() {
+    encoder.writeHeartbeat(connection.beginFrame());
+    connection.endFrame();
+  }
+
+  void sendResult(int shard, long sequence, Reason reason, long orderId) {
+    encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId);
+    connection.endFrame();
+  }
+
+  long getHighestReportEpoch() {
+    return highestReportEpoch;
+  }
+
+  void sendReport(ExecutionReport report) {
+    highestReportEpoch = Math.max(highestReportEpoch, report.getEpoch());
+    encoder.writeReport(connection.beginFrame(), report);
+    connection.endFrame();
+  }
+
+  void sendProgress(int shard, long reportSequence, long openEpoch) {
+    encoder.writeProgress(connection.beginFrame(), shard, reportSequence, openEpoch);
+    connection.endFrame();
+  }
+
+  /** Sends the row at which {@code rows} stands. */
+  void sendNet(long epoch, NetsReader rows) {
+    encoder.writeNet(
+        connection.beginFrame(),
+        epoch,
+        rows.getFirm(),
+        rows.getAsset(),
+        rows.getChangeHigh(),
+        rows.getChangeLow());
+    connection.endFrame();
+  }
+
+  void sendEpochSettled(long epoch) {
+    encoder.writeEpochSettled(connection.beginFrame(), epoch);
+    connection.endFrame();
+  }
+
+  void sendQueryResult(QueryResult result) {
+    encoder.writeQueryResult(connection.beginFrame(), result);
+    connection.endFrame();
+  }
+
+  void closeWithError(SessionError.Code code, String message) {
+    encoder.writeSessionError(connection.beginFrame(), new SessionError(code, message));
+    connection.endFrame();
+    connection.close();
+    markClosed();
+  }
+
+  void markClosed() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  private void enterCongestion() {
+    if (!congested) {
+      congested = true;
+      loop.schedule(DRAIN_POLL_NS, this::pollOutput);
+    }
+  }
+
+  private void pollOutput() {
+    if (closed) {
+      return;
+    }
+    if (connection.getQueuedBytes() <= 3L * maxOutputBytes / 2) {
+      connection.setReadingEnabled(true);
+    }
+    if (connection.getQueuedBytes() > maxOutputBytes / 4) {
+      loop.schedule(DRAIN_POLL_NS, this::pollOutput);
+    } else {
+      congested = false;
+      drainListener.run();
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.MessageDecoder;
+import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes, authorizes and dispatches the messages of all clients of one loop. Loop-owned. */
+final class SessionProtocol {
+  /** The shard in the result of a request whose instrument does not exist. */
+  private static final int NO_SHARD = 0xFFFF;
+
+  private static final int TRADING_DAY = 0;
+  private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_FILL_EPOCH_POLLS = 150;
+
+  private final LoopContext context;
+  private final SessionRegistry registry;
+  private final ShardRouter router;
+  private final FirmSet existingFirms;
+  private final MessageDecoder decoder = new MessageDecoder();
+  private final RequestRecord requestRecord = new RequestRecord();
+
+  SessionProtocol(LoopContext context, SessionRegistry registry, ShardRouter router) {
+    this.context = context;
+    this.registry = registry;
+    this.router = router;
+    existingFirms = FirmSet.ofRange(1, context.cluster().firmCount());
+  }
+
+  ConnectionHandler acceptConnection(Connection connection) {
+    Session session = new Session(context, connection);
+    registry.addConnection(session);
+    return new SessionHandler(session);
+  }
+
+  private final class SessionHandler implements ConnectionHandler {
+    private final Session session;
+    private boolean logonReceived;
+    private @Nullable Subscription subscription;
+
+    SessionHandler(Session session) {
+      this.session = session;
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteReader frame) {
+      session.recordFrame();
+      try {
+        dispatchMessage(decoder.wrap(frame));
+      } catch (MalformedDataException e) {
+        session.closeWithError(
+            SessionError.Code.PROTOCOL_VIOLATION, String.valueOf(e.getMessage()));
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+      session.markClosed();
+      registry.removeSession(session);
+      if (subscription != null) {
+        router.getSubscriptions().removeSubscription(subscription);
+      }
+    }
+
+    private void dispatchMessage(MessageType type) {
+      if (session.getCredential() != null) {
+        switch (type) {
+          case REQUEST -> handleRequest();
+          case HEARTBEAT -> session.sendHeartbeat();
+          case SUBSCRIBE -> handleSubscribe(decoder.readSubscribe());
+          case QUERY -> handleQuery(decoder.readQuery());
+          default -> throw new MalformedDataException("unexpected " + type + " after logon");
+        }
+      } else if (type == MessageType.LOGON && !logonReceived) {
+        logonReceived = true;
+        handleLogon(decoder.readLogon());
+      } else if (type != MessageType.HEARTBEAT) {
+        throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
+      }
+    }
+
+    private void handleLogon(Logon logon) {
+      Credential credential = context.authenticator().findCredential(logon.token());
+      if (credential == null) {
+        session.closeWithError(
+            SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
+      } else {
+        completeLogon(logon, credential, 0);
+      }
+    }
+
+    /** Accepts the logon as soon as a shard has confirmed the client's fill epoch. */
+    private void completeLogon(Logon logon, Credential credential, int pollCount) {
+      if (session.isClosed()) {
+        return;
+      }
+      if (context.epochs().tryAdoptFillEpoch(logon.highestFillEpoch())) {
+        admitSession(logon, credential);
+      } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
+        context
+            .loop()
+            .schedule(FILL_EPOCH_POLL_NS, () -> completeLogon(logon, credential, pollCount + 1));
+      } else {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            "no reachable shard has opened highestFillEpoch " + logon.highestFillEpoch());
+      }
+    }
+
+    private void admitSession(Logon logon, Credential credential) {
+      if (registry.tryAdmitSession(session, credential)) {
+        session.acceptLogon(
+            credential,
+            logon,
+            new LogonAccepted(TRADING_DAY, credential.firms(), context.referenceData()));
+      } else {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            "credential '" + credential.name() + "' has too many sessions on this gateway");
+      }
+    }
+
+    private void handleRequest() {
+      OrderRequest request = requestRecord.getRequest();
+      long sequence = decoder.readRequest(request);
+      ReferenceData referenceData = context.referenceData();
+      if (!referenceData.hasInstrument(request.getInstrumentId())) {
+        session.sendResult(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT, OrderIds.NONE);
+        return;
+      }
+      int shard = referenceData.getShard(request.getInstrumentId());
+      Reason refusal = authorizeFirm(request.getFirm());
+      if (refusal == Reason.NONE) {
+        requestRecord.setStreamPosition(
+            session.getStreamId(), sequence, decoder.isPredecessorRequired());
+        refusal = router.getRequestQueue(shard).offerRequest(session, requestRecord);
+      }
+      if (refusal != Reason.NONE) {
+        session.sendResult(shard, sequence, refusal, OrderIds.NONE);
+      }
+    }
+
+    private void handleQuery(Query query) {
+      boolean anyFirm = query.firm() == Query.ANY_FIRM && query.orderId() != OrderIds.NONE;
+      Reason refusal = anyFirm ? Reason.NONE : authorizeFirm(query.firm());
+      if (refusal == Reason.NONE) {
+        refusal = router.getQueries().offerQuery(session, query);
+      }
+      if (refusal != Reason.NONE) {
+        session.sendQueryResult(new QueryResult(query.queryId(), refusal, List.of()));
+      }
+    }
+
+    private void handleSubscribe(Subscribe subscribe) {
+      int shardCount = context.cluster().getShardCount();
+      if (subscription != null) {
+        throw new MalformedDataException("a connection can send SUBSCRIBE only once");
+      }
+      if (!session.getPermittedFirms().containsAll(subscribe.firms())) {
+        session.closeWithError(
+            SessionError.Code.NOT_AUTHORIZED,
+            "the subscription names a firm that the credential may not act for");
+      } else if (subscribe.reportSequences().length != shardCount) {
+        session.closeWithError(
+            SessionError.Code.INVALID_CURSOR,
+            "the cursor has "
+                + subscribe.reportSequences().length
+                + " shards, expected "
+                + shardCount);
+      } else {
+        subscription = router.getSubscriptions().addSubscription(session, subscribe);
+      }
+    }
+
+    private Reason authorizeFirm(int firm) {
+      if (session.getPermittedFirms().contains(firm)) {
+        return Reason.NONE;
+      }
+      return existingFirms.contains(firm) ? Reason.NOT_AUTHORIZED : Reason.UNKNOWN_FIRM;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package com.rivanne.gateway;
+
+import com.rivanne.protocol.wire.SessionError;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/** Bounds the number, the silence and the total output of a loop's sessions. Loop-owned. */
+final class SessionRegistry {
+  private static final int SWEEPS_PER_SECOND = 4;
+  static final long SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SWEEPS_PER_SECOND;
+
+  private static final int LOGON_TIMEOUT_SECONDS = 10;
+  private static final int IDLE_TIMEOUT_SECONDS = 15;
+
+  private final GatewayLimits limits;
+  private final SequencedSet<Session> pendingLogons = new LinkedHashSet<>();
+  private final SequencedSet<Session> sessions = new LinkedHashSet<>();
+  private final Map<String, Integer> sessionCountsByTokenHash = new HashMap<>();
+
+  SessionRegistry(GatewayLimits limits) {
+    this.limits = limits;
+  }
+
+  void addConnection(Session session) {
+    if (pendingLogons.size() >= limits.maxPendingLogons()) {
+      pendingLogons
+          .removeFirst()
+          .closeWithError(
+              SessionError.Code.UNAVAILABLE,
+              "more than " + limits.maxPendingLogons() + " connections are waiting to log on");
+    }
+    pendingLogons.add(session);
+  }
+
+  /** Counts {@code session} as logged on, unless {@code credential} has used up its share. */
+  boolean tryAdmitSession(Session session, Credential credential) {
+    int heldCount = sessionCountsByTokenHash.getOrDefault(credential.tokenSha256(), 0);
+    if (!FairShare.canAcquire(heldCount, sessions.size(), limits.maxSessions())) {
+      return false;
+    }
+    sessionCountsByTokenHash.put(credential.tokenSha256(), heldCount + 1);
+    pendingLogons.remove(session);
+    sessions.add(session);
+    return true;
+  }
+
+  void removeSession(Session session) {
+    Credential credential = session.getCredential();
+    if (credential == null) {
+      pendingLogons.remove(session);
+    } else {
+      sessions.remove(session);
+      sessionCountsByTokenHash.merge(credential.tokenSha256(), -1, Integer::sum);
+    }
+  }
+
+  void sweepSessions() {
+    for (Session session : pendingLogons) {
+      if (session.countSilentSweep() > LOGON_TIMEOUT_SECONDS * SWEEPS_PER_SECOND) {
+        session.closeWithError(
+            SessionError.Code.TIMEOUT, "no logon within " + LOGON_TIMEOUT_SECONDS + " s");
+      }
+    }
+    long outputBytes = 0;
+    for (Session session : sessions) {
+      outputBytes += session.getOutputBytes();
+      if (session.countSilentSweep() > IDLE_TIMEOUT_SECONDS * SWEEPS_PER_SECOND) {
+        session.closeWithError(
+            SessionError.Code.TIMEOUT, "no message for " + IDLE_TIMEOUT_SECONDS + " s");
+      }
+    }
+    if (outputBytes > limits.maxOutputBytes()) {
+      closeSlowestReaders(outputBytes - limits.maxOutputBytes());
+    }
+  }
+
+  private void closeSlowestReaders(long excessBytes) {
+    List<Session> candidates = new ArrayList<>(sessions);
+    candidates.sort(Comparator.comparingLong(Session::getOutputBytes));
+    long releasedBytes = 0;
+    while (releasedBytes < excessBytes && !candidates.isEmpty()) {
+      Session session = candidates.removeLast();
+      releasedBytes += session.getOutputBytes();
+      session.closeWithError(
+          SessionError.Code.UNAVAILABLE, "the gateway's output buffers are full");
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.ReportReader;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Delivers one shard's reports to a loop's subscriptions, in order and without gap or repeat.
+ * Loop-owned. A subscription is in one of three states:
+ *
+ * <ul>
+ *   <li><i>joining</i>, until a feed frame shows that the leader's filter covers it;
+ *   <li><i>lagging</i>, while its cursor is behind the feed, and served from pages of history;
+ *   <li><i>live</i>, and served from the feed until that skips a range or the session is congested.
+ * </ul>
+ */
+final class ShardFeed {
+  private static final long UNKNOWN_POSITION = Subscribe.FROM_NOW;
+  private static final int PAGE_TIMEOUT_TICKS = 50;
+
+  // Subscriptions share a page if their cursors are this close. Others take turns.
+  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 18;
+
+  private final LoopContext context;
+  private final int shard;
+  private final ShardLeader leader;
+  private final ReportSubscribers subscribers;
+  private final DeferredTask pageTask;
+  // In order of filter version.
+  private final SequencedSet<Subscription> joining = new LinkedHashSet<>();
+  // The one that has waited longest for a page comes first.
+  private final SequencedSet<Subscription> lagging = new LinkedHashSet<>();
+  // Those for which the page in flight was requested; empty if there is none.
+  private final List<Subscription> pageMembers = new ArrayList<>();
+  private long pageId;
+  private int pageAgeTicks;
+  private long position = UNKNOWN_POSITION;
+  private long filterVersion;
+  private long openEpoch;
+
+  ShardFeed(LoopContext context, int shard, ShardLeader leader, ReportSubscribers subscribers) {
+    this.context = context;
+    this.shard = shard;
+    this.leader = leader;
+    this.subscribers = subscribers;
+    pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
+  }
+
+  /** Returns the report sequence through which the feed has been delivered. */
+  long getPosition() {
+    return position;
+  }
+
+  long getOpenEpoch() {
+    return openEpoch;
+  }
+
+  boolean coversSubscription(Subscription subscription) {
+    return filterVersion >= subscription.getFilterVersion();
+  }
+
+  void addSubscription(Subscription subscription) {
+    joining.add(subscription);
+  }
+
+  void removeSubscription(Subscription subscription) {
+    joining.remove(subscription);
+    lagging.remove(subscription);
+  }
+
+  void sendProgress(Subscription subscription) {
+    long cursor = subscription.getCursor(shard);
+    if (subscription.isLive(shard)) {
+      subscription.getSession().sendProgress(shard, Math.max(cursor, position), openEpoch);
+    } else if (cursor != Subscribe.FROM_NOW) {
+      subscription.getSession().sendProgress(shard, cursor, 0);
+    }
+  }
+
+  void requestPage() {
+    if (!lagging.isEmpty()) {
+      pageTask.requestRun();
+    }
+  }
+
+  void onNewLeader() {
+    joining.forEach(this::resolveCursor);
+    startNextPage();
+  }
+
+  void onTick() {
+    if (pageMembers.isEmpty() || ++pageAgeTicks >= PAGE_TIMEOUT_TICKS) {
+      startNextPage();
+    }
+  }
+
+  void onFeedFrame(MatchingLink source, ReportReader frame) {
+    // A new leader's filter can trail the old one's. Its frames may then lack selected reports.
+    if (!leader.isLatestLink(source) || frame.getFilterVersion() < filterVersion) {
+      return;
+    }
+    if (frame.getAfterSequence() > position) {
+      skipGap(frame.getAfterSequence());
+    }
+    if (frame.getFilterVersion() > filterVersion) {
+      filterVersion = frame.getFilterVersion();
+      admitJoiningSubscriptions();
+    }
+    while (frame.hasNextReport()) {
+      ExecutionReport report = readReport(frame);
+      if (report.getSequence() > position) {
+        deliverLiveReport(report);
+      }
+    }
+    position = Math.max(position, frame.getThroughSequence());
+    if (frame.getOpenEpoch() > openEpoch) {
+      openEpoch = frame.getOpenEpoch();
+      context.epochs().recordOpenEpoch(openEpoch);
+    }
+  }
+
+  void onPage(ReportReader page) {
+    if (page.getPageId() != pageId) {
+      return;
+    }
+    pageMembers.removeIf(member -> !lagging.remove(member));
+    pageMembers.forEach(member -> member.setReceivingPage(true));
+    while (page.hasNextReport()) {
+      deliverPageReport(readReport(page));
+    }
+    for (Subscription member : pageMembers) {
+      if (member.isReceivingPage()) {
+        member.setReceivingPage(false);
+        member.advanceCursor(shard, page.getThroughSequence());
+      }
+      classifySubscription(member);
+    }
+    pageMembers.clear();
+    // A busy leader answers with an empty range, and is asked again at the next tick.
+    if (page.getThroughSequence() > page.getAfterSequence()) {
+      requestPage();
+    }
+  }
+
+  private ExecutionReport readReport(ReportReader reader) {
+    ExecutionReport report = reader.readReport();
+    if (report.getKind() == ReportKind.FILL) {
+      context.epochs().recordFillEpoch(report.getEpoch());
+    }
+    return report;
+  }
+
+  private void deliverLiveReport(ExecutionReport report) {
+    for (Subscription subscription : subscribers.getSubscribers(report)) {
+      if (subscription.isLive(shard) && !trySendReport(subscription, report)) {
+        startLagging(subscription);
+      }
+    }
+  }
+
+  private void deliverPageReport(ExecutionReport report) {
+    for (Subscription subscription : subscribers.getSubscribers(report)) {
+      if (subscription.isReceivingPage() && !trySendReport(subscription, report)) {
+        subscription.setReceivingPage(false);
+      }
+    }
+  }
+
+  /** Returns false, with the cursor just before {@code report}, if the session is congested. */
+  private boolean trySendReport(Subscription subscription, ExecutionReport report) {
+    if (report.getSequence() <= subscription.getCursor(shard)) {
+      return true;
+    }
+    if (subscription.getSession().checkCongestion()) {
+      subscription.advanceCursor(shard, report.getSequence() - 1);
+      return false;
+    }
+    subscription.getSession().sendReport(report);
+    return true;
+  }
+
+  private void skipGap(long newPosition) {
+    joining.forEach(this::resolveCursor);
+    for (Subscription subscription : subscribers.getSubscriptions()) {
+      if (subscription.isLive(shard)) {
+        subscription.advanceCursor(shard, position);
+        startLagging(subscription);
+      }
+    }
+    position = newPosition;
+  }
+
+  private void admitJoiningSubscriptions() {
+    while (!joining.isEmpty() && coversSubscription(joining.getFirst())) {
+      Subscription subscription = joining.removeFirst();
+      resolveCursor(subscription);
+      classifySubscription(subscription);
+      sendProgress(subscription);
+    }
+  }
+
+  /**
+   * Replaces "from now" by the feed's position. This is also done before a gap or a leader change,
+   * either of which could hide the reports of a request that followed the subscription.
+   */
+  private void resolveCursor(Subscription subscription) {
+    if (subscription.getCursor(shard) == Subscribe.FROM_NOW) {
+      subscription.advanceCursor(shard, position);
+    }
+  }
+
+  private void classifySubscription(Subscription subscription) {
+    if (subscription.getCursor(shard) >= position) {
+      subscription.setLive(shard, true);
+    } else {
+      startLagging(subscription);
+    }
+  }
+
+  private void startLagging(Subscription subscription) {
+    subscription.setLive(shard, false);
+    lagging.add(subscription);
+    requestPage();
+  }
+
+  /** Stops waiting for the page in flight, if there is one, and asks for the next. */
+  private void startNextPage() {
+    pageMembers.clear();
+    requestPage();
+  }
+
+  private void sendPageRequest() {
+    Connection connection = leader.getConnection();
+    if (connection == null || !pageMembers.isEmpty()) {
+      return;
+    }
+    selectPageMembers();
+    if (pageMembers.isEmpty()) {
+      return;
+    }
+    FirmBits fillFirms = new FirmBits();
+    FirmBits orderEventFirms = new FirmBits();
+    long afterSequence = Long.MAX_VALUE;
+    for (Subscription member : pageMembers) {
+      fillFirms.addFirms(member.getFirms(ReportTopic.FILLS));
+      orderEventFirms.addFirms(member.getFirms(ReportTopic.ORDER_EVENTS));
+      afterSequence = Math.min(afterSequence, member.getCursor(shard));
+    }
+    ReportSelection selection =
+        new ReportSelection(fillFirms.toFirmSet(), orderEventFirms.toFirmSet());
+    pageAgeTicks = 0;
+    new PageRequest(shard, ++pageId, afterSequence, context.limits().pageBytes(), selection)
+        .send(connection);
+  }
+
+  private void selectPageMembers() {
+    for (Subscription subscription : lagging) {
+      Subscription first = pageMembers.isEmpty() ? subscription : pageMembers.getFirst();
+      long distance = Math.abs(subscription.getCursor(shard) - first.getCursor(shard));
+      if (distance <= MAX_SHARED_PAGE_DISTANCE && !subscription.getSession().checkCongestion()) {
+        pageMembers.add(subscription);
+      }
+    }
+  }
+}

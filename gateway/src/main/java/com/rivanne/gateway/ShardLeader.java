@@ -1,0 +1,71 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.transport.Connection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which link leads to one shard's leader. A paused or cut-off leader is replaced as soon as
+ * another replica announces a higher term. Loop-owned.
+ */
+final class ShardLeader {
+  /** How long requests wait for a leader, so that clients do not notice an election. */
+  private static final int GRACE_TICKS = 10;
+
+  private @Nullable MatchingLink link;
+  private long term;
+  private boolean leading;
+  private int generation;
+  private int unreachableTicks;
+
+  /** Returns whether {@code notice} establishes a new leader, or a new connection to it. */
+  boolean applyNotice(MatchingLink source, LeadershipNotice notice) {
+    if (!notice.leading()) {
+      revokeLeadership(source);
+      return false;
+    }
+    if (leading && notice.term() <= term) {
+      return false;
+    }
+    link = source;
+    term = notice.term();
+    leading = true;
+    generation++;
+    unreachableTicks = 0;
+    return true;
+  }
+
+  void revokeLeadership(MatchingLink source) {
+    if (isLatestLink(source)) {
+      leading = false;
+    }
+  }
+
+  /** Returns whether {@code source} is the link of the last known leader, deposed or not. */
+  boolean isLatestLink(MatchingLink source) {
+    return source == link;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns a number that rises, from 1, whenever unanswered messages must be sent again. */
+  int getGeneration() {
+    return generation;
+  }
+
+  /** Returns the connection to a responsive leader, or null. */
+  @Nullable Connection getConnection() {
+    return leading && link != null && link.isResponsive() ? link.getConnection() : null;
+  }
+
+  /** Returns whether no leader has been reachable for the whole grace period. */
+  boolean isUnavailable() {
+    return unreachableTicks > GRACE_TICKS;
+  }
+
+  void onTick() {
+    unreachableTicks = getConnection() == null ? Math.min(unreachableTicks, GRACE_TICKS) + 1 : 0;
+  }
+}

@@ -1,0 +1,132 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.cluster.shard.ReportReader;
+import com.rivanne.cluster.shard.ShardMessageType;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.Endpoint;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Owns a loop's links to the matching nodes and hands their messages to each shard's components.
+ */
+final class ShardRouter implements MatchingLink.Listener {
+  private final Shard[] shards;
+  private final Map<Endpoint, MatchingLink> links = new LinkedHashMap<>();
+  private final QueryRouter queries;
+  private final SubscriptionManager subscriptions;
+  private final BatchReply reply = new BatchReply();
+  private final ReportReader reports = new ReportReader();
+
+  ShardRouter(LoopContext context) {
+    ClusterConfig cluster = context.cluster();
+    BatchPool pool = new BatchPool();
+    ReportSubscribers subscribers = new ReportSubscribers(cluster.firmCount());
+    shards = new Shard[cluster.getShardCount()];
+    for (int shard = 0; shard < shards.length; shard++) {
+      ShardLeader leader = new ShardLeader();
+      shards[shard] =
+          new Shard(
+              leader,
+              new RequestQueue(context, shard, leader, pool),
+              new ShardFeed(context, shard, leader, subscribers));
+      for (int nodeId : cluster.getReplicaNodeIds(shard)) {
+        links.computeIfAbsent(
+            cluster.getEndpoint(nodeId, shard, ServiceId.SHARD),
+            endpoint -> new MatchingLink(context.loop(), endpoint, this));
+      }
+    }
+    queries = new QueryRouter(context, Arrays.stream(shards).map(Shard::leader).toList());
+    subscriptions =
+        new SubscriptionManager(
+            context,
+            subscribers,
+            Arrays.stream(shards).map(Shard::feed).toList(),
+            this::broadcastUpdate);
+  }
+
+  RequestQueue getRequestQueue(int shard) {
+    return shards[shard].requests();
+  }
+
+  QueryRouter getQueries() {
+    return queries;
+  }
+
+  SubscriptionManager getSubscriptions() {
+    return subscriptions;
+  }
+
+  void onTick() {
+    links.values().forEach(MatchingLink::onTick);
+    for (Shard shard : shards) {
+      shard.leader().onTick();
+      shard.requests().onTick();
+      shard.feed().onTick();
+    }
+    queries.onTick();
+    subscriptions.onTick();
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    subscriptions.createFullUpdate().send(connection);
+  }
+
+  @Override
+  public void onMessage(MatchingLink source, ShardMessageType type, ByteReader frame) {
+    switch (type) {
+      case RESULTS ->
+          getShard(reply.readFrom(frame).getShard()).requests().onResults(source, reply, frame);
+      case REFUSAL ->
+          getShard(reply.readFrom(frame).getShard()).requests().onRefusal(source, reply);
+      case FEED -> getShard(reports.wrapFeed(frame).getShard()).feed().onFeedFrame(source, reports);
+      case PAGE -> getShard(reports.wrapPage(frame).getShard()).feed().onPage(reports);
+      case LEADERSHIP -> applyNotice(source, LeadershipNotice.readFrom(frame));
+      case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));
+      default -> throw new MalformedDataException("unexpected " + type + " from a matching node");
+    }
+  }
+
+  @Override
+  public void onClose(MatchingLink source) {
+    for (Shard shard : shards) {
+      shard.leader().revokeLeadership(source);
+    }
+  }
+
+  private void applyNotice(MatchingLink source, LeadershipNotice notice) {
+    Shard shard = getShard(notice.shard());
+    if (shard.leader().applyNotice(source, notice)) {
+      shard.requests().onNewLeader();
+      shard.feed().onNewLeader();
+    }
+  }
+
+  private void broadcastUpdate(FeedUpdate update) {
+    for (MatchingLink link : links.values()) {
+      Connection connection = link.getConnection();
+      if (connection != null) {
+        update.send(connection);
+      }
+    }
+  }
+
+  private Shard getShard(int shard) {
+    if (shard >= shards.length) {
+      throw new MalformedDataException("shard " + shard + " is not in the configuration");
+    }
+    return shards[shard];
+  }
+
+  private record Shard(ShardLeader leader, RequestQueue requests, ShardFeed feed) {}
+}

@@ -1,0 +1,81 @@
+package com.rivanne.gateway;
+
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
+
+/**
+ * A session's selection of reports and nets, and its cursor in each shard's reports. Loop-owned.
+ */
+final class Subscription {
+  private final Session session;
+  private final Subscribe request;
+  private final long filterVersion;
+  private final long[] cursors;
+  private final boolean[] liveShards;
+  private boolean receivingPage;
+
+  Subscription(Session session, Subscribe request, long filterVersion) {
+    this.session = session;
+    this.request = request;
+    this.filterVersion = filterVersion;
+    cursors = request.reportSequences().clone();
+    liveShards = new boolean[cursors.length];
+  }
+
+  Session getSession() {
+    return session;
+  }
+
+  /** Returns the selection and the cursor with which the client subscribed. */
+  Subscribe getRequest() {
+    return request;
+  }
+
+  /** Returns the first version of the feed filter that covers this subscription. */
+  long getFilterVersion() {
+    return filterVersion;
+  }
+
+  boolean hasTopic(ReportTopic topic) {
+    return topic.isSelectedBy(request.topicMask());
+  }
+
+  boolean hasReports() {
+    return hasTopic(ReportTopic.FILLS) || hasTopic(ReportTopic.ORDER_EVENTS);
+  }
+
+  /** Returns the firms selected for {@code topic}. */
+  FirmSet getFirms(ReportTopic topic) {
+    return hasTopic(topic) ? request.firms() : FirmSet.EMPTY;
+  }
+
+  /**
+   * Returns a report sequence through which everything selected was sent, or {@link
+   * Subscribe#FROM_NOW}. While the shard is live, the same holds for the position of its feed.
+   */
+  long getCursor(int shard) {
+    return cursors[shard];
+  }
+
+  void advanceCursor(int shard, long reportSequence) {
+    cursors[shard] = Math.max(cursors[shard], reportSequence);
+  }
+
+  boolean isLive(int shard) {
+    return liveShards[shard];
+  }
+
+  void setLive(int shard, boolean live) {
+    liveShards[shard] = live;
+  }
+
+  /** Returns whether the page that is being delivered at this moment is for this subscription. */
+  boolean isReceivingPage() {
+    return receivingPage;
+  }
+
+  void setReceivingPage(boolean receiving) {
+    receivingPage = receiving;
+  }
+}

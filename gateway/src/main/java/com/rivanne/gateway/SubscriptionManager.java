@@ -1,0 +1,86 @@
+package com.rivanne.gateway;
+
+import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Attaches subscriptions to the feeds of a loop and keeps the leaders' filters current. */
+final class SubscriptionManager {
+  // Bounds the cost of progress messages: the more subscriptions, the less often each gets them.
+  private static final int PROGRESS_SUBSCRIPTIONS_PER_TICK = 32;
+
+  private final ReportSubscribers reportSubscribers;
+  private final List<ShardFeed> feeds;
+  private final Consumer<FeedUpdate> updateSender;
+  private final NetsFeed netsFeed;
+  private final CursorValidator cursorValidator;
+  private long filterVersion;
+
+  SubscriptionManager(
+      LoopContext context,
+      ReportSubscribers reportSubscribers,
+      List<ShardFeed> feeds,
+      Consumer<FeedUpdate> updateSender) {
+    this.reportSubscribers = reportSubscribers;
+    this.feeds = feeds;
+    this.updateSender = updateSender;
+    netsFeed = new NetsFeed(context);
+    cursorValidator = new CursorValidator(feeds);
+  }
+
+  Subscription addSubscription(Session session, Subscribe request) {
+    Subscription subscription = new Subscription(session, request, ++filterVersion);
+    // Sent at once, so that it precedes the session's next request on every link.
+    ReportSelection added =
+        new ReportSelection(
+            subscription.getFirms(ReportTopic.FILLS),
+            subscription.getFirms(ReportTopic.ORDER_EVENTS));
+    updateSender.accept(new FeedUpdate(filterVersion, added, ReportSelection.EMPTY));
+    if (subscription.hasReports()) {
+      reportSubscribers.addSubscription(subscription);
+      feeds.forEach(feed -> feed.addSubscription(subscription));
+    }
+    if (subscription.hasTopic(ReportTopic.NETS)) {
+      netsFeed.addSubscription(subscription);
+    }
+    cursorValidator.addSubscription(subscription);
+    session.setDrainListener(this::requestPages);
+    return subscription;
+  }
+
+  void removeSubscription(Subscription subscription) {
+    reportSubscribers.removeSubscription(subscription);
+    feeds.forEach(feed -> feed.removeSubscription(subscription));
+    netsFeed.removeSubscription(subscription);
+  }
+
+  /** Returns the update that brings the empty filter of a new link up to date. */
+  FeedUpdate createFullUpdate() {
+    return new FeedUpdate(filterVersion, reportSubscribers.getSelection(), ReportSelection.EMPTY);
+  }
+
+  void onTick() {
+    ReportSelection released = reportSubscribers.takeReleasedSelection();
+    if (!released.equals(ReportSelection.EMPTY)) {
+      updateSender.accept(new FeedUpdate(filterVersion, ReportSelection.EMPTY, released));
+    }
+    int progressCount =
+        Math.min(reportSubscribers.getSubscriptions().size(), PROGRESS_SUBSCRIPTIONS_PER_TICK);
+    for (int index = 0; index < progressCount; index++) {
+      Subscription subscription = reportSubscribers.rotateSubscriptions();
+      if (!subscription.getSession().checkCongestion()) {
+        feeds.forEach(feed -> feed.sendProgress(subscription));
+      }
+    }
+    netsFeed.onTick();
+    cursorValidator.onTick();
+  }
+
+  private void requestPages() {
+    feeds.forEach(ShardFeed::requestPage);
+    netsFeed.requestCatchUpPage();
+  }
+}
