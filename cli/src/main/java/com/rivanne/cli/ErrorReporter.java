@@ -1,6 +1,8 @@
 package com.rivanne.cli;
 
 import com.rivanne.cli.output.StandardOutput;
+import com.rivanne.operator.OperatorException;
+import com.rivanne.storage.StorageException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -42,7 +44,8 @@ final class ErrorReporter {
       case FileAlreadyExistsException _ -> printError(ExitCode.FAILURE, message + ": file exists");
       case StandardOutput.WriteException write ->
           write.isBrokenPipe() ? ExitCode.FAILURE : printError(ExitCode.FAILURE, message);
-      case CommandException _, IOException _ -> printError(ExitCode.FAILURE, message);
+      case CommandException _, OperatorException _, StorageException _, IOException _ ->
+          printError(ExitCode.FAILURE, message);
       default -> {
         err.print("error: internal failure: ");
         failure.printStackTrace(err);

@@ -1,0 +1,63 @@
+package com.rivanne.cluster.status;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One replica's view of its Raft group.
+ *
+ * @param epoch a shard's open epoch, or the ledger's settled epoch; 0 while being restored
+ * @param current whether the replica has caught up and its vote is trusted
+ * @param damaged whether it started on empty or corrupt storage and has not caught up since
+ * @param awaitedNodeIds the peers that have not answered its handshake or campaign
+ */
+public record GroupStatus(
+    int groupId,
+    boolean leading,
+    long term,
+    long appliedIndex,
+    long epoch,
+    boolean current,
+    boolean damaged,
+    Phase phase,
+    List<Integer> awaitedNodeIds) {
+
+  /** What a replica is doing. The ordinal is the code on the wire. */
+  public enum Phase {
+    SERVING,
+    /** Has restarted, and must hear from its peers before it may vote. */
+    HANDSHAKE,
+    /** Has stopped for an operator, because a majority has lost its storage. */
+    MAJORITY_DAMAGED,
+    ELECTION,
+    CATCH_UP
+  }
+
+  static GroupStatus readFrom(ByteReader reader) {
+    return new GroupStatus(
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readEnum(Phase.values()),
+        Stream.generate(reader::readVarInt).limit(reader.readCount()).toList());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(groupId);
+    writer.writeBoolean(leading);
+    writer.writeVarLong(term);
+    writer.writeVarLong(appliedIndex);
+    writer.writeVarLong(epoch);
+    writer.writeBoolean(current);
+    writer.writeBoolean(damaged);
+    writer.writeByte(phase.ordinal());
+    writer.writeVarInt(awaitedNodeIds.size());
+    awaitedNodeIds.forEach(writer::writeVarInt);
+  }
+}

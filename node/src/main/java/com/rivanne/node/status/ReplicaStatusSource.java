@@ -1,0 +1,55 @@
+package com.rivanne.node.status;
+
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.GroupStatus.Phase;
+import com.rivanne.raft.RaftRole;
+import com.rivanne.raft.RaftStatus;
+import com.rivanne.raft.Trust;
+import com.rivanne.replication.ReplicaHost;
+import com.rivanne.replication.ReplicaStatus;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** Reports the replicas of one event loop. */
+public final class ReplicaStatusSource implements StatusSource {
+  private final ReplicaHost replicas;
+  private final IntToLongFunction epochByGroupId;
+
+  /** {@code epochByGroupId} supplies {@link GroupStatus#epoch()}. */
+  public ReplicaStatusSource(ReplicaHost replicas, IntToLongFunction epochByGroupId) {
+    this.replicas = replicas;
+    this.epochByGroupId = epochByGroupId;
+  }
+
+  @Override
+  public List<GroupStatus> getGroups() {
+    return replicas.getStatuses().stream().map(this::toGroupStatus).toList();
+  }
+
+  @Override
+  public void trustDisk() {
+    replicas.trustDisk();
+  }
+
+  private GroupStatus toGroupStatus(ReplicaStatus replica) {
+    RaftStatus raft = replica.raft();
+    Phase phase =
+        switch (raft.waitReason()) {
+          case NONE -> replica.caughtUp() ? Phase.SERVING : Phase.CATCH_UP;
+          case HANDSHAKE -> Phase.HANDSHAKE;
+          case MAJORITY_DAMAGED -> Phase.MAJORITY_DAMAGED;
+          case ELECTION -> Phase.ELECTION;
+          case CATCH_UP -> Phase.CATCH_UP;
+        };
+    return new GroupStatus(
+        replica.groupId(),
+        raft.role() == RaftRole.LEADER,
+        raft.term(),
+        replica.appliedIndex(),
+        epochByGroupId.applyAsLong(replica.groupId()),
+        raft.trust() == Trust.TRUSTED && replica.caughtUp(),
+        raft.trust() == Trust.DAMAGED,
+        phase,
+        raft.awaitedIds());
+  }
+}

@@ -1,0 +1,90 @@
+package com.rivanne.node.status;
+
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link ServiceId#STATUS} on loop 0. A request visits every event loop in turn, so a node
+ * with a stuck loop does not answer.
+ */
+public final class StatusService {
+  private final long processId;
+  private final List<EventLoop> loops;
+  // Each element is owned by the loop with its index.
+  private final @Nullable StatusSource[] sources;
+
+  /** Starts to listen. The node counts as started once every loop has a source. */
+  public StatusService(Host host) {
+    processId = host.getProcessId();
+    loops = host.getEventLoops();
+    sources = new @Nullable StatusSource[loops.size()];
+    host.listen(0, ServiceId.STATUS, _ -> new Session());
+  }
+
+  /** Call on the loop {@code loopIndex}. */
+  public void setSource(int loopIndex, StatusSource source) {
+    sources[loopIndex] = source;
+  }
+
+  /** Has one request in progress at most, which hands the collections from loop to loop. */
+  private final class Session implements ConnectionHandler {
+    private final List<GroupStatus> groups = new ArrayList<>();
+    private final Set<Integer> unreachableShards = new TreeSet<>();
+    private boolean started;
+    private boolean collecting;
+
+    @Override
+    public void onFrame(Connection connection, ByteReader frame) {
+      if (connection.getPeerNodeId() != Connection.NO_NODE) {
+        throw new MalformedDataException("a status request needs the operator's certificate");
+      }
+      if (collecting || connection.getQueuedBytes() > Connection.MAX_FRAME_BYTES) {
+        throw new MalformedDataException("a status request must wait for the previous response");
+      }
+      StatusRequest request = StatusRequest.readFrom(frame);
+      collecting = true;
+      started = true;
+      groups.clear();
+      unreachableShards.clear();
+      visitLoop(0, request, connection);
+    }
+
+    private void visitLoop(int loopIndex, StatusRequest request, Connection connection) {
+      StatusSource source = sources[loopIndex];
+      if (source == null) {
+        started = false;
+      } else {
+        if (request == StatusRequest.TRUST_DISK) {
+          source.trustDisk();
+        }
+        groups.addAll(source.getGroups());
+        unreachableShards.addAll(source.getUnreachableShards());
+      }
+      if (loopIndex + 1 < loops.size()) {
+        loops.get(loopIndex + 1).execute(() -> visitLoop(loopIndex + 1, request, connection));
+      } else {
+        loops.getFirst().execute(() -> sendResponse(connection));
+      }
+    }
+
+    private void sendResponse(Connection connection) {
+      new NodeStatus(processId, started, groups, List.copyOf(unreachableShards))
+          .writeTo(connection.beginFrame());
+      connection.endFrame();
+      collecting = false;
+    }
+  }
+}

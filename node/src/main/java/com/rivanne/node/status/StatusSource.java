@@ -1,0 +1,17 @@
+package com.rivanne.node.status;
+
+import com.rivanne.cluster.status.GroupStatus;
+import java.util.List;
+
+/** One event loop's part of a node's status. Called on that loop. */
+public interface StatusSource {
+  default List<GroupStatus> getGroups() {
+    return List.of();
+  }
+
+  default List<Integer> getUnreachableShards() {
+    return List.of();
+  }
+
+  default void trustDisk() {}
+}

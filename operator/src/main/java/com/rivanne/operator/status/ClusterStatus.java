@@ -1,0 +1,81 @@
+package com.rivanne.operator.status;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.GroupStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The answers of all nodes to one round of status requests, arranged by group. Immutable. */
+public final class ClusterStatus {
+  /** Nodes answer at slightly different times, so a smaller lag is no evidence of a problem. */
+  private static final int NOTABLE_LAG_EPOCHS = 10;
+
+  private final ClusterConfig config;
+  private final List<NodeReport> nodes;
+  private final Map<Integer, Map<NodeConfig, GroupStatus>> answersByGroupId = new HashMap<>();
+
+  public ClusterStatus(ClusterConfig config, List<NodeReport> nodes) {
+    this.config = config;
+    this.nodes = List.copyOf(nodes);
+    for (NodeReport report : nodes) {
+      for (GroupStatus group : report.getGroups()) {
+        answersByGroupId
+            .computeIfAbsent(group.groupId(), _ -> new HashMap<>())
+            .put(report.node(), group);
+      }
+    }
+  }
+
+  /** Returns the reports in configuration order. */
+  public List<NodeReport> getNodes() {
+    return nodes;
+  }
+
+  public List<GroupView> getShards() {
+    return IntStream.range(0, config.getShardCount()).mapToObj(this::getGroup).toList();
+  }
+
+  public GroupView getLedger() {
+    return getGroup(ClusterConfig.LEDGER_GROUP_ID);
+  }
+
+  public long getSettledEpoch() {
+    return getLedger().getEpoch();
+  }
+
+  /** Returns how far the highest open epoch is ahead of the settled epoch. */
+  public long getLagEpochs() {
+    long openEpoch = getShards().stream().mapToLong(GroupView::getEpoch).max().orElse(0);
+    return Math.max(0, openEpoch - getSettledEpoch());
+  }
+
+  public boolean isSettlementLagging() {
+    return !getLedger().answers().isEmpty() && getLagEpochs() > NOTABLE_LAG_EPOCHS;
+  }
+
+  /** Returns the shards whose seal of the next epoch a lagging settlement is waiting for. */
+  public List<Integer> getBlockingShards() {
+    long nextEpoch = getSettledEpoch() + 1;
+    return isSettlementLagging()
+        ? getShards().stream()
+            .filter(shard -> shard.getEpoch() <= nextEpoch)
+            .map(GroupView::groupId)
+            .toList()
+        : List.of();
+  }
+
+  /** Returns one sentence for each problem, with its remedy where the operator has one. */
+  public List<String> describeProblems() {
+    return new Diagnosis(this).describeProblems();
+  }
+
+  private GroupView getGroup(int groupId) {
+    return new GroupView(
+        groupId,
+        config.getReplicaNodeIds(groupId).stream().map(config::getNode).toList(),
+        Map.copyOf(answersByGroupId.getOrDefault(groupId, Map.of())));
+  }
+}

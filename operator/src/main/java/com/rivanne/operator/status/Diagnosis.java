@@ -1,0 +1,133 @@
+package com.rivanne.operator.status;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.GroupStatus.Phase;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** Explains a {@link ClusterStatus} to an operator. Shards with the same problem share a line. */
+final class Diagnosis {
+  private final ClusterStatus status;
+  private final List<GroupView> shards;
+  private final List<String> problems = new ArrayList<>();
+
+  Diagnosis(ClusterStatus status) {
+    this.status = status;
+    shards = status.getShards();
+  }
+
+  List<String> describeProblems() {
+    status.getNodes().forEach(this::checkNode);
+    checkLeaders();
+    checkSettlement();
+    return problems;
+  }
+
+  private void checkNode(NodeReport report) {
+    String name = report.node().name();
+    switch (report.getState()) {
+      case DOWN -> problems.add("no status from " + report.failure());
+      case RECOVERING -> problems.add(name + " is recovering: " + describeRecovery(report));
+      case UP -> {
+        List<Integer> ledShards =
+            report.getUnreachableShards().stream()
+                .filter(
+                    shard -> shard < shards.size() && shards.get(shard).findLeader().isPresent())
+                .toList();
+        if (!ledShards.isEmpty()) {
+          problems.add(name + " cannot reach the leader of " + formatShards(ledShards));
+        }
+      }
+    }
+  }
+
+  private String describeRecovery(NodeReport report) {
+    List<GroupStatus> groups = report.getGroups();
+    long behindCount = groups.stream().filter(group -> !group.current()).count();
+    if (behindCount == 0) {
+      return "it is reading its disk";
+    }
+    List<NodeConfig> awaitedNodes =
+        groups.stream()
+            .filter(group -> group.phase() == Phase.HANDSHAKE)
+            .flatMap(group -> group.awaitedNodeIds().stream())
+            .distinct()
+            .map(nodeId -> status.getNodes().get(nodeId).node())
+            .toList();
+    return "%d of its %d replicas have not caught up".formatted(behindCount, groups.size())
+        + (awaitedNodes.isEmpty() ? "" : "; it waits to hear from " + formatNodes(awaitedNodes));
+  }
+
+  private void checkLeaders() {
+    Map<String, List<Integer>> shardsByCause = new LinkedHashMap<>();
+    for (GroupView shard : shards) {
+      if (shard.findLeader().isEmpty()) {
+        shardsByCause
+            .computeIfAbsent(explainMissingLeader(shard), _ -> new ArrayList<>())
+            .add(shard.groupId());
+      }
+    }
+    shardsByCause.forEach(
+        (cause, numbers) -> problems.add("no leader for " + formatShards(numbers) + ": " + cause));
+    if (status.getLedger().findLeader().isEmpty()) {
+      problems.add("no leader for the ledger: " + explainMissingLeader(status.getLedger()));
+    }
+  }
+
+  private static String explainMissingLeader(GroupView group) {
+    int majority = group.members().size() / 2 + 1;
+    String silentNames = formatNodes(group.findSilentMembers());
+    if (!group.findMembers(replica -> replica.phase() == Phase.MAJORITY_DAMAGED).isEmpty()) {
+      return "a majority has lost its data (%s); restore their data directories"
+          .formatted(formatNodes(group.findMembers(GroupStatus::damaged)));
+    }
+    if (silentNames.isEmpty() || group.findMembers(GroupStatus::current).size() >= majority) {
+      return "an election is in progress; if this lasts, check the network between the replicas";
+    }
+    if (group.findMembers(replica -> !replica.damaged()).size() < majority) {
+      return "fewer than %d replicas with data are running; start %s"
+          .formatted(majority, silentNames);
+    }
+    String restartedNames =
+        formatNodes(group.findMembers(replica -> !replica.current() && !replica.damaged()));
+    return ("the disk of %s may be an old copy after a restart; start %s, or run"
+            + " 'rivanne trust %s' if no disk was replaced or restored")
+        .formatted(restartedNames, silentNames, restartedNames.replace(",", ""));
+  }
+
+  private void checkSettlement() {
+    if (status.isSettlementLagging()) {
+      List<Integer> blockingShards = status.getBlockingShards();
+      problems.add(
+          "settlement trails matching by %d epochs".formatted(status.getLagEpochs())
+              + (blockingShards.isEmpty() ? "" : " and waits for " + formatShards(blockingShards)));
+    }
+  }
+
+  private static String formatNodes(List<NodeConfig> nodes) {
+    return nodes.stream()
+        .sorted(Comparator.comparingInt(NodeConfig::id))
+        .map(NodeConfig::name)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Formats ascending {@code numbers} as in {@code shards 0-3, 7}. */
+  private static String formatShards(List<Integer> numbers) {
+    StringJoiner text = new StringJoiner(", ", numbers.size() == 1 ? "shard " : "shards ", "");
+    int firstIndex = 0;
+    for (int index = 0; index < numbers.size(); index++) {
+      int number = numbers.get(index);
+      if (index + 1 == numbers.size() || numbers.get(index + 1) != number + 1) {
+        text.add((index == firstIndex ? "" : numbers.get(firstIndex) + "-") + number);
+        firstIndex = index + 1;
+      }
+    }
+    return text.toString();
+  }
+}

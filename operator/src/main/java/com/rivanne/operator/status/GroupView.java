@@ -1,0 +1,42 @@
+package com.rivanne.operator.status;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.GroupStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * One Raft group, as the replicas that answered see it.
+ *
+ * @param members every configured replica, the preferred leader first
+ */
+public record GroupView(
+    int groupId, List<NodeConfig> members, Map<NodeConfig, GroupStatus> answers) {
+
+  /** Returns the replica that leads in the highest term that any replica reports. */
+  public Optional<NodeConfig> findLeader() {
+    long term = getTerm();
+    return findMembers(status -> status.leading() && status.term() == term).stream().findFirst();
+  }
+
+  public long getTerm() {
+    return answers.values().stream().mapToLong(GroupStatus::term).max().orElse(0);
+  }
+
+  /** Returns a shard's open epoch or the ledger's settled epoch, or 0 if no replica answered. */
+  public long getEpoch() {
+    return answers.values().stream().mapToLong(GroupStatus::epoch).max().orElse(0);
+  }
+
+  List<NodeConfig> findMembers(Predicate<GroupStatus> condition) {
+    return members.stream()
+        .filter(member -> answers.containsKey(member) && condition.test(answers.get(member)))
+        .toList();
+  }
+
+  List<NodeConfig> findSilentMembers() {
+    return members.stream().filter(member -> !answers.containsKey(member)).toList();
+  }
+}

@@ -1,0 +1,37 @@
+package com.rivanne.operator.status;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.NodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one status request.
+ *
+ * @param status null if the node did not answer
+ * @param failure why it did not answer; empty if it did
+ */
+public record NodeReport(NodeConfig node, @Nullable NodeStatus status, String failure) {
+  /** A node's state as an operator sees it. */
+  public enum State {
+    UP,
+    RECOVERING,
+    DOWN
+  }
+
+  public State getState() {
+    if (status == null) {
+      return State.DOWN;
+    }
+    return status.isUp() ? State.UP : State.RECOVERING;
+  }
+
+  public List<GroupStatus> getGroups() {
+    return status == null ? List.of() : status.groups();
+  }
+
+  public List<Integer> getUnreachableShards() {
+    return status == null ? List.of() : status.unreachableShards();
+  }
+}

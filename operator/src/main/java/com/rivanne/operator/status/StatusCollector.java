@@ -1,0 +1,47 @@
+package com.rivanne.operator.status;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.transport.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks nodes for their status. A node that does not answer is reported as down. Thread-safe. */
+public final class StatusCollector {
+  private final OperatorSession session;
+  private final Duration timeout;
+
+  public StatusCollector(OperatorSession session, Duration timeout) {
+    this.session = session;
+    this.timeout = timeout;
+  }
+
+  /** Asks all nodes at once. */
+  public CompletableFuture<ClusterStatus> collectStatus() {
+    return sendRequests(session.getConfig().nodes(), StatusRequest.GET_STATUS)
+        .thenApply(reports -> new ClusterStatus(session.getConfig(), reports));
+  }
+
+  /** Returns one report for each of {@code nodes}, in their order. */
+  public CompletableFuture<List<NodeReport>> sendRequests(
+      List<NodeConfig> nodes, StatusRequest request) {
+    List<CompletableFuture<NodeReport>> reports =
+        nodes.stream().map(node -> sendRequest(node, request)).toList();
+    return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> reports.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private CompletableFuture<NodeReport> sendRequest(NodeConfig node, StatusRequest request) {
+    Endpoint.Service endpoint = new Endpoint.Service(node.id(), 0, ServiceId.STATUS);
+    return session
+        .sendRequest(endpoint, request::writeTo, NodeStatus::readFrom, timeout)
+        .handle(
+            (status, failure) ->
+                new NodeReport(
+                    node, status, failure == null ? "" : String.valueOf(failure.getMessage())));
+  }
+}
