@@ -68,8 +68,20 @@ public final class ReferenceData {
     return instruments.get(instrumentId).symbol();
   }
 
+  /** Returns whether every instrument of {@code earlier} keeps its ID and its shard here. */
+  public boolean isExtensionOf(ReferenceData earlier) {
+    return digest == earlier.digest
+        || (shardCount == earlier.shardCount
+            && earlier.instruments.stream().allMatch(this::hasSameIdAndShard));
+  }
+
   /** Returns a non-zero hash of the content. */
   public long getDigest() {
     return digest;
+  }
+
+  private boolean hasSameIdAndShard(Instrument other) {
+    Instrument own = findInstrument(other.symbol());
+    return own != null && own.id() == other.id() && own.shard() == other.shard();
   }
 }

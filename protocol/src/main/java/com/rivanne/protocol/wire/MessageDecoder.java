@@ -60,6 +60,12 @@ public final class MessageDecoder {
   private int blockLength;
   private int version;
 
+  /** The reference data that a client already has. */
+  @FunctionalInterface
+  public interface ReferenceDataCache {
+    @Nullable ReferenceData findReferenceData(long digest);
+  }
+
   /** Reads the header of {@code frame}. */
   public MessageType wrap(ByteReader frame) {
     buffer.wrap(frame.getArray(), frame.getPosition(), frame.getRemaining());
@@ -83,9 +89,9 @@ public final class MessageDecoder {
     return readRecord(LogonDecoder.BLOCK_LENGTH, this::decodeLogon);
   }
 
-  /** Reads the answer to a logon that gave the digest of {@code cached}, or 0 if that is null. */
-  public LogonAccepted readLogonAccepted(@Nullable ReferenceData cached) {
-    return readRecord(LogonAcceptedDecoder.BLOCK_LENGTH, () -> decodeLogonAccepted(cached));
+  /** Reads the answer to a logon. {@code cache} finds known reference data by its digest. */
+  public LogonAccepted readLogonAccepted(ReferenceDataCache cache) {
+    return readRecord(LogonAcceptedDecoder.BLOCK_LENGTH, () -> decodeLogonAccepted(cache));
   }
 
   public SessionError readSessionError() {
@@ -193,7 +199,7 @@ public final class MessageDecoder {
     return new Logon(decoder.token(), decoder.streamId(), fillEpoch, decoder.referenceDigest());
   }
 
-  private LogonAccepted decodeLogonAccepted(@Nullable ReferenceData cached) {
+  private LogonAccepted decodeLogonAccepted(ReferenceDataCache cache) {
     var decoder = new LogonAcceptedDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     IntStream.Builder firmBounds = IntStream.builder();
     for (var range : decoder.permittedFirms()) {
@@ -205,10 +211,9 @@ public final class MessageDecoder {
           new Instrument(
               instruments.size(), element.symbol(), element.tickSize(), element.shard()));
     }
+    ReferenceData cached = cache.findReferenceData(decoder.referenceDigest());
     ReferenceData referenceData =
-        cached != null && cached.getDigest() == decoder.referenceDigest()
-            ? cached
-            : new ReferenceData(decoder.shardCount(), instruments);
+        cached != null ? cached : new ReferenceData(decoder.shardCount(), instruments);
     FirmSet firms = FirmSet.ofRanges(firmBounds.build().toArray());
     return new LogonAccepted(decoder.tradingDay(), firms, referenceData);
   }

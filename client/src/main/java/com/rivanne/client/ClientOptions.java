@@ -1,0 +1,70 @@
+package com.rivanne.client;
+
+import java.time.Duration;
+
+/**
+ * The retry policy, limits and timeouts of a client.
+ *
+ * @param retryRefusals whether the client retries non-final results itself, in send order. Off by
+ *     default, because a cancel then waits behind every refused request for its shard.
+ * @param requestTimeout how long after its submission a request or a query is still sent again
+ * @param lastAttemptTimeout how long after {@code requestTimeout} the client waits for an answer
+ * @param maxPendingPerShard the most requests for one shard, counted from the oldest without a
+ *     result. The limit is per shard so that a failed shard does not block the others.
+ * @param heartbeatTimeout how long a gateway may stay silent before the client tries the next one
+ */
+public record ClientOptions(
+    boolean retryRefusals,
+    Duration requestTimeout,
+    Duration lastAttemptTimeout,
+    int maxPendingPerShard,
+    Duration heartbeatTimeout) {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+  private static final int MAX_PENDING_LIMIT = 1 << 24;
+
+  public static final ClientOptions DEFAULT =
+      new ClientOptions(
+          false, Duration.ofSeconds(10), Duration.ofSeconds(6), 16_384, Duration.ofSeconds(2));
+
+  public ClientOptions {
+    checkTimeout("requestTimeout", requestTimeout);
+    checkTimeout("lastAttemptTimeout", lastAttemptTimeout);
+    checkTimeout("heartbeatTimeout", heartbeatTimeout);
+    if (maxPendingPerShard < 1 || maxPendingPerShard > MAX_PENDING_LIMIT) {
+      throw new IllegalArgumentException(
+          "maxPendingPerShard " + maxPendingPerShard + " is outside 1.." + MAX_PENDING_LIMIT);
+    }
+  }
+
+  public ClientOptions withRetryRefusals(boolean value) {
+    return new ClientOptions(
+        value, requestTimeout, lastAttemptTimeout, maxPendingPerShard, heartbeatTimeout);
+  }
+
+  public ClientOptions withRequestTimeout(Duration value) {
+    return new ClientOptions(
+        retryRefusals, value, lastAttemptTimeout, maxPendingPerShard, heartbeatTimeout);
+  }
+
+  public ClientOptions withLastAttemptTimeout(Duration value) {
+    return new ClientOptions(
+        retryRefusals, requestTimeout, value, maxPendingPerShard, heartbeatTimeout);
+  }
+
+  public ClientOptions withMaxPendingPerShard(int value) {
+    return new ClientOptions(
+        retryRefusals, requestTimeout, lastAttemptTimeout, value, heartbeatTimeout);
+  }
+
+  public ClientOptions withHeartbeatTimeout(Duration value) {
+    return new ClientOptions(
+        retryRefusals, requestTimeout, lastAttemptTimeout, maxPendingPerShard, value);
+  }
+
+  private static void checkTimeout(String name, Duration value) {
+    if (value.isNegative() || value.isZero() || value.compareTo(MAX_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          name + " " + value + " must be positive and at most 365 days");
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package com.rivanne.client;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.MessageDecoder;
+import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.Endpoint;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The allocation-free client: one stream of requests and one of reports, carried over a series of
+ * connections. {@link SessionGroup} creates it. Owned by the group's event loop, and usable from
+ * the first {@link SessionListener#onLogon} on, also while it reconnects.
+ *
+ * <p>Requests for one shard, and so for one instrument, apply in the order of submission.
+ */
+public final class ClientSession {
+  private final LoopResources resources;
+  private final String token;
+  private final long streamId;
+  private final SessionListener listener;
+  private final GatewayLink link;
+  private final RequestRouter requests;
+  private final PendingQueries queries;
+  private @Nullable LogonAccepted logon;
+  private @Nullable ReportStream reports;
+
+  ClientSession(
+      LoopResources resources,
+      List<Endpoint.ClientPort> gateways,
+      String token,
+      ClientOptions options,
+      SessionListener listener) {
+    this.resources = resources;
+    this.token = token;
+    this.listener = listener;
+    streamId = resources.loop.getRandom().nextLong();
+    link = new GatewayLink(resources, gateways, options, new LinkHandler());
+    requests = new RequestRouter(resources, link, options, listener);
+    queries = new PendingQueries(resources, link, options);
+    link.connect();
+  }
+
+  /** Returns the answer to the latest logon, with the instruments and the permitted firms. */
+  public LogonAccepted getLogon() {
+    if (logon == null) {
+      throw new IllegalStateException("session has not logged on yet");
+    }
+    return logon;
+  }
+
+  public boolean isLoggedOn() {
+    return link.isLoggedOn();
+  }
+
+  public boolean isClosed() {
+    return link.isClosed();
+  }
+
+  /** Returns the number of submitted requests that have no result yet. */
+  public int getPendingCount() {
+    return requests.getPendingCount();
+  }
+
+  /**
+   * Submits a copy of {@code request}, stamped with the current trading day.
+   *
+   * @return null if exactly one {@link SessionListener#onResult} with {@code correlationId} follows
+   *     later; otherwise the result of the request, which was not sent
+   */
+  public @Nullable Reason submitRequest(OrderRequest request, long correlationId) {
+    if (request.getClientOrderId().isEmpty()
+        || (request.getAction() != Action.NEW && request.getOriginalClientOrderId().isEmpty())) {
+      throw new IllegalArgumentException("a client order ID is missing in " + request);
+    }
+    return requests.submitRequest(request, correlationId, getLogon());
+  }
+
+  /**
+   * Looks up an order by {@code orderId} or, if that is 0, by {@code clientOrderId}. The {@code
+   * callback} runs exactly once: during this call if the query is refused without being sent.
+   *
+   * @param instrumentId an instrument, or {@code Query.ANY_INSTRUMENT}
+   */
+  public void queryOrder(
+      int firm,
+      int instrumentId,
+      long orderId,
+      ClientOrderId clientOrderId,
+      Consumer<QueryResult> callback) {
+    if (orderId < 0 || clientOrderId.isEmpty() == (orderId == OrderIds.NONE)) {
+      throw new IllegalArgumentException(
+          "expected either a positive orderId or a clientOrderId, found "
+              + orderId
+              + " and '"
+              + clientOrderId
+              + "'");
+    }
+    queries.submitQuery(firm, instrumentId, orderId, clientOrderId, callback);
+  }
+
+  /**
+   * Starts the session's only report stream after {@code cursor}.
+   *
+   * @param topicMask a non-empty union of {@link ReportTopic} masks
+   */
+  public void subscribe(FirmSet firms, int topicMask, ReportCursor cursor) {
+    if (reports != null || isClosed()) {
+      throw new IllegalStateException("session is closed or has a subscription already");
+    }
+    if (topicMask <= 0 || topicMask > ReportTopic.ALL_MASK) {
+      throw new IllegalArgumentException(
+          "topicMask " + topicMask + " selects no topic or an unknown one");
+    }
+    FirmSet permittedFirms = getLogon().permittedFirms();
+    if (firms.isEmpty() || !permittedFirms.containsAll(firms)) {
+      throw new IllegalArgumentException(
+          "firms '"
+              + firms
+              + "' are not a non-empty subset of the permitted firms "
+              + permittedFirms);
+    }
+    int shardCount = getLogon().referenceData().getShardCount();
+    reports = new ReportStream(firms, topicMask, cursor, shardCount, listener);
+    if (cursor.getHighestFillEpoch() > 0) {
+      // Only a logon carries the epoch that keeps new orders from settling before known fills.
+      link.reconnect("logging on again with the fill epoch of the cursor");
+    } else {
+      resumeReports();
+    }
+  }
+
+  /** Returns the position after the last delivered event, which includes one being delivered. */
+  public ReportCursor getCursor() {
+    if (reports == null) {
+      throw new IllegalStateException("session has no subscription");
+    }
+    return reports.getCursor();
+  }
+
+  /** Disconnects, and gives each pending request and query a non-final result. Idempotent. */
+  public void close() {
+    if (!link.isClosed()) {
+      link.close();
+      requests.forEachSender(ShardSender::abandonRequests);
+      queries.abandonQueries();
+    }
+  }
+
+  void checkTimeouts(long nowNs) {
+    link.checkTimeouts(nowNs);
+    requests.checkTimeouts(nowNs);
+    queries.checkTimeouts(nowNs);
+  }
+
+  private void resumeReports() {
+    ReportStream stream = reports;
+    if (stream != null && link.isLoggedOn()) {
+      Connection connection = link.getConnection();
+      resources.encoder.writeSubscribe(connection.beginFrame(), stream.prepareResume());
+      connection.endFrame();
+      resources.loop.defer(stream::checkEstablished);
+    }
+  }
+
+  private final class LinkHandler implements GatewayLink.Handler {
+    // The reference data whose digest the current connection's logon gave.
+    private @Nullable ReferenceData offeredReferenceData;
+
+    @Override
+    public void onConnect(Connection connection) {
+      offeredReferenceData = resources.referenceData;
+      long digest = offeredReferenceData == null ? 0 : offeredReferenceData.getDigest();
+      long fillEpoch = reports == null ? 0 : reports.getHighestFillEpoch();
+      resources.encoder.writeLogon(
+          connection.beginFrame(), new Logon(token, streamId, fillEpoch, digest));
+      connection.endFrame();
+    }
+
+    @Override
+    public void onFrame(ByteReader frame) {
+      MessageDecoder decoder = resources.decoder;
+      MessageType type = decoder.wrap(frame);
+      switch (type) {
+        case RESULT -> requests.onAnswer(decoder.readResult());
+        case REPORT -> {
+          decoder.readReport(resources.report);
+          getSubscribedStream().onReport(resources.report);
+        }
+        case NET -> {
+          decoder.readNet(resources.net);
+          getSubscribedStream().onNet(resources.net);
+        }
+        case PROGRESS -> getSubscribedStream().onProgress(decoder.readProgress());
+        case EPOCH_SETTLED -> getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
+        case QUERY_RESULT -> queries.onAnswer(decoder.readQueryResult());
+        case LOGON_ACCEPTED -> onLogon(decoder.readLogonAccepted(this::findReferenceData));
+        case SESSION_ERROR -> onSessionError(decoder.readSessionError());
+        case HEARTBEAT -> {}
+        case LOGON, REQUEST, SUBSCRIBE, QUERY ->
+            throw new MalformedDataException("gateway sent the client message " + type);
+      }
+    }
+
+    @Override
+    public void onDisconnect(String reason) {
+      requests.forEachSender(ShardSender::onDisconnect);
+      queries.onDisconnect();
+      listener.onDisconnect(reason);
+    }
+
+    /** Prefers the shared copy, which another session may have received since this one's logon. */
+    private @Nullable ReferenceData findReferenceData(long digest) {
+      ReferenceData shared = resources.referenceData;
+      if (shared != null && shared.getDigest() == digest) {
+        return shared;
+      }
+      ReferenceData offered = offeredReferenceData;
+      return offered != null && offered.getDigest() == digest ? offered : null;
+    }
+
+    private void onLogon(LogonAccepted accepted) {
+      if (logon != null && !accepted.referenceData().isExtensionOf(logon.referenceData())) {
+        throw new MalformedDataException("gateway changed the IDs or shards of known instruments");
+      }
+      logon = accepted;
+      resources.referenceData = accepted.referenceData();
+      link.markLoggedOn();
+      requests.forEachSender(ShardSender::onLogon);
+      resumeReports();
+      listener.onLogon(accepted);
+    }
+
+    private void onSessionError(SessionError error) {
+      if (error.code().isRetryable()) {
+        link.reconnect(error.message());
+      } else {
+        close();
+        listener.onFailure(error);
+      }
+    }
+
+    private ReportStream getSubscribedStream() {
+      if (reports == null) {
+        throw new MalformedDataException("gateway sent a report without a subscription");
+      }
+      return reports;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates between the records and futures of {@link RivanneClient} and a {@link ClientSession}.
+ * Owned by the session's event loop, except for the two futures that it exposes.
+ */
+final class FutureAdapter implements SessionListener {
+  final CompletableFuture<LogonAccepted> firstLogon = new CompletableFuture<>();
+  final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+
+  private final Map<Long, Submission> submissionsById = new HashMap<>();
+  private final OrderRequest reusedRequest = new OrderRequest();
+  private @Nullable ClientSession session;
+  private ReportListener reportListener = new ReportListener() {};
+  private CompletableFuture<ReportCursor> subscribed = new CompletableFuture<>();
+  private long nextCorrelationId;
+  private boolean connectTimedOut;
+
+  private record Submission(Request request, CompletableFuture<Result> future) {}
+
+  void openSession(
+      EventLoop loop, List<Endpoint.ClientPort> gateways, String token, ClientOptions options) {
+    session = new SessionGroup(loop).openSession(gateways, token, options, this);
+    loop.schedule(options.requestTimeout().toNanos(), () -> connectTimedOut = true);
+  }
+
+  void submitRequest(Request request, CompletableFuture<Result> future) {
+    Instrument instrument = getReferenceData().findInstrument(request.instrument());
+    long correlationId = nextCorrelationId++;
+    Reason immediateReason =
+        instrument == null
+            ? Reason.UNKNOWN_INSTRUMENT
+            : getSession()
+                .submitRequest(request.copyTo(reusedRequest, instrument.id()), correlationId);
+    if (immediateReason == null) {
+      submissionsById.put(correlationId, new Submission(request, future));
+    } else {
+      future.complete(new Result(request, immediateReason, OrderIds.NONE));
+    }
+  }
+
+  void queryOrders(OrderQuery query, CompletableFuture<List<OrderState>> future) {
+    int instrumentId = Query.ANY_INSTRUMENT;
+    if (query.instrument() != null) {
+      Instrument instrument = getReferenceData().findInstrument(query.instrument());
+      if (instrument == null) {
+        throw new IllegalArgumentException("unknown instrument '" + query.instrument() + "'");
+      }
+      instrumentId = instrument.id();
+    }
+    String idText = query.clientOrderId();
+    ClientOrderId id = idText == null ? new ClientOrderId() : ClientOrderId.of(idText);
+    getSession()
+        .queryOrder(
+            query.firm(),
+            instrumentId,
+            query.orderId(),
+            id,
+            result -> completeQuery(result, future));
+  }
+
+  void subscribe(
+      FirmSet firms,
+      int topicMask,
+      ReportCursor cursor,
+      ReportListener listener,
+      CompletableFuture<ReportCursor> future) {
+    // A failed call must leave the listener of an existing subscription in place.
+    getSession().subscribe(firms, topicMask, cursor);
+    reportListener = listener;
+
+    subscribed = future;
+  }
+
+  void closeSession() {
+    getSession().close();
+    termination.complete(null);
+  }
+
+  @Override
+  public void onLogon(LogonAccepted logon) {
+    firstLogon.complete(logon);
+  }
+
+  @Override
+  public void onDisconnect(String reason) {
+    if (connectTimedOut && !firstLogon.isDone()) {
+      failSession(new ClientException("no gateway is reachable; last tried " + reason));
+    }
+  }
+
+  @Override
+  public void onFailure(SessionError error) {
+    failSession(
+        new ClientException(
+            "gateway refused the session with " + error.code() + ": " + error.message()));
+  }
+
+  @Override
+  public void onResult(long correlationId, OrderRequest request, Reason reason, long orderId) {
+    Submission submission = Objects.requireNonNull(submissionsById.remove(correlationId));
+    submission.future().complete(new Result(submission.request(), reason, orderId));
+  }
+
+  @Override
+  public void onSubscribed() {
+    subscribed.complete(getSession().getCursor());
+  }
+
+  @Override
+  public void onReport(ExecutionReport report) {
+    callListener(
+        cursor -> reportListener.onReport(Report.copyOf(report, getReferenceData()), cursor));
+  }
+
+  @Override
+  public void onNet(NetChange net) {
+    callListener(cursor -> reportListener.onNet(Net.copyOf(net, getReferenceData()), cursor));
+  }
+
+  @Override
+  public void onEpochSettled(long epoch) {
+    callListener(cursor -> reportListener.onEpochSettled(epoch, cursor));
+  }
+
+  private void completeQuery(QueryResult result, CompletableFuture<List<OrderState>> future) {
+    if (result.reason() == Reason.NONE) {
+      future.complete(result.matches().stream().map(this::createOrderState).toList());
+    } else {
+      future.completeExceptionally(
+          new ClientException("query failed: " + result.reason().getLabel()));
+    }
+  }
+
+  private OrderState createOrderState(QueryResult.Match match) {
+    String symbol = getReferenceData().getSymbol(match.instrumentId());
+    return new OrderState(
+        symbol, match.orderId(), match.status(), match.reason(), match.filledQuantity());
+  }
+
+  private void callListener(Consumer<ReportCursor> call) {
+    if (getSession().isClosed()) {
+      return;
+    }
+    try {
+      call.accept(getSession().getCursor());
+    } catch (RuntimeException e) {
+      failSession(new ClientException("report listener failed: " + e, e));
+    }
+  }
+
+  private void failSession(ClientException failure) {
+    getSession().close();
+    termination.completeExceptionally(failure);
+  }
+
+  private ClientSession getSession() {
+    return Objects.requireNonNull(session, "session is not open");
+  }
+
+  private ReferenceData getReferenceData() {
+    return getSession().getLogon().referenceData();
+  }
+}

@@ -1,0 +1,164 @@
+package com.rivanne.client;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a session connected to one of its gateways. It moves to the next gateway when the
+ * connection closes or a heartbeat gets no answer. Owned by the session's event loop.
+ */
+final class GatewayLink {
+  private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_HEARTBEAT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int HEARTBEATS_PER_TIMEOUT = 4;
+  // A logon includes the TLS handshake, which is slow on a cold or crowded gateway.
+  private static final int LOGON_TIMEOUT_FACTOR = 2;
+  // Requests that timed out stay in the send queue, so the pending limit alone does not bound it.
+  private static final long MAX_QUEUED_BYTES = 256L << 20;
+
+  /** The session's side of the link. */
+  interface Handler {
+    /** A connection is being opened. The handler writes the logon. */
+    void onConnect(Connection connection);
+
+    void onFrame(ByteReader frame);
+
+    /** Not called after {@link GatewayLink#close}. */
+    void onDisconnect(String reason);
+  }
+
+  private final LoopResources resources;
+  private final List<Endpoint.ClientPort> gateways;
+  private final long heartbeatTimeoutNs;
+  private final long heartbeatIntervalNs;
+  private final Handler handler;
+  private @Nullable Attempt attempt;
+  private int gatewayIndex;
+  private long backoffNs = MIN_BACKOFF_NS;
+  private boolean loggedOn;
+  private boolean closed;
+  private long loggedOnAtNs;
+  private long heartbeatSentAtNs;
+  // Silence counts from a message that needs an answer, so a pause of this process is not silence.
+  private boolean awaitingFrame;
+  private long silenceDeadlineNs;
+
+  GatewayLink(
+      LoopResources resources,
+      List<Endpoint.ClientPort> gateways,
+      ClientOptions options,
+      Handler handler) {
+    this.resources = resources;
+    this.gateways = gateways;
+    this.handler = handler;
+    heartbeatTimeoutNs = options.heartbeatTimeout().toNanos();
+    heartbeatIntervalNs =
+        Math.min(heartbeatTimeoutNs / HEARTBEATS_PER_TIMEOUT, MAX_HEARTBEAT_INTERVAL_NS);
+  }
+
+  boolean isLoggedOn() {
+    return loggedOn;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Connection getConnection() {
+    return Objects.requireNonNull(attempt, "link is disconnected").connection;
+  }
+
+  void connect() {
+    if (!closed) {
+      attempt = new Attempt();
+      awaitingFrame = true;
+      silenceDeadlineNs = resources.loop.getTimeNs() + LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
+      handler.onConnect(getConnection());
+    }
+  }
+
+  void markLoggedOn() {
+    loggedOn = true;
+    loggedOnAtNs = resources.loop.getTimeNs();
+    heartbeatSentAtNs = loggedOnAtNs;
+  }
+
+  void checkTimeouts(long nowNs) {
+    if (awaitingFrame && nowNs - silenceDeadlineNs >= 0) {
+      reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
+    } else if (loggedOn && nowNs - heartbeatSentAtNs >= heartbeatIntervalNs) {
+      sendHeartbeat(nowNs);
+    }
+  }
+
+  /** Drops the connection, if any, and connects to the next gateway after a jittered backoff. */
+  void reconnect(String reason) {
+    if (attempt == null) {
+      return;
+    }
+    boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
+    backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
+    Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
+    gatewayIndex = (gatewayIndex + 1) % gateways.size();
+    dropConnection();
+    resources.loop.schedule(
+        resources.loop.getRandom().nextLong(backoffNs / 2, backoffNs), this::connect);
+    handler.onDisconnect(gateway.host() + ":" + gateway.port() + ": " + reason);
+  }
+
+  void close() {
+    closed = true;
+    dropConnection();
+  }
+
+  private void sendHeartbeat(long nowNs) {
+    Connection connection = getConnection();
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      reconnect("send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
+      return;
+    }
+    resources.encoder.writeHeartbeat(connection.beginFrame());
+    connection.endFrame();
+    heartbeatSentAtNs = nowNs;
+    if (!awaitingFrame) {
+      awaitingFrame = true;
+      silenceDeadlineNs = nowNs + heartbeatTimeoutNs;
+    }
+  }
+
+  private void dropConnection() {
+    if (attempt != null) {
+      attempt.dropped = true;
+      attempt.connection.close();
+    }
+    attempt = null;
+    loggedOn = false;
+    awaitingFrame = false;
+  }
+
+  /** One connection, whose late close event must not affect its successor. */
+  private final class Attempt implements ConnectionHandler {
+    private final Connection connection = resources.loop.connect(gateways.get(gatewayIndex), this);
+    private boolean dropped;
+
+    @Override
+    public void onFrame(Connection source, ByteReader frame) {
+      awaitingFrame = false;
+      handler.onFrame(frame);
+    }
+
+    @Override
+    public void onClose(Connection source, String reason) {
+      if (!dropped) {
+        reconnect(reason);
+      }
+    }
+  }
+}

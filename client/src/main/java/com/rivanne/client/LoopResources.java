@@ -1,0 +1,42 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.MessageDecoder;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The objects that all sessions of one event loop share. Owned by that loop. */
+final class LoopResources {
+  private static final int MAX_POOLED_REQUESTS = 1 << 17;
+
+  final EventLoop loop;
+  final MessageEncoder encoder = new MessageEncoder();
+  final MessageDecoder decoder = new MessageDecoder();
+  final ExecutionReport report = new ExecutionReport();
+  final NetChange net = new NetChange();
+
+  /** The reference data of the latest logon. */
+  @Nullable ReferenceData referenceData;
+
+  // A stack, so that the request reused next is the one most likely to be in the CPU cache.
+  private final ArrayDeque<PendingRequest> requestPool = new ArrayDeque<>();
+
+  LoopResources(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  PendingRequest acquireRequest() {
+    PendingRequest pooled = requestPool.pollLast();
+    return pooled != null ? pooled : new PendingRequest();
+  }
+
+  void releaseRequest(PendingRequest pending) {
+    if (requestPool.size() < MAX_POOLED_REQUESTS) {
+      requestPool.addLast(pending);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package com.rivanne.client;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.Subscribe;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable position in a report stream. An application that stores {@link #toString()}
+ * atomically with the effects of an event can resume without gap or repeat. A cursor is valid only
+ * for the cluster, firms and topics of the subscription that produced it.
+ */
+public final class ReportCursor {
+  /** Precedes the first report and the first epoch. */
+  public static final ReportCursor BEGINNING = new ReportCursor(new long[0], 0, 0, 0);
+
+  /** Stands for the position of each shard and of the ledger when the subscription starts. */
+  public static final ReportCursor NOW = new ReportCursor(new long[0], Subscribe.FROM_NOW, 0, 0);
+
+  private static final int FORMAT_VERSION = 1;
+
+  // Empty in BEGINNING and NOW, where every shard's position equals settledEpoch.
+  private final long[] reportSequences;
+  private final long settledEpoch;
+  private final long netCount;
+  private final long highestFillEpoch;
+
+  ReportCursor(long[] reportSequences, long settledEpoch, long netCount, long highestFillEpoch) {
+    this.reportSequences = reportSequences.clone();
+    this.settledEpoch = settledEpoch;
+    this.netCount = netCount;
+    this.highestFillEpoch = highestFillEpoch;
+  }
+
+  /** Parses the output of {@link #toString()}, or throws IllegalArgumentException. */
+  public static ReportCursor parse(String text) {
+    try {
+      ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text.strip()));
+      int version = reader.readByte();
+      if (version != FORMAT_VERSION) {
+        throw new MalformedDataException("unknown format version " + version);
+      }
+      long[] sequences = new long[reader.readCount()];
+      Arrays.setAll(sequences, shard -> reader.readSignedVarLong());
+      var cursor =
+          new ReportCursor(
+              sequences, reader.readSignedVarLong(), reader.readVarLong(), reader.readVarLong());
+      if (computeChecksum(reader.getArray(), reader.getPosition()) != reader.readInt()
+          || reader.hasRemaining()) {
+        throw new MalformedDataException("checksum mismatch");
+      }
+      return cursor;
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("invalid report cursor: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns a new array with the last delivered report sequence of each shard. */
+  long[] getReportSequences(int shardCount) {
+    if (reportSequences.length == 0) {
+      long[] sequences = new long[shardCount];
+      Arrays.fill(sequences, settledEpoch);
+      return sequences;
+    }
+    if (reportSequences.length != shardCount) {
+      throw new IllegalArgumentException(
+          "cursor has " + reportSequences.length + " shards, but the cluster has " + shardCount);
+    }
+    return reportSequences.clone();
+  }
+
+  long getSettledEpoch() {
+    return settledEpoch;
+  }
+
+  /** Returns the number of delivered nets of the epoch after {@link #getSettledEpoch()}. */
+  long getNetCount() {
+    return netCount;
+  }
+
+  long getHighestFillEpoch() {
+    return highestFillEpoch;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof ReportCursor other && toString().equals(other.toString());
+  }
+
+  @Override
+  public int hashCode() {
+    return toString().hashCode();
+  }
+
+  /** Returns a versioned, checksummed and URL-safe encoding. */
+  @Override
+  public String toString() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeVarInt(reportSequences.length);
+    for (long sequence : reportSequences) {
+      writer.writeSignedVarLong(sequence);
+    }
+    writer.writeSignedVarLong(settledEpoch);
+    writer.writeVarLong(netCount);
+    writer.writeVarLong(highestFillEpoch);
+    writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,153 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.netty.NettyEventLoops;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe, asynchronous client. It reconnects, fails over between gateways and resends
+ * unanswered requests in order. Futures complete on the client's thread, so their dependent actions
+ * must not block. {@link ClientSession} offers the same without allocation.
+ *
+ * <pre>{@code
+ * ClientCredential credential = ClientCredential.load(file);
+ * try (var client = RivanneClient.connect(credential, ClientOptions.DEFAULT).join()) {
+ *   var order = Request.createLimitOrder(1, "A-1", "RV0001", Side.BUY, new BigDecimal("9.5"), 100);
+ *   Result result = client.submitRequest(order).join();
+ * }
+ * }</pre>
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The actions attached to futures here cannot fail.
+public final class RivanneClient implements AutoCloseable {
+  private final EventLoop loop;
+  private final FutureAdapter adapter;
+  // Failed at termination, because a stopped loop discards the tasks that would complete them.
+  private final Map<Long, CompletableFuture<?>> incompleteFutures = new ConcurrentHashMap<>();
+  private final AtomicLong nextFutureId = new AtomicLong();
+  private volatile @Nullable Throwable terminationCause;
+
+  private RivanneClient(EventLoop loop, FutureAdapter adapter) {
+    this.loop = loop;
+    this.adapter = adapter;
+    adapter.termination.whenComplete((ignored, failure) -> failIncompleteFutures(failure));
+  }
+
+  /**
+   * Connects over TLS on a new thread. The future fails with {@link ClientException} if the
+   * credential is refused, or if no gateway answers within the request timeout.
+   */
+  public static CompletableFuture<RivanneClient> connect(
+      ClientCredential credential, ClientOptions options) {
+    FutureAdapter adapter = new FutureAdapter();
+    NettyEventLoops loops =
+        NettyEventLoops.createForClient(
+            "rivanne-client",
+            1,
+            credential.authority(),
+            adapter.termination::completeExceptionally);
+    adapter.termination.whenCompleteAsync((ignored, failure) -> loops.close());
+    return new RivanneClient(loops.getEventLoops().get(0), adapter)
+        .openSession(credential.gateways(), credential.token(), options);
+  }
+
+  /** Connects on {@code loop}, which the caller owns and may share between clients. */
+  public static CompletableFuture<RivanneClient> connect(
+      EventLoop loop, List<Endpoint.ClientPort> gateways, String token, ClientOptions options) {
+    return new RivanneClient(loop, new FutureAdapter()).openSession(gateways, token, options);
+  }
+
+  /** Returns the instruments that existed when the client connected. */
+  public ReferenceData getReferenceData() {
+    return adapter.firstLogon.join().referenceData();
+  }
+
+  /** Returns the firms that the credential could act for when the client connected. */
+  public FirmSet getPermittedFirms() {
+    return adapter.firstLogon.join().permittedFirms();
+  }
+
+  /**
+   * Sends {@code request}. One thread's requests for one instrument apply in call order. Refusals
+   * and timeouts are results; the future fails only if the client has terminated.
+   */
+  public CompletableFuture<Result> submitRequest(Request request) {
+    return runOnLoop(future -> adapter.submitRequest(request, future));
+  }
+
+  /**
+   * Finds orders, linearizably. An empty list means "not found". The future fails with {@link
+   * ClientException} if a shard that could hold a match does not answer.
+   */
+  public CompletableFuture<List<OrderState>> queryOrders(OrderQuery query) {
+    return runOnLoop(future -> adapter.queryOrders(query, future));
+  }
+
+  /**
+   * Starts the client's only report stream after {@code cursor}. The future gives the stream's
+   * position as soon as that is known; from then on no event can be missed.
+   */
+  public CompletableFuture<ReportCursor> subscribe(
+      FirmSet firms, Set<ReportTopic> topics, ReportCursor cursor, ReportListener listener) {
+    int topicMask = topics.stream().mapToInt(ReportTopic::getMask).sum();
+    return runOnLoop(future -> adapter.subscribe(firms, topicMask, cursor, listener, future));
+  }
+
+  /** Returns a future that completes after {@link #close}, or fails with what ended the client. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return adapter.termination.copy();
+  }
+
+  /** Starts to disconnect. Each pending request gets a non-final result. Idempotent. */
+  @Override
+  public void close() {
+    loop.execute(adapter::closeSession);
+  }
+
+  private CompletableFuture<RivanneClient> openSession(
+      List<Endpoint.ClientPort> gateways, String token, ClientOptions options) {
+    return runOnLoop(
+        future -> {
+          adapter.firstLogon.thenRun(() -> future.complete(this));
+          adapter.openSession(loop, gateways, token, options);
+        });
+  }
+
+  /** Runs {@code operation}, which completes the returned future now or later, on the loop. */
+  private <T> CompletableFuture<T> runOnLoop(Consumer<CompletableFuture<T>> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    long futureId = nextFutureId.getAndIncrement();
+    incompleteFutures.put(futureId, future);
+    future.whenComplete((value, failure) -> incompleteFutures.remove(futureId));
+    Throwable cause = terminationCause;
+    if (cause != null) {
+      future.completeExceptionally(cause);
+      return future;
+    }
+    loop.execute(
+        () -> {
+          try {
+            operation.accept(future);
+          } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+          }
+        });
+    return future;
+  }
+
+  private void failIncompleteFutures(@Nullable Throwable failure) {
+    Throwable cause = failure != null ? failure : new ClientException("client is closed");
+    terminationCause = cause;
+    incompleteFutures.values().forEach(future -> future.completeExceptionally(cause));
+  }
+}

@@ -1,0 +1,56 @@
+package com.rivanne.client;
+
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The sessions of one event loop. They share one timer, one set of codecs, one request pool and one
+ * copy of the reference data, which keeps an idle session small. Owned by that loop.
+ */
+public final class SessionGroup {
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final LoopResources resources;
+  private final List<ClientSession> sessions = new ArrayList<>();
+  private int nextGatewayIndex;
+
+  public SessionGroup(EventLoop loop) {
+    resources = new LoopResources(loop);
+  }
+
+  /** Starts to connect a new session. Successive sessions start at successive gateways. */
+  public ClientSession openSession(
+      List<Endpoint.ClientPort> gateways,
+      String token,
+      ClientOptions options,
+      SessionListener listener) {
+    if (gateways.isEmpty()) {
+      throw new IllegalArgumentException("gateways is empty");
+    }
+    if (sessions.isEmpty()) {
+      nextGatewayIndex = resources.loop.getRandom().nextInt(gateways.size());
+      resources.loop.schedule(TICK_NS, this::runTick);
+    }
+    List<Endpoint.ClientPort> rotatedGateways = new ArrayList<>(gateways);
+    Collections.rotate(rotatedGateways, -nextGatewayIndex++);
+    ClientSession session = new ClientSession(resources, rotatedGateways, token, options, listener);
+    sessions.add(session);
+    return session;
+  }
+
+  private void runTick() {
+    long nowNs = resources.loop.getTimeNs();
+    // Indexed, because a listener may open a session during the iteration.
+    for (int index = 0; index < sessions.size(); index++) {
+      sessions.get(index).checkTimeouts(nowNs);
+    }
+    sessions.removeIf(ClientSession::isClosed);
+    if (!sessions.isEmpty()) {
+      resources.loop.schedule(TICK_NS, this::runTick);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.SessionError;
+
+/**
+ * Receives the events of a {@link ClientSession} on its event loop. A method may call the session,
+ * but must neither block nor throw. Mutable arguments are valid only during the call.
+ */
+public interface SessionListener {
+  /** Called after each logon, so again after each reconnect. */
+  default void onLogon(LogonAccepted logon) {}
+
+  /** A connection or an attempt to connect has ended. The session tries the next gateway. */
+  default void onDisconnect(String reason) {}
+
+  /** A gateway refused the session for a cause that a retry cannot fix. The session is closed. */
+  default void onFailure(SessionError error) {}
+
+  /** Delivers the one result of a submitted request. {@code reason} implies the status. */
+  default void onResult(long correlationId, OrderRequest request, Reason reason, long orderId) {}
+
+  /** An attempt was refused or lost its connection, and the request is still pending. */
+  default void onRetry(long correlationId, Reason reason) {}
+
+  /** Every start position of the subscription is known, so no later event can be missed. */
+  default void onSubscribed() {}
+
+  /** Delivers a report. The reports of one shard come in order, without gap or repeat. */
+  default void onReport(ExecutionReport report) {}
+
+  /** Every report of {@code shard} with an epoch below {@code openEpoch} has been delivered. */
+  default void onProgress(int shard, long openEpoch) {}
+
+  /** Delivers a settled change. Changes come in epoch order, without gap or repeat. */
+  default void onNet(NetChange net) {}
+
+  /** Every epoch through {@code epoch} is settled, and its changes have been delivered. */
+  default void onEpochSettled(long epoch) {}
+}

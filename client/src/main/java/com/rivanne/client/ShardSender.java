@@ -1,0 +1,201 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends one session's requests for one shard in order, and decides when each has its result. Owned
+ * by the session's event loop. Any call to the listener may submit a request or close the session.
+ *
+ * <p>A request keeps its sequence for life and has at most one attempt in flight. Retries are
+ * go-back-N: after a refusal the sender suspends, waits for the attempts in flight, backs off, and
+ * starts again at the oldest request. It probes with one attempt and raises that limit with each
+ * final result, so wasted attempts stay proportional to progress.
+ */
+final class ShardSender {
+  private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  // Multiplies the limit by 8 in each round trip.
+  private static final int IN_FLIGHT_LIMIT_INCREMENT = 7;
+
+  private final RequestRouter router;
+  private final ClientOptions options;
+  private final RequestWindow window = new RequestWindow();
+  private long nextSendSequence = 1;
+  private int inFlightCount;
+  private int inFlightLimit;
+  private boolean suspended;
+  private boolean resumeScheduled;
+  private long backoffNs = MIN_BACKOFF_NS;
+  // The result of a request that is abandoned while it waits to be sent.
+  private Reason blockingReason = Reason.OUT_OF_ORDER;
+
+  ShardSender(RequestRouter router, ClientOptions options) {
+    this.router = router;
+    this.options = options;
+    inFlightLimit = options.maxPendingPerShard();
+  }
+
+  boolean isFull() {
+    return window.getSpan() >= options.maxPendingPerShard();
+  }
+
+  void submitRequest(PendingRequest pending) {
+    window.addRequest(pending);
+    sendWaitingRequests();
+  }
+
+  /** Handles the gateway's answer to an attempt. */
+  void onAnswer(long sequence, Reason reason, long orderId) {
+    PendingRequest pending = window.findRequest(sequence);
+    if (pending == null || !pending.inFlight) {
+      return;
+    }
+    endAttempt(pending, reason);
+    if (reason.getStatus().isFinal()) {
+      backoffNs = MIN_BACKOFF_NS;
+      inFlightLimit =
+          Math.min(inFlightLimit + IN_FLIGHT_LIMIT_INCREMENT, options.maxPendingPerShard());
+      completeRequest(sequence, reason, orderId);
+    } else if (isRetryable(pending, reason)) {
+      suspended = true;
+      if (reason != Reason.OUT_OF_ORDER && reason.getStatus() != ResultStatus.UNKNOWN) {
+        blockingReason = reason;
+      }
+      router.reportRetry(pending, reason);
+    } else {
+      completeRequest(sequence, reason, OrderIds.NONE);
+    }
+    sendWaitingRequests();
+  }
+
+  /** Ends the attempts in flight, whose answers are lost. */
+  void onDisconnect() {
+    for (long sequence = window.getFirstSequence(); inFlightCount > 0; sequence++) {
+      PendingRequest pending = window.findRequest(sequence);
+      if (pending != null && pending.inFlight) {
+        endAttempt(pending, Reason.TIMEOUT);
+        router.reportRetry(pending, Reason.TIMEOUT);
+      }
+    }
+  }
+
+  /** Sends every pending request on the new connection. */
+  void onLogon() {
+    restartSending(options.maxPendingPerShard());
+  }
+
+  /**
+   * Gives expired requests their last attempt, and abandons those that cannot get an answer in
+   * time. Deadlines rise with the sequence, so the expired requests are a prefix of the window.
+   */
+  void checkTimeouts(long nowNs) {
+    boolean predecessorMayRetry = false;
+    for (long sequence = window.getFirstSequence();
+        sequence < window.getEndSequence();
+        sequence++) {
+      PendingRequest pending = window.findRequest(sequence);
+      if (pending == null) {
+        continue;
+      }
+      long overdueNs = nowNs - pending.deadlineNs;
+      if (overdueNs < 0) {
+        break;
+      }
+      if (!router.isLoggedOn()) {
+        abandonRequest(sequence, Reason.NO_GATEWAY);
+      } else if (overdueNs >= options.lastAttemptTimeout().toNanos()) {
+        abandonRequest(sequence, blockingReason);
+      } else if (pending.inFlight) {
+        predecessorMayRetry |= !pending.lastAttempt;
+      } else if (!predecessorMayRetry) {
+        // No predecessor will be retried, so this request need not depend on their success.
+        pending.lastAttempt = true;
+        sendAttempt(pending, sequence);
+      }
+    }
+    sendWaitingRequests();
+  }
+
+  /** Gives every pending request its non-final result. */
+  void abandonRequests() {
+    while (window.getSpan() > 0) {
+      abandonRequest(window.getFirstSequence(), Reason.NO_GATEWAY);
+    }
+  }
+
+  private boolean isRetryable(PendingRequest pending, Reason reason) {
+    // OUT_OF_ORDER says nothing about the request itself, which is still due a last attempt.
+    return options.retryRefusals()
+        && !pending.lastAttempt
+        && (reason == Reason.OUT_OF_ORDER || router.getLoop().getTimeNs() - pending.deadlineNs < 0);
+  }
+
+  private void sendWaitingRequests() {
+    if (suspended) {
+      scheduleResume();
+      return;
+    }
+    while (nextSendSequence < window.getEndSequence()
+        && inFlightCount < inFlightLimit
+        && router.isLoggedOn()) {
+      PendingRequest pending = window.findRequest(nextSendSequence);
+      if (pending != null && !pending.inFlight) {
+        sendAttempt(pending, nextSendSequence);
+      }
+      nextSendSequence++;
+    }
+  }
+
+  private void scheduleResume() {
+    if (inFlightCount == 0 && !resumeScheduled) {
+      resumeScheduled = true;
+      router.getLoop().schedule(backoffNs, this::resumeSending);
+      backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
+    }
+  }
+
+  private void resumeSending() {
+    resumeScheduled = false;
+    if (suspended && inFlightCount == 0) {
+      restartSending(1);
+    }
+  }
+
+  private void restartSending(int newInFlightLimit) {
+    suspended = false;
+    inFlightLimit = newInFlightLimit;
+    nextSendSequence = window.getFirstSequence();
+    sendWaitingRequests();
+  }
+
+  private void sendAttempt(PendingRequest pending, long sequence) {
+    pending.inFlight = true;
+    inFlightCount++;
+    boolean requiresPredecessor =
+        options.retryRefusals() && !pending.lastAttempt && sequence > window.getFirstSequence();
+    router.writeRequest(pending, sequence, requiresPredecessor);
+  }
+
+  private void endAttempt(PendingRequest pending, Reason reason) {
+    pending.inFlight = false;
+    pending.possiblyApplied |= reason.getStatus() == ResultStatus.UNKNOWN;
+    inFlightCount--;
+  }
+
+  private void abandonRequest(long sequence, Reason reason) {
+    PendingRequest pending = window.findRequest(sequence);
+    if (pending != null && pending.inFlight) {
+      endAttempt(pending, Reason.TIMEOUT);
+    }
+    completeRequest(sequence, reason, OrderIds.NONE);
+  }
+
+  private void completeRequest(long sequence, Reason reason, long orderId) {
+    PendingRequest pending = window.removeRequest(sequence);
+    boolean unknown = pending.possiblyApplied && !reason.getStatus().isFinal();
+    router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId);
+  }
+}

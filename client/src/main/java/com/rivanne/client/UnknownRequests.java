@@ -1,0 +1,44 @@
+package com.rivanne.client;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * The requests that were reported as unknown and have had no final result since. When the
+ * application submits one again and that attempt is refused, the outcome is still unknown.
+ *
+ * <p>Holds hashes, since a collision only turns a refusal into the weaker "unknown". Two
+ * generations bound the memory and keep at least the latest {@link #GENERATION_SIZE} requests.
+ */
+final class UnknownRequests {
+  private static final int GENERATION_SIZE = 500_000;
+
+  private LongHashSet currentHashes = new LongHashSet();
+  private LongHashSet previousHashes = new LongHashSet();
+
+  /** Records a result of {@code request}, and returns the reason to report for it. */
+  Reason recordResult(OrderRequest request, Reason reason) {
+    ResultStatus status = reason.getStatus();
+    if (status != ResultStatus.UNKNOWN && currentHashes.isEmpty() && previousHashes.isEmpty()) {
+      return reason;
+    }
+    long scope = ((long) request.getFirm() << Integer.SIZE) | request.getInstrumentId();
+    long hash = ClientOrderId.hashNumber(request.getClientOrderId().getHash() + scope);
+    if (status.isFinal()) {
+      currentHashes.remove(hash);
+      previousHashes.remove(hash);
+    } else if (status == ResultStatus.UNKNOWN) {
+      if (currentHashes.size() == GENERATION_SIZE) {
+        previousHashes = currentHashes;
+        currentHashes = new LongHashSet();
+      }
+      currentHashes.add(hash);
+    } else if (currentHashes.contains(hash) || previousHashes.contains(hash)) {
+      return Reason.TIMEOUT;
+    }
+    return reason;
+  }
+}
