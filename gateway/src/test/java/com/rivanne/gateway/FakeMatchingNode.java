@@ -1,0 +1,178 @@
+package com.rivanne.gateway;
+
+import java.util.ArrayList;
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.cluster.shard.FeedFilter;
+import com.rivanne.cluster.shard.FeedUpdate;
+import java.util.stream.IntStream;
+import com.rivanne.cluster.shard.LeadershipNotice;
+import java.util.List;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.cluster.shard.ReportWriter;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.shard.ShardMessageType;
+import com.rivanne.testkit.SimulatedHost;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Speaks the shard protocol, with leadership and faults under the test's control. */
+final class FakeMatchingNode {
+  final SimulatedHost host;
+  /** Batches are applied, but their results are lost. */
+  boolean droppingResults;
+
+  boolean droppingFeedFrames;
+
+  private final List<FakeShard> shards;
+  // Zero where this node does not lead.
+  private final long[] ledTerms;
+  private final List<Link> links = new ArrayList<>();
+
+  FakeMatchingNode(SimulatedHost host, List<FakeShard> shards) {
+    this.host = host;
+    this.shards = shards;
+    ledTerms = new long[shards.size()];
+    host.listen(0, ServiceId.SHARD, Link::new);
+  }
+
+  void startLeading(int shard) {
+    ledTerms[shard] = ++shards.get(shard).term;
+    links.forEach(link -> link.announceLeadership(shard));
+  }
+
+  void stopLeading(int shard) {
+    LeadershipNotice notice = new LeadershipNotice(shard, ledTerms[shard], false);
+    ledTerms[shard] = 0;
+    links.forEach(link -> notice.send(link.connection));
+  }
+
+  void flushFeeds() {
+    links.forEach(Link::sendFeeds);
+  }
+
+  boolean isSelected(int firm, ReportKind kind) {
+    return links.stream().anyMatch(link -> link.filter.isSelected(firm, kind));
+  }
+
+  private IntStream streamLedShards() {
+    return IntStream.range(0, ledTerms.length).filter(shard -> ledTerms[shard] > 0);
+  }
+
+  private final class Link implements ConnectionHandler {
+    private final Connection connection;
+    private final FeedFilter filter = new FeedFilter();
+    private final ReportWriter writer = new ReportWriter();
+    private final int[] feedPositions = new int[ledTerms.length];
+    private final long[] batchNumbers = new long[ledTerms.length];
+
+    Link(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      links.add(this);
+      streamLedShards().forEach(this::announceLeadership);
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteReader frame) {
+      ShardMessageType type = ShardMessageType.readFrom(frame);
+      switch (type) {
+        case PING -> Ping.send(connection);
+        case BATCH -> applyBatch(new RequestBatch().readFrom(frame), frame);
+        case PAGE_REQUEST -> sendPage(PageRequest.readFrom(frame));
+        case FEED_UPDATE -> {
+          sendFeeds();
+          filter.applyUpdate(FeedUpdate.readFrom(frame));
+          sendFeeds();
+        }
+        case QUERY_REQUEST -> {
+          QueryRequest request = QueryRequest.readFrom(frame);
+          shards.get(request.shard()).answerQuery(request.query()).send(connection);
+        }
+        default -> throw new AssertionError("unexpected " + type);
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed, String reason) {
+      links.remove(this);
+    }
+
+    void announceLeadership(int shard) {
+      new LeadershipNotice(shard, ledTerms[shard], true).send(connection);
+      batchNumbers[shard] = 0;
+      feedPositions[shard] = shards.get(shard).reports.size();
+      sendFeed(shard);
+    }
+
+    void sendFeeds() {
+      streamLedShards().forEach(this::sendFeed);
+    }
+
+    private void applyBatch(RequestBatch batch, ByteReader records) {
+      FakeShard shard = shards.get(batch.getShard());
+      if (batch.getTerm() != ledTerms[shard.number]) {
+        BatchReply.sendRefusal(connection, batch);
+        return;
+      }
+      assertThat(batch.getBatchNumber()).isEqualTo(++batchNumbers[shard.number]);
+      if (batch.getTerm() != shard.term) {
+        // A deposed leader that does not know it yet cannot commit.
+        return;
+      }
+      shard.batchCount++;
+      shard.lastBatchFillEpoch = batch.getFillEpoch();
+      ByteWriter results = new ByteWriter();
+      for (int index = 0; index < batch.getRequestCount(); index++) {
+        RequestRecord request = new RequestRecord().readFrom(records);
+        long orderId = shard.refusal == Reason.NONE ? shard.applyRequest(request) : OrderIds.NONE;
+        BatchReply.writeResult(results, shard.refusal, orderId);
+      }
+      if (!droppingResults) {
+        BatchReply.beginResults(connection, shard.number, batch.getTerm(), batch.getBatchNumber())
+            .writeBytes(results);
+        connection.endFrame();
+      }
+      flushFeeds();
+    }
+
+    private void sendFeed(int shardNumber) {
+      FakeShard shard = shards.get(shardNumber);
+      int afterSequence = feedPositions[shardNumber];
+      int throughSequence = shard.reports.size();
+      feedPositions[shardNumber] = throughSequence;
+      if (!droppingFeedFrames) {
+        shard.reports.subList(afterSequence, throughSequence).stream()
+            .filter(report -> filter.isSelected(report.getFirm(), report.getKind()))
+            .forEach(writer::appendReport);
+        writer.sendFeed(connection, shardNumber, filter.getVersion(), afterSequence, throughSequence, shard.openEpoch);
+      }
+    }
+
+    private void sendPage(PageRequest request) {
+      FakeShard shard = shards.get(request.shard());
+      shard.pageCount++;
+      int throughSequence = (int) request.afterSequence();
+      while (throughSequence < shard.reports.size() && writer.getByteCount() < request.maxBytes()) {
+        ExecutionReport report = shard.reports.get(throughSequence++);
+        if (request.selection().isSelected(report.getFirm(), report.getKind())) {
+          writer.appendReport(report);
+        }
+      }
+      writer.sendPage(connection, request, throughSequence);
+    }
+  }
+}

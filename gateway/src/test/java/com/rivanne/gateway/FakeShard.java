@@ -1,0 +1,86 @@
+package com.rivanne.gateway;
+
+import java.util.ArrayList;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.cluster.shard.RequestRecord;
+
+/** The committed state of one shard, which every {@link FakeMatchingNode} sees. */
+final class FakeShard {
+  final int number;
+  final List<ExecutionReport> reports = new ArrayList<>();
+  final List<RequestRecord> appliedRequests = new ArrayList<>();
+  long openEpoch = 1;
+  long term;
+  long lastBatchFillEpoch;
+  int batchCount;
+  int pageCount;
+  Reason refusal = Reason.NONE;
+
+  private final Map<ClientOrderId, Long> orderIds = new HashMap<>();
+
+  FakeShard(int number) {
+    this.number = number;
+  }
+
+  /** Returns the order ID, which is the first one again for a duplicate. */
+  long applyRequest(RequestRecord requestRecord) {
+    OrderRequest request = requestRecord.getRequest();
+    return orderIds.computeIfAbsent(
+        request.getClientOrderId(),
+        id -> {
+          appliedRequests.add(requestRecord);
+          return appendReport(request.getFirm(), ReportKind.ACCEPTED, id).getOrderId();
+        });
+  }
+
+  ExecutionReport appendReport(int firm, ReportKind kind, ClientOrderId id) {
+    long sequence = reports.size() + 1L;
+    ExecutionReport report =
+        new ExecutionReport()
+            .setSequence(sequence)
+            .setKind(kind)
+            .setFirm(firm)
+            .setEpoch(openEpoch)
+            .setInstrumentId(number)
+            .setOrderId(OrderIds.createOrderId(number, sequence));
+    report.getClientOrderId().copyFrom(id);
+    reports.add(report);
+    return report;
+  }
+
+  List<Long> selectSequences(FirmSet firms, int topicMask, long afterSequence) {
+    return reports.stream()
+        .skip(afterSequence)
+        .filter(report -> firms.contains(report.getFirm()))
+        .filter(report -> report.getKind().getTopic().isSelectedBy(topicMask))
+        .map(ExecutionReport::getSequence)
+        .toList();
+  }
+
+  QueryResponse answerQuery(Query query) {
+    List<QueryResult.Match> matches = new ArrayList<>();
+    int firm = query.firm();
+    for (ExecutionReport report : reports) {
+      boolean hasId =
+          report.getOrderId() == query.orderId() || report.getClientOrderId().equals(query.clientOrderId());
+      if (hasId && (firm == Query.ANY_FIRM || firm == report.getFirm())) {
+        firm = report.getFirm();
+        matches.add(new QueryResult.Match(number, report.getOrderId(), OrderStatus.LIVE, Reason.NONE, 0));
+      }
+    }
+    return new QueryResponse(number, firm, new QueryResult(query.queryId(), Reason.NONE, matches));
+  }
+}

@@ -1,0 +1,120 @@
+package com.rivanne.gateway;
+
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.cluster.ClusterConfig;
+import java.time.Duration;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.cluster.InstrumentConfig;
+import java.util.List;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.cluster.Role;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import java.util.UUID;
+
+/**
+ * A real gateway between fake nodes on a simulated network. Instrument i is on shard i, which
+ * matching node i leads at first. The token "firm-N" acts for firm N, and "bureau" for every firm.
+ */
+final class GatewayFixture {
+  static final int SHARD_COUNT = 2;
+  static final int FIRM_COUNT = 10;
+  static final int GATEWAY_ID = 4;
+  static final FirmSet ALL_FIRMS = FirmSet.ofRange(1, FIRM_COUNT);
+
+  final Simulator simulator;
+  final SimulatedHost gatewayHost;
+  final List<FakeShard> shards = List.of(new FakeShard(0), new FakeShard(1));
+  final List<FakeMatchingNode> matchingNodes = new ArrayList<>();
+  final List<FakeLedgerNode> ledgerNodes = new ArrayList<>();
+  long settledEpoch;
+
+  private final EventLoop clientLoop;
+  private long lastStreamId;
+
+  GatewayFixture() {
+    this(1, 1, GatewayLimits.SMALL);
+  }
+
+  GatewayFixture(long seed, int loopCount, GatewayLimits limits) {
+    simulator = new Simulator(seed);
+    simulator.getNetwork().setSocketBufferBytes(4 << 10);
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (int nodeId = 0; nodeId < GATEWAY_ID; nodeId++) {
+      SimulatedHost host = simulator.startNode(nodeId, 1);
+      nodes.add(new NodeConfig(nodeId, "node-" + nodeId, nodeId < SHARD_COUNT ? Role.MATCHING : Role.LEDGER, 1));
+      if (nodeId < SHARD_COUNT) {
+        matchingNodes.add(new FakeMatchingNode(host, shards));
+        matchingNodes.getLast().startLeading(nodeId);
+      } else {
+        ledgerNodes.add(new FakeLedgerNode(host));
+      }
+    }
+    nodes.add(new NodeConfig(GATEWAY_ID, "gateway", Role.GATEWAY, loopCount));
+    ClusterConfig cluster =
+        new ClusterConfig(
+            new UUID(0, seed),
+            nodes,
+            List.of(List.of(0, 1), List.of(1, 0)),
+            List.of(new InstrumentConfig(0, "A", 100, 0), new InstrumentConfig(1, "B", 100, 1)),
+            FIRM_COUNT,
+            500);
+    List<Credential> credentials = new ArrayList<>();
+    credentials.add(Credential.forToken("bureau", "bureau", ALL_FIRMS));
+    for (int firm = 1; firm <= FIRM_COUNT; firm++) {
+      credentials.add(Credential.forToken("firm-" + firm, "firm-" + firm, FirmSet.of(firm)));
+    }
+    gatewayHost = simulator.startNode(GATEWAY_ID, loopCount);
+    Gateway.start(gatewayHost, cluster, credentials, limits);
+    clientLoop = simulator.startClient(1).getEventLoop(0);
+    runForMs(50);
+  }
+
+  TestClient connectClient() {
+    return new TestClient(clientLoop, simulator.getClientPort(GATEWAY_ID));
+  }
+
+  /** Returns a client whose logon has been accepted or refused. */
+  TestClient logOn(String token) {
+    TestClient client = connectClient();
+    client.sendLogon(token, ++lastStreamId, 0);
+    runUntil(() -> client.loggedOn || client.closed);
+    return client;
+  }
+
+  void publishReport(int shard, int firm, ReportKind kind) {
+    shards.get(shard).appendReport(firm, kind, ClientOrderId.of("passive"));
+    flushFeeds();
+  }
+
+  /** Seals and settles the open epoch. */
+  void settleEpoch() {
+    settledEpoch++;
+    shards.forEach(shard -> shard.openEpoch++);
+    flushFeeds();
+    ledgerNodes.forEach(node -> node.settleEpoch(settledEpoch));
+  }
+
+  void runEpochs(int epochCount) {
+    for (int index = 0; index < epochCount; index++) {
+      settleEpoch();
+      runForMs(100);
+    }
+  }
+
+  void runForMs(long durationMs) {
+    simulator.runFor(Duration.ofMillis(durationMs));
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, Duration.ofSeconds(8));
+  }
+
+  private void flushFeeds() {
+    matchingNodes.stream().filter(node -> !node.host.isPaused()).forEach(FakeMatchingNode::flushFeeds);
+  }
+}

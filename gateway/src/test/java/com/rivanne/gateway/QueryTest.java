@@ -1,0 +1,96 @@
+package com.rivanne.gateway;
+
+import org.junit.jupiter.api.BeforeEach;
+import com.rivanne.protocol.ClientOrderId;
+import java.util.List;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.Reason;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class QueryTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final TestClient client = fixture.logOn("firm-1");
+
+  @BeforeEach
+  void submitOrderOnEachShard() {
+    client.sendOrder(1, 1, 5);
+    client.sendOrder(1, 0, 5);
+    fixture.runUntil(() -> client.results.size() == 2);
+  }
+
+  @Test
+  void shouldMergeAnswersOfAllShards() {
+    sendQuery(client, Query.ANY_INSTRUMENT);
+
+    QueryResult result = awaitResult(client);
+    assertThat(result.queryId()).isEqualTo(77);
+    assertThat(result.matches()).extracting(QueryResult.Match::instrumentId).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldFailRatherThanAnswerFromSomeShards() {
+    fixture.matchingNodes.get(0).host.kill();
+    sendQuery(client, Query.ANY_INSTRUMENT);
+    assertThat(awaitResult(client)).isEqualTo(new QueryResult(77, Reason.NO_LEADER, List.of()));
+
+    sendQuery(client, 1);
+    assertThat(awaitResult(client).matches()).hasSize(1);
+  }
+
+  @Test
+  void shouldAskNewLeaderAgain() {
+    fixture.matchingNodes.get(0).host.pause();
+    sendQuery(client, Query.ANY_INSTRUMENT);
+    fixture.runForMs(300);
+    fixture.matchingNodes.get(1).startLeading(0);
+
+    assertThat(awaitResult(client).matches()).hasSize(2);
+  }
+
+  @Test
+  void shouldHideOrdersOfOtherFirms() {
+    long orderId = client.results.getFirst().orderId();
+    TestClient other = fixture.logOn("firm-2");
+
+    sendQuery(other, 0);
+    assertThat(awaitResult(other).reason()).isEqualTo(Reason.NOT_AUTHORIZED);
+    other.sendQuery(Query.ANY_FIRM, Query.ANY_INSTRUMENT, orderId, new ClientOrderId());
+    assertThat(awaitResult(other)).isEqualTo(new QueryResult(77, Reason.NONE, List.of()));
+    client.sendQuery(Query.ANY_FIRM, Query.ANY_INSTRUMENT, orderId, new ClientOrderId());
+    assertThat(awaitResult(client).matches()).hasSize(1);
+  }
+
+  @Test
+  void shouldFindNothingForOrderIdOfAbsentShard() {
+    client.sendQuery(1, Query.ANY_INSTRUMENT, OrderIds.createOrderId(900, 1), new ClientOrderId());
+
+    assertThat(awaitResult(client)).isEqualTo(new QueryResult(77, Reason.NONE, List.of()));
+  }
+
+  @Test
+  void shouldLeaveQueryCapacityForOtherSessions() {
+    fixture.matchingNodes.get(0).host.pause();
+    int capacity = GatewayLimits.SMALL.maxShardQueries();
+    for (int count = 0; count < capacity; count++) {
+      sendQuery(client, 0);
+    }
+    fixture.runForMs(10);
+    assertThat(client.queryResults).hasSize(capacity / 2).allMatch(result -> result.reason() == Reason.GATEWAY_QUEUE_FULL);
+
+    TestClient other = fixture.logOn("bureau");
+    sendQuery(other, 1);
+    assertThat(awaitResult(other).matches()).hasSize(1);
+  }
+
+  private static void sendQuery(TestClient sender, int instrumentId) {
+    sender.sendQuery(1, instrumentId, OrderIds.NONE, ClientOrderId.of(5));
+  }
+
+  private QueryResult awaitResult(TestClient receiver) {
+    fixture.runUntil(() -> !receiver.queryResults.isEmpty());
+    return receiver.queryResults.removeFirst();
+  }
+}

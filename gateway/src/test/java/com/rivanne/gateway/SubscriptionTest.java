@@ -1,0 +1,174 @@
+package com.rivanne.gateway;
+
+import com.rivanne.protocol.FirmSet;
+import java.util.List;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.SessionError;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SubscriptionTest {
+  private static final FirmSet FIRM_ONE = FirmSet.of(1);
+
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final TestClient client = fixture.logOn("firm-1");
+
+  @Test
+  void shouldStartFromNowWithoutMissingTheNextRequest() {
+    fixture.publishReport(0, 1, ReportKind.FILL);
+    fixture.runEpochs(3);
+    client.subscribeFromNow(FIRM_ONE);
+    client.sendOrder(1, 0, 1);
+    fixture.runForMs(10);
+    fixture.runEpochs(2);
+
+    assertThat(client.getReportSequences(0)).containsExactly(2L);
+    assertThat(client.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 3, 5));
+    assertThat(fixture.shards.get(0).pageCount).isZero();
+  }
+
+  @Test
+  void shouldNotMissTheNextRequestWhenLeaderDiesBeforeConfirmingSubscription() {
+    fixture.simulator.getNetwork().block(0, GatewayFixture.GATEWAY_ID);
+    client.subscribeFromNow(FIRM_ONE);
+    client.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> !fixture.shards.get(0).appliedRequests.isEmpty());
+    fixture.matchingNodes.get(1).startLeading(0);
+    fixture.runForMs(10);
+
+    assertThat(client.getReportSequences(0)).containsExactly(1L);
+  }
+
+  @Test
+  void shouldNotTrustFeedOfNewLeaderWhoseFilterIsOld() {
+    fixture.simulator.getNetwork().block(GatewayFixture.GATEWAY_ID, 1);
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    fixture.matchingNodes.get(0).stopLeading(0);
+    fixture.matchingNodes.get(1).startLeading(0);
+    fixture.publishReport(0, 1, ReportKind.FILL);
+    fixture.runForMs(200);
+    fixture.simulator.getNetwork().heal();
+    fixture.runForMs(1_000);
+
+    assertThat(client.getReportSequences(0)).containsExactly(1L);
+  }
+
+  @Test
+  void shouldAdvanceIdleCursor() {
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    fixture.publishReport(0, 2, ReportKind.FILL);
+    fixture.runEpochs(2);
+
+    assertThat(client.reports).isEmpty();
+    assertThat(client.cursors).containsExactly(1, 0);
+  }
+
+  @Test
+  void shouldServeSlowReaderFromHistoryWithoutDelayingOthers() {
+    TestClient slow = fixture.logOn("firm-1");
+    slow.subscribeFromNow(FIRM_ONE);
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    slow.connection.setReadingEnabled(false);
+    // More than maxOutputBytes, so a gateway that buffered them would close the session.
+    int reportCount = 15_000;
+    for (int count = 1; count <= reportCount; count++) {
+      fixture.publishReport(0, 1, ReportKind.FILL);
+      if (count % 30 == 0) {
+        fixture.settleEpoch();
+        fixture.runForMs(5);
+        assertThat(client.reports.size()).isEqualTo(count);
+      }
+    }
+    fixture.runForMs(500);
+    slow.connection.setReadingEnabled(true);
+    fixture.runUntil(() -> slow.reports.size() == reportCount && slow.settledEpoch == fixture.settledEpoch);
+
+    assertThat(slow.getReportSequences(0)).isEqualTo(client.getReportSequences(0));
+    assertThat(slow.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 0, fixture.settledEpoch));
+  }
+
+  @Test
+  void shouldCloseSlowestReaderWhenTotalOutputIsFull() {
+    GatewayFixture tight = new GatewayFixture(1, 1, new GatewayLimits(8, 8, 8, 8, 8, 8, 64 << 10, 32 << 10, 512));
+    TestClient slow = tight.logOn("firm-1");
+    TestClient fast = tight.logOn("firm-1");
+    slow.subscribeFromNow(FIRM_ONE);
+    fast.subscribeFromNow(FIRM_ONE);
+    tight.runForMs(10);
+    slow.connection.setReadingEnabled(false);
+    for (int count = 0; count < 1_000; count++) {
+      tight.publishReport(0, 1, ReportKind.FILL);
+      tight.runForMs(2);
+    }
+    slow.connection.setReadingEnabled(true);
+    tight.runUntil(() -> slow.closed);
+
+    assertThat(fast.closed).isFalse();
+    assertThat(fast.reports).hasSize(1_000);
+  }
+
+  @Test
+  void shouldRemoveFirmFromFilterAfterItsLastSubscriber() {
+    TestClient bureau = fixture.logOn("bureau");
+    bureau.subscribeFromNow(FirmSet.of(1, 2));
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    bureau.connection.close();
+    fixture.runForMs(200);
+
+    assertThat(fixture.matchingNodes.get(0).isSelected(1, ReportKind.FILL)).isTrue();
+    assertThat(fixture.matchingNodes.get(0).isSelected(2, ReportKind.FILL)).isFalse();
+  }
+
+  @Test
+  void shouldRefuseCursorsOfAnotherCluster() {
+    List<TestClient> clients = List.of(client, fixture.logOn("firm-1"), fixture.logOn("firm-1"));
+    clients.get(0).sendSubscribe(FIRM_ONE, ReportTopic.ALL_MASK, 0, 0, 0, 0);
+    clients.get(1).sendSubscribe(FIRM_ONE, ReportTopic.ALL_MASK, 0, 0, 1_000);
+    clients.get(2).sendSubscribe(FIRM_ONE, ReportTopic.NETS.getMask(), Long.MAX_VALUE, 0, 0);
+    fixture.runEpochs(30);
+
+    assertThat(clients).allMatch(refused -> refused.errorCode == SessionError.Code.INVALID_CURSOR);
+  }
+
+  @Test
+  void shouldKeepValidCursorThatIsAheadOfPausedLeader() {
+    fixture.matchingNodes.get(0).host.pause();
+    fixture.publishReport(0, 1, ReportKind.FILL);
+    fixture.publishReport(0, 1, ReportKind.FILL);
+    client.sendSubscribe(FIRM_ONE, ReportTopic.ALL_MASK, 0, 1, 0);
+    fixture.runEpochs(40);
+    fixture.matchingNodes.get(1).startLeading(0);
+    fixture.runForMs(10);
+
+    assertThat(client.getReportSequences(0)).containsExactly(2L);
+  }
+
+  @Test
+  void shouldFollowSettlementPastStaleAndPausedLedgerReplicas() {
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    for (FakeLedgerNode replica : fixture.ledgerNodes) {
+      replica.stale = true;
+      assertNetsAreCurrentAfterTwoSeconds();
+      replica.stale = false;
+    }
+    for (FakeLedgerNode replica : fixture.ledgerNodes) {
+      replica.host.pause();
+      assertNetsAreCurrentAfterTwoSeconds();
+      replica.host.resume();
+    }
+    fixture.ledgerNodes.getFirst().host.kill();
+    assertNetsAreCurrentAfterTwoSeconds();
+  }
+
+  private void assertNetsAreCurrentAfterTwoSeconds() {
+    fixture.runEpochs(20);
+    assertThat(client.settledEpoch).isEqualTo(fixture.settledEpoch);
+    assertThat(client.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 0, fixture.settledEpoch));
+  }
+}

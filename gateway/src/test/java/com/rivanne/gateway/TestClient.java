@@ -1,0 +1,159 @@
+package com.rivanne.gateway;
+
+import java.util.ArrayList;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.function.Consumer;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import java.util.List;
+import com.rivanne.protocol.wire.Logon;
+import java.util.stream.LongStream;
+import com.rivanne.protocol.wire.MessageDecoder;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.NetChange;
+import org.jspecify.annotations.Nullable;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.protocol.wire.Subscribe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Speaks the client protocol without the library's retries and filters, and records all input. */
+final class TestClient implements ConnectionHandler {
+  final List<Result> results = new ArrayList<>();
+  final List<ExecutionReport> reports = new ArrayList<>();
+  final List<Net> nets = new ArrayList<>();
+  final List<QueryResult> queryResults = new ArrayList<>();
+  final long[] cursors = {Subscribe.FROM_NOW, Subscribe.FROM_NOW};
+  final Connection connection;
+  long settledEpoch = Subscribe.FROM_NOW;
+  int heartbeatCount;
+  boolean loggedOn;
+  boolean closed;
+  SessionError.@Nullable Code errorCode;
+  String errorMessage = "";
+
+  private final MessageEncoder encoder = new MessageEncoder();
+  private final MessageDecoder decoder = new MessageDecoder();
+
+  TestClient(EventLoop loop, Endpoint gateway) {
+    connection = loop.connect(gateway, this);
+  }
+
+  void sendFrame(Consumer<ByteWriter> payloadWriter) {
+    payloadWriter.accept(connection.beginFrame());
+    connection.endFrame();
+  }
+
+  void sendLogon(String token, long streamId, long highestFillEpoch) {
+    sendFrame(frame -> encoder.writeLogon(frame, new Logon(token, streamId, highestFillEpoch, 0)));
+  }
+
+  void sendHeartbeat() {
+    sendFrame(encoder::writeHeartbeat);
+  }
+
+  /** Sends an order whose sequence and client order ID are both {@code number}. */
+  void sendOrder(int firm, int instrumentId, long number) {
+    OrderRequest request = new OrderRequest().setFirm(firm).setInstrumentId(instrumentId);
+    request.setPrice(100).setQuantity(1).getClientOrderId().setNumber(number);
+    sendFrame(frame -> encoder.writeRequest(frame, request, number, false));
+  }
+
+  void sendOrders(int firm, int instrumentId, long firstNumber, long lastNumber) {
+    LongStream.rangeClosed(firstNumber, lastNumber).forEach(number -> sendOrder(firm, instrumentId, number));
+  }
+
+  void sendSubscribe(FirmSet firms, int topicMask, long afterEpoch, long... afterSequences) {
+    Subscribe subscribe = new Subscribe(firms, topicMask, afterSequences, afterEpoch);
+    sendFrame(frame -> encoder.writeSubscribe(frame, subscribe));
+  }
+
+  void subscribeFromNow(FirmSet firms) {
+    long now = Subscribe.FROM_NOW;
+    sendSubscribe(firms, ReportTopic.ALL_MASK, now, now, now);
+  }
+
+  void sendQuery(int firm, int instrumentId, long orderId, ClientOrderId id) {
+    sendFrame(frame -> encoder.writeQuery(frame, new Query(77, firm, instrumentId, orderId, id)));
+  }
+
+  List<Reason> getReasons() {
+    return results.stream().map(Result::reason).toList();
+  }
+
+  List<Long> getReportSequences(int shard) {
+    return reports.stream()
+        .filter(report -> OrderIds.getShard(report.getOrderId()) == shard)
+        .map(ExecutionReport::getSequence)
+        .toList();
+  }
+
+  @Override
+  public void onFrame(Connection source, ByteReader frame) {
+    MessageType type = decoder.wrap(frame);
+    switch (type) {
+      case LOGON_ACCEPTED -> loggedOn = true;
+      case HEARTBEAT -> heartbeatCount++;
+      case QUERY_RESULT -> queryResults.add(decoder.readQueryResult());
+      case REPORT -> recordReport();
+      case NET -> recordNet();
+      case RESULT -> {
+        var result = decoder.readResult();
+        results.add(new Result(result.sequence(), Reason.fromCode(result.reason()), result.orderId()));
+      }
+      case PROGRESS -> {
+        var progress = decoder.readProgress();
+        assertThat(progress.reportSequence()).isGreaterThanOrEqualTo(cursors[progress.shard()]);
+        cursors[progress.shard()] = progress.reportSequence();
+      }
+      case EPOCH_SETTLED -> {
+        long epoch = decoder.readEpochSettled();
+        assertThat(epoch).isGreaterThan(settledEpoch);
+        settledEpoch = epoch;
+      }
+      case SESSION_ERROR -> {
+        SessionError error = decoder.readSessionError();
+        errorCode = error.code();
+        errorMessage = error.message();
+      }
+      default -> throw new AssertionError("unexpected " + type);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source, String reason) {
+    closed = true;
+  }
+
+  private void recordReport() {
+    ExecutionReport report = new ExecutionReport();
+    decoder.readReport(report);
+    int shard = OrderIds.getShard(report.getOrderId());
+    assertThat(report.getSequence()).isGreaterThan(cursors[shard]);
+    cursors[shard] = report.getSequence();
+    reports.add(report);
+  }
+
+  private void recordNet() {
+    NetChange net = new NetChange();
+    decoder.readNet(net);
+    assertThat(net.getEpoch()).isGreaterThan(settledEpoch);
+    nets.add(new Net(net.getEpoch(), net.getFirm(), net.getAsset(), net.getChange().longValueExact()));
+  }
+
+  record Result(long sequence, Reason reason, long orderId) {}
+
+  record Net(long epoch, int firm, int asset, long change) {}
+}
