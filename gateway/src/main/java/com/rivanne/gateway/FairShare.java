@@ -2,7 +2,8 @@ package com.rivanne.gateway;
 
 /**
  * The admission rule of every shared limit: a holder may take more only while it holds less than
- * what is still free. So n greedy holders leave 1/(n + 1) of the capacity to those who hold little.
+ * what is still free. So no holder takes more than half of what the others leave, and the largest
+ * holders are refused first.
  */
 final class FairShare {
   private FairShare() {}

@@ -15,27 +15,40 @@ import java.util.List;
  * and links, and the loops share only an {@link EpochTracker}.
  */
 public final class Gateway {
-  private Gateway() {}
+  // By loop index. Each element is written and read only on its loop.
+  private final ShardRouter[] routers;
+
+  private Gateway(int loopCount) {
+    routers = new ShardRouter[loopCount];
+  }
 
   /** Serves clients on every event loop of {@code host} until the host stops. Thread-safe. */
-  public static void start(
+  public static Gateway start(
       Host host, ClusterConfig cluster, List<Credential> credentials, GatewayLimits limits) {
     Authenticator authenticator = new Authenticator(credentials, cluster.firmCount());
     ReferenceData referenceData = createReferenceData(cluster);
     EpochTracker epochs = new EpochTracker();
+    Gateway gateway = new Gateway(host.getEventLoops().size());
     for (int index = 0; index < host.getEventLoops().size(); index++) {
       int loopIndex = index;
       EventLoop loop = host.getEventLoops().get(loopIndex);
       LoopContext context =
           new LoopContext(
               loop, cluster, referenceData, limits, authenticator, epochs, new MessageEncoder());
-      loop.execute(() -> host.listenForClients(loopIndex, startLoop(context)));
+      loop.execute(() -> host.listenForClients(loopIndex, gateway.startLoop(loopIndex, context)));
     }
+    return gateway;
   }
 
-  private static Acceptor startLoop(LoopContext context) {
+  /** Returns the shards whose leader a loop cannot reach. Call in a task queued on that loop. */
+  public List<Integer> getUnreachableShards(int loopIndex) {
+    return routers[loopIndex].getUnreachableShards();
+  }
+
+  private Acceptor startLoop(int loopIndex, LoopContext context) {
     ShardRouter router = new ShardRouter(context);
-    SessionRegistry registry = new SessionRegistry(context.limits());
+    routers[loopIndex] = router;
+    SessionRegistry registry = new SessionRegistry(context);
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
     context.loop().scheduleRepeating(LoopContext.TICK_NS, router::onTick);
     context.loop().scheduleRepeating(SessionRegistry.SWEEP_INTERVAL_NS, registry::sweepSessions);

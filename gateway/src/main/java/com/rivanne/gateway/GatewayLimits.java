@@ -2,11 +2,12 @@ package com.rivanne.gateway;
 
 /**
  * The capacity of one gateway event loop. Sessions, requests and queries are shared out by {@link
- * FairShare}, so a single holder gets at most half of a shared limit.
+ * FairShare}, so one credential gets at most half of a shared limit.
  *
  * @param maxSessions logged-on connections
  * @param maxPendingLogons connections that have not logged on; the oldest is closed first
- * @param maxRequests unanswered requests of all shards
+ * @param maxRequests unanswered requests of all shards, beyond which each gets only an equal part
+ *     of this number
  * @param maxShardRequests unanswered requests of one shard
  * @param maxSessionRequests unanswered requests of one session for one shard
  * @param maxShardQueries unanswered queries, each counted once for every shard that it asks

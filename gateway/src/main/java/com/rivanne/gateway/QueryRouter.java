@@ -43,13 +43,14 @@ final class QueryRouter {
         && !referenceData.hasInstrument(query.instrumentId())) {
       return Reason.UNKNOWN_INSTRUMENT;
     }
-    if (!FairShare.canAcquire(session.getShardQueryCount(), shardQueryCount, maxShardQueries)) {
+    if (!FairShare.canAcquire(
+        session.getUsage().getShardQueryCount(), shardQueryCount, maxShardQueries)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     PendingQuery pending = new PendingQuery(session, query, ++lastQueryId);
     pendingQueries.put(lastQueryId, pending);
     shardQueryCount += pending.shardCount;
-    session.addShardQueryCount(pending.shardCount);
+    session.getUsage().addShardQueryCount(pending.shardCount);
     pending.sendRequests();
     return Reason.NONE;
   }
@@ -136,7 +137,7 @@ final class QueryRouter {
     void finishQuery(Reason reason) {
       pendingQueries.remove(query.queryId());
       shardQueryCount -= shardCount;
-      session.addShardQueryCount(-shardCount);
+      session.getUsage().addShardQueryCount(-shardCount);
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
       session.sendQueryResult(
           new QueryResult(clientQueryId, reason, reason == Reason.NONE ? matches : List.of()));

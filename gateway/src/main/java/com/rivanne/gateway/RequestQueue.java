@@ -27,6 +27,8 @@ final class RequestQueue {
   private final ShardLeader leader;
   private final BatchPool pool;
   private final DeferredTask sendTask;
+  // This many requests fit whatever the other shards hold.
+  private final int reservedRequestCount;
 
   // Sent to the latest leader, with consecutive numbers that end at lastBatchNumber. A batch that
   // timed out stays until the leader answers or changes, since it still takes memory there.
@@ -43,6 +45,7 @@ final class RequestQueue {
     this.shard = shard;
     this.leader = leader;
     this.pool = pool;
+    reservedRequestCount = limits.maxRequests() / context.cluster().getShardCount();
     sendTask = new DeferredTask(context.loop(), this::sendBatches);
   }
 
@@ -51,10 +54,7 @@ final class RequestQueue {
     if (leader.isUnavailable()) {
       return Reason.NO_LEADER;
     }
-    int sessionRequestCount = session.getRequestCount(shard);
-    if (sessionRequestCount >= limits.maxSessionRequests()
-        || !FairShare.canAcquire(sessionRequestCount, requestCount, limits.maxShardRequests())
-        || !FairShare.canAcquire(requestCount, pool.getRequestCount(), limits.maxRequests())) {
+    if (!hasQueueSpace(session)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     PendingBatch batch = unsentBatches.peekLast();
@@ -125,6 +125,14 @@ final class RequestQueue {
     }
     // The leader's link may have become responsive again.
     sendBatches();
+  }
+
+  private boolean hasQueueSpace(Session session) {
+    int credentialRequestCount = session.getUsage().getRequestCount(shard);
+    return session.getRequestCount(shard) < limits.maxSessionRequests()
+        && FairShare.canAcquire(credentialRequestCount, requestCount, limits.maxShardRequests())
+        && (requestCount < reservedRequestCount
+            || FairShare.canAcquire(requestCount, pool.getRequestCount(), limits.maxRequests()));
   }
 
   private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {

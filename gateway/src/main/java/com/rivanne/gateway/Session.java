@@ -12,7 +12,6 @@ import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** One client connection: its identity, its share of the limits and its output. Loop-owned. */
 final class Session {
@@ -23,11 +22,12 @@ final class Session {
   private final MessageEncoder encoder;
   private final Connection connection;
   private final int maxOutputBytes;
-  private @Nullable Credential credential;
+  private boolean loggedOn;
+  private CredentialUsage usage = new CredentialUsage(0);
   private FirmSet permittedFirms = FirmSet.EMPTY;
   private long streamId;
   private int[] requestCounts = NO_COUNTS;
-  private int shardQueryCount;
+
   private int silentSweepCount;
   private long highestReportEpoch;
   private Runnable drainListener = () -> {};
@@ -41,20 +41,25 @@ final class Session {
     this.connection = connection;
   }
 
-  /** Grants the rights of {@code logonCredential} and answers {@code logon}. */
-  void acceptLogon(Credential logonCredential, Logon logon, LogonAccepted accepted) {
-    credential = logonCredential;
-    permittedFirms = logonCredential.firms();
-    streamId = logonCredential.deriveStreamId(logon.streamId());
+  /** Grants the rights of {@code credential} and answers {@code logon}. */
+  void acceptLogon(
+      Credential credential, CredentialUsage credentialUsage, Logon logon, LogonAccepted accepted) {
+    loggedOn = true;
+    usage = credentialUsage;
+    permittedFirms = credential.firms();
+    streamId = credential.deriveStreamId(logon.streamId());
     requestCounts = new int[accepted.referenceData().getShardCount()];
     silentSweepCount = 0;
     encoder.writeLogonAccepted(connection.beginFrame(), accepted, logon.referenceDigest());
     connection.endFrame();
   }
 
-  /** Returns null until the logon is accepted. */
-  @Nullable Credential getCredential() {
-    return credential;
+  boolean isLoggedOn() {
+    return loggedOn;
+  }
+
+  CredentialUsage getUsage() {
+    return usage;
   }
 
   FirmSet getPermittedFirms() {
@@ -71,14 +76,7 @@ final class Session {
 
   void addRequestCount(int shard, int change) {
     requestCounts[shard] += change;
-  }
-
-  int getShardQueryCount() {
-    return shardQueryCount;
-  }
-
-  void addShardQueryCount(int change) {
-    shardQueryCount += change;
+    usage.addRequestCount(shard, change);
   }
 
   /**
@@ -86,7 +84,7 @@ final class Session {
    * while the client leaves too many of them unread.
    */
   void recordFrame() {
-    if (credential != null) {
+    if (loggedOn) {
       silentSweepCount = 0;
     }
     if (connection.getQueuedBytes() > 2L * maxOutputBytes) {

@@ -81,7 +81,7 @@ final class SessionProtocol {
     }
 
     private void dispatchMessage(MessageType type) {
-      if (session.getCredential() != null) {
+      if (session.isLoggedOn()) {
         switch (type) {
           case REQUEST -> handleRequest();
           case HEARTBEAT -> session.sendHeartbeat();
@@ -126,9 +126,11 @@ final class SessionProtocol {
     }
 
     private void admitSession(Logon logon, Credential credential) {
-      if (registry.tryAdmitSession(session, credential)) {
+      CredentialUsage usage = registry.tryAdmitSession(session, credential);
+      if (usage != null) {
         session.acceptLogon(
             credential,
+            usage,
             logon,
             new LogonAccepted(TRADING_DAY, credential.firms(), context.referenceData()));
       } else {

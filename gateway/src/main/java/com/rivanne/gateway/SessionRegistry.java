@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the number, the silence and the total output of a loop's sessions. Loop-owned. */
 final class SessionRegistry {
@@ -19,12 +20,14 @@ final class SessionRegistry {
   private static final int IDLE_TIMEOUT_SECONDS = 15;
 
   private final GatewayLimits limits;
+  private final int shardCount;
   private final SequencedSet<Session> pendingLogons = new LinkedHashSet<>();
   private final SequencedSet<Session> sessions = new LinkedHashSet<>();
-  private final Map<String, Integer> sessionCountsByTokenHash = new HashMap<>();
+  private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
 
-  SessionRegistry(GatewayLimits limits) {
-    this.limits = limits;
+  SessionRegistry(LoopContext context) {
+    limits = context.limits();
+    shardCount = context.cluster().getShardCount();
   }
 
   void addConnection(Session session) {
@@ -38,25 +41,24 @@ final class SessionRegistry {
     pendingLogons.add(session);
   }
 
-  /** Counts {@code session} as logged on, unless {@code credential} has used up its share. */
-  boolean tryAdmitSession(Session session, Credential credential) {
-    int heldCount = sessionCountsByTokenHash.getOrDefault(credential.tokenSha256(), 0);
-    if (!FairShare.canAcquire(heldCount, sessions.size(), limits.maxSessions())) {
-      return false;
+  /** Counts {@code session} as logged on, or returns null if {@code credential} has too many. */
+  @Nullable CredentialUsage tryAdmitSession(Session session, Credential credential) {
+    CredentialUsage usage =
+        usageByTokenHash.computeIfAbsent(
+            credential.tokenSha256(), _ -> new CredentialUsage(shardCount));
+    if (!FairShare.canAcquire(usage.getSessionCount(), sessions.size(), limits.maxSessions())) {
+      return null;
     }
-    sessionCountsByTokenHash.put(credential.tokenSha256(), heldCount + 1);
+    usage.addSessionCount(1);
     pendingLogons.remove(session);
     sessions.add(session);
-    return true;
+    return usage;
   }
 
   void removeSession(Session session) {
-    Credential credential = session.getCredential();
-    if (credential == null) {
-      pendingLogons.remove(session);
-    } else {
-      sessions.remove(session);
-      sessionCountsByTokenHash.merge(credential.tokenSha256(), -1, Integer::sum);
+    pendingLogons.remove(session);
+    if (sessions.remove(session)) {
+      session.getUsage().addSessionCount(-1);
     }
   }
 

@@ -14,7 +14,9 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Owns a loop's links to the matching nodes and hands their messages to each shard's components.
@@ -64,6 +66,13 @@ final class ShardRouter implements MatchingLink.Listener {
 
   SubscriptionManager getSubscriptions() {
     return subscriptions;
+  }
+
+  List<Integer> getUnreachableShards() {
+    return IntStream.range(0, shards.length)
+        .filter(shard -> shards[shard].leader().getConnection() == null)
+        .boxed()
+        .toList();
   }
 
   void onTick() {

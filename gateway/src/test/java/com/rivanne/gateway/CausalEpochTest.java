@@ -1,9 +1,10 @@
 package com.rivanne.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CausalEpochTest {
   private final GatewayFixture fixture = new GatewayFixture(1, 3, GatewayLimits.SMALL);

@@ -1,29 +1,30 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.EpochHash;
 import com.rivanne.cluster.ledger.EpochSlice;
-import com.rivanne.protocol.FirmSet;
 import com.rivanne.cluster.ledger.LedgerMessage;
-import java.util.List;
-import com.rivanne.protocol.NetChange;
 import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.NetsWriter;
-import org.jspecify.annotations.Nullable;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.NetChange;
 import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A ledger replica in whose every epoch each firm has one cash row and one position row. */
 final class FakeLedgerNode {
   final SimulatedHost host;
+
   /** The replica still answers, but no longer learns of settled epochs. */
   boolean stale;
 
@@ -72,10 +73,12 @@ final class FakeLedgerNode {
       LedgerMessage message = LedgerMessage.readFrom(frame);
       if (message instanceof NetsRequest request) {
         pending = request;
-        host.getEventLoop(0).schedule(TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()), () -> sendPage(request));
+        host.getEventLoop(0)
+            .schedule(TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()), () -> sendPage(request));
         answerIfSettled();
       } else {
-        new SettledEpochResponse(message.requestId(), !stale, -1, settledEpoch, EpochHash.INITIAL).send(connection);
+        new SettledEpochResponse(message.requestId(), !stale, -1, settledEpoch, EpochHash.INITIAL)
+            .send(connection);
       }
     }
 
@@ -96,7 +99,8 @@ final class FakeLedgerNode {
         new NetsPage(request.requestId(), List.of(), from, settledEpoch).send(connection);
         return;
       }
-      int[] firms = request.firms().streamFirms().filter(firm -> firm >= from.firm()).limit(7).toArray();
+      int[] firms =
+          request.firms().streamFirms().filter(firm -> firm >= from.firm()).limit(7).toArray();
       ByteWriter rows = new ByteWriter();
       for (int firm : firms) {
         ByteWriter positions = new ByteWriter();
@@ -105,7 +109,9 @@ final class FakeLedgerNode {
         rows.writeBytes(positions);
       }
       NetsPosition next =
-          firms.length == 7 ? new NetsPosition(from.epoch(), firms[6] + 1) : NetsPosition.atStartOf(from.epoch() + 1);
+          firms.length == 7
+              ? new NetsPosition(from.epoch(), firms[6] + 1)
+              : NetsPosition.atStartOf(from.epoch() + 1);
       EpochSlice slice = new EpochSlice(from.epoch(), rows.toByteArray(), null);
       new NetsPage(request.requestId(), List.of(slice), next, settledEpoch).send(connection);
     }

@@ -1,34 +1,36 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.BatchReply;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
-import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
-import java.util.stream.IntStream;
 import com.rivanne.cluster.shard.LeadershipNotice;
-import java.util.List;
-import com.rivanne.protocol.OrderIds;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
 import com.rivanne.cluster.shard.QueryRequest;
-import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReportKind;
 import com.rivanne.cluster.shard.ReportWriter;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.ShardMessageType;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.testkit.SimulatedHost;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Speaks the shard protocol, with leadership and faults under the test's control. */
 final class FakeMatchingNode {
   final SimulatedHost host;
+
   /** Batches are applied, but their results are lost. */
   boolean droppingResults;
 
@@ -158,7 +160,13 @@ final class FakeMatchingNode {
         shard.reports.subList(afterSequence, throughSequence).stream()
             .filter(report -> filter.isSelected(report.getFirm(), report.getKind()))
             .forEach(writer::appendReport);
-        writer.sendFeed(connection, shardNumber, filter.getVersion(), afterSequence, throughSequence, shard.openEpoch);
+        writer.sendFeed(
+            connection,
+            shardNumber,
+            filter.getVersion(),
+            afterSequence,
+            throughSequence,
+            shard.openEpoch);
       }
     }
 

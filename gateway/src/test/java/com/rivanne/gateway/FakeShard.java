@@ -1,21 +1,21 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
-import com.rivanne.protocol.wire.Query;
-import com.rivanne.cluster.shard.QueryResponse;
-import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
-import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** The committed state of one shard, which every {@link FakeMatchingNode} sees. */
 final class FakeShard {
@@ -75,10 +75,12 @@ final class FakeShard {
     int firm = query.firm();
     for (ExecutionReport report : reports) {
       boolean hasId =
-          report.getOrderId() == query.orderId() || report.getClientOrderId().equals(query.clientOrderId());
+          report.getOrderId() == query.orderId()
+              || report.getClientOrderId().equals(query.clientOrderId());
       if (hasId && (firm == Query.ANY_FIRM || firm == report.getFirm())) {
         firm = report.getFirm();
-        matches.add(new QueryResult.Match(number, report.getOrderId(), OrderStatus.LIVE, Reason.NONE, 0));
+        matches.add(
+            new QueryResult.Match(number, report.getOrderId(), OrderStatus.LIVE, Reason.NONE, 0));
       }
     }
     return new QueryResponse(number, firm, new QueryResult(query.queryId(), Reason.NONE, matches));

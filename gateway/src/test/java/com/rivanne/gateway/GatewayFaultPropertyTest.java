@@ -1,23 +1,24 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.protocol.FirmSet;
-import net.jqwik.api.ForAll;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.stream.LongStream;
-import net.jqwik.api.Property;
-import java.util.random.RandomGenerator;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.ResultStatus;
-import java.util.Set;
-import net.jqwik.api.ShrinkingMode;
-import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.protocol.wire.Subscribe;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.rivanne.testkit.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 
 /** Checks the gateway's promises under random traffic, leader changes and network faults. */
 class GatewayFaultPropertyTest {
@@ -54,7 +55,8 @@ class GatewayFaultPropertyTest {
 
     void runStep() {
       for (int count = random.nextInt(8); count > 0; count--) {
-        fixture.publishReport(drawShard(), drawFirm(), random.nextBoolean() ? ReportKind.FILL : ReportKind.CANCELLED);
+        fixture.publishReport(
+            drawShard(), drawFirm(), random.nextBoolean() ? ReportKind.FILL : ReportKind.CANCELLED);
       }
       for (int count = random.nextInt(3); count > 0; count--) {
         trader.sendOrder(drawFirm(), drawShard(), ++requestCount);
@@ -87,7 +89,9 @@ class GatewayFaultPropertyTest {
           .isEqualTo(LongStream.rangeClosed(1, requestCount).boxed().toList());
       for (TestClient.Result result : trader.results) {
         if (result.reason().getStatus() != ResultStatus.UNKNOWN) {
-          assertThat(appliedSequences.contains(result.sequence())).as("%s", result).isEqualTo(result.reason() == Reason.NONE);
+          assertThat(appliedSequences.contains(result.sequence()))
+              .as("%s", result)
+              .isEqualTo(result.reason() == Reason.NONE);
         }
       }
     }
@@ -99,11 +103,14 @@ class GatewayFaultPropertyTest {
         for (FakeShard shard : fixture.shards) {
           long afterSequence = request.reportSequences()[shard.number];
           assertThat(subscriber.client().getReportSequences(shard.number))
-              .isEqualTo(shard.selectSequences(request.firms(), request.topicMask(), afterSequence));
+              .isEqualTo(
+                  shard.selectSequences(request.firms(), request.topicMask(), afterSequence));
         }
-        FirmSet netsFirms = ReportTopic.NETS.isSelectedBy(request.topicMask()) ? request.firms() : FirmSet.EMPTY;
+        FirmSet netsFirms =
+            ReportTopic.NETS.isSelectedBy(request.topicMask()) ? request.firms() : FirmSet.EMPTY;
         assertThat(subscriber.client().nets)
-            .isEqualTo(FakeLedgerNode.selectNets(netsFirms, request.settledEpoch(), fixture.settledEpoch));
+            .isEqualTo(
+                FakeLedgerNode.selectNets(netsFirms, request.settledEpoch(), fixture.settledEpoch));
       }
     }
 
@@ -117,7 +124,12 @@ class GatewayFaultPropertyTest {
           subscribers.remove(subscriberIndex).client().connection.close();
           addSubscriber();
         }
-        case 4, 5, 6 -> subscribers.get(subscriberIndex).client().connection.setReadingEnabled(random.nextBoolean());
+        case 4, 5, 6 ->
+            subscribers
+                .get(subscriberIndex)
+                .client()
+                .connection
+                .setReadingEnabled(random.nextBoolean());
         case 7, 8, 9 -> node.startLeading(drawShard());
         case 10 -> node.stopLeading(drawShard());
         case 11, 12 -> node.droppingFeedFrames = random.nextInt(3) == 0;
@@ -143,10 +155,16 @@ class GatewayFaultPropertyTest {
       if (subscribers.size() == MAX_SUBSCRIBERS) {
         return;
       }
-      FirmSet firms = random.nextInt(3) == 0 ? GatewayFixture.ALL_FIRMS : FirmSet.of(drawFirm(), drawFirm());
-      long[] afterSequences = fixture.shards.stream().mapToLong(shard -> drawCursor(shard.reports.size())).toArray();
+      FirmSet firms =
+          random.nextInt(3) == 0 ? GatewayFixture.ALL_FIRMS : FirmSet.of(drawFirm(), drawFirm());
+      long[] afterSequences =
+          fixture.shards.stream().mapToLong(shard -> drawCursor(shard.reports.size())).toArray();
       Subscribe request =
-          new Subscribe(firms, random.nextInt(ReportTopic.ALL_MASK) + 1, afterSequences, drawCursor(fixture.settledEpoch));
+          new Subscribe(
+              firms,
+              random.nextInt(ReportTopic.ALL_MASK) + 1,
+              afterSequences,
+              drawCursor(fixture.settledEpoch));
       TestClient client = fixture.logOn("bureau");
       client.sendSubscribe(firms, request.topicMask(), request.settledEpoch(), afterSequences);
       subscribers.add(new Subscriber(client, request));

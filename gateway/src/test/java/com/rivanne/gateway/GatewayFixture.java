@@ -1,20 +1,20 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.cluster.ClusterConfig;
-import java.time.Duration;
-import com.rivanne.transport.EventLoop;
-import com.rivanne.protocol.FirmSet;
 import com.rivanne.cluster.InstrumentConfig;
-import java.util.List;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.protocol.ReportKind;
 import com.rivanne.cluster.Role;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /**
  * A real gateway between fake nodes on a simulated network. Instrument i is on shard i, which
@@ -46,7 +46,9 @@ final class GatewayFixture {
     List<NodeConfig> nodes = new ArrayList<>();
     for (int nodeId = 0; nodeId < GATEWAY_ID; nodeId++) {
       SimulatedHost host = simulator.startNode(nodeId, 1);
-      nodes.add(new NodeConfig(nodeId, "node-" + nodeId, nodeId < SHARD_COUNT ? Role.MATCHING : Role.LEDGER, 1));
+      nodes.add(
+          new NodeConfig(
+              nodeId, "node-" + nodeId, nodeId < SHARD_COUNT ? Role.MATCHING : Role.LEDGER, 1));
       if (nodeId < SHARD_COUNT) {
         matchingNodes.add(new FakeMatchingNode(host, shards));
         matchingNodes.getLast().startLeading(nodeId);
@@ -115,6 +117,8 @@ final class GatewayFixture {
   }
 
   private void flushFeeds() {
-    matchingNodes.stream().filter(node -> !node.host.isPaused()).forEach(FakeMatchingNode::flushFeeds);
+    matchingNodes.stream()
+        .filter(node -> !node.host.isPaused())
+        .forEach(FakeMatchingNode::flushFeeds);
   }
 }

@@ -1,14 +1,15 @@
 package com.rivanne.gateway;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.protocol.ClientOrderId;
-import java.util.List;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
-import com.rivanne.protocol.Reason;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class QueryTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -78,7 +79,9 @@ class QueryTest {
       sendQuery(client, 0);
     }
     fixture.runForMs(10);
-    assertThat(client.queryResults).hasSize(capacity / 2).allMatch(result -> result.reason() == Reason.GATEWAY_QUEUE_FULL);
+    assertThat(client.queryResults)
+        .hasSize(capacity / 2)
+        .allMatch(result -> result.reason() == Reason.GATEWAY_QUEUE_FULL);
 
     TestClient other = fixture.logOn("bureau");
     sendQuery(other, 1);

@@ -1,25 +1,26 @@
 package com.rivanne.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
-import net.jqwik.api.ForAll;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
-import net.jqwik.api.Property;
-import com.rivanne.protocol.wire.Query;
-import java.util.random.RandomGenerator;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
-import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SessionTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -44,7 +45,8 @@ class SessionTest {
 
   @Test
   void shouldNeitherActNorReadWithoutLogon() {
-    List<TestClient> clients = IntStream.range(0, 3).mapToObj(_ -> fixture.connectClient()).toList();
+    List<TestClient> clients =
+        IntStream.range(0, 3).mapToObj(_ -> fixture.connectClient()).toList();
     clients.get(0).sendOrder(1, 0, 1);
     clients.get(1).subscribeFromNow(FirmSet.of(1));
     clients.get(2).sendQuery(1, 0, OrderIds.NONE, ClientOrderId.of(1));
@@ -68,7 +70,11 @@ class SessionTest {
     fixture.runForMs(100);
 
     assertThat(client.getReasons())
-        .containsExactly(Reason.NOT_AUTHORIZED, Reason.UNKNOWN_FIRM, Reason.UNKNOWN_INSTRUMENT, Reason.UNKNOWN_INSTRUMENT);
+        .containsExactly(
+            Reason.NOT_AUTHORIZED,
+            Reason.UNKNOWN_FIRM,
+            Reason.UNKNOWN_INSTRUMENT,
+            Reason.UNKNOWN_INSTRUMENT);
     assertThat(fixture.shards.get(0).appliedRequests).isEmpty();
   }
 
@@ -164,7 +170,8 @@ class SessionTest {
   @Test
   void shouldLeaveSessionsForOtherCredentials() {
     int share = GatewayLimits.SMALL.maxSessions() / 2;
-    List<TestClient> clients = IntStream.range(0, share).mapToObj(_ -> fixture.logOn("firm-1")).toList();
+    List<TestClient> clients =
+        IntStream.range(0, share).mapToObj(_ -> fixture.logOn("firm-1")).toList();
 
     assertThat(clients).allMatch(client -> client.loggedOn);
     assertThat(fixture.logOn("firm-1").errorCode).isEqualTo(SessionError.Code.UNAVAILABLE);
@@ -196,7 +203,9 @@ class SessionTest {
     switch (kind) {
       case 0 -> encoder.writeRequest(message, request, 1, false);
       case 1 -> encoder.writeQuery(message, new Query(1, 1, 0, 1024, new ClientOrderId()));
-      default -> encoder.writeSubscribe(message, new Subscribe(FirmSet.of(1), ReportTopic.ALL_MASK, new long[2], 0));
+      default ->
+          encoder.writeSubscribe(
+              message, new Subscribe(FirmSet.of(1), ReportTopic.ALL_MASK, new long[2], 0));
     }
     return message.toByteArray();
   }

@@ -1,12 +1,13 @@
 package com.rivanne.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.protocol.FirmSet;
-import java.util.List;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.SessionError;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SubscriptionTest {
   private static final FirmSet FIRM_ONE = FirmSet.of(1);
@@ -85,7 +86,8 @@ class SubscriptionTest {
     }
     fixture.runForMs(500);
     slow.connection.setReadingEnabled(true);
-    fixture.runUntil(() -> slow.reports.size() == reportCount && slow.settledEpoch == fixture.settledEpoch);
+    fixture.runUntil(
+        () -> slow.reports.size() == reportCount && slow.settledEpoch == fixture.settledEpoch);
 
     assertThat(slow.getReportSequences(0)).isEqualTo(client.getReportSequences(0));
     assertThat(slow.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 0, fixture.settledEpoch));
@@ -93,7 +95,8 @@ class SubscriptionTest {
 
   @Test
   void shouldCloseSlowestReaderWhenTotalOutputIsFull() {
-    GatewayFixture tight = new GatewayFixture(1, 1, new GatewayLimits(8, 8, 8, 8, 8, 8, 64 << 10, 32 << 10, 512));
+    GatewayFixture tight =
+        new GatewayFixture(1, 1, new GatewayLimits(8, 8, 8, 8, 8, 8, 64 << 10, 32 << 10, 512));
     TestClient slow = tight.logOn("firm-1");
     TestClient fast = tight.logOn("firm-1");
     slow.subscribeFromNow(FIRM_ONE);

@@ -1,33 +1,34 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
-import java.util.function.Consumer;
-import com.rivanne.transport.Endpoint;
-import com.rivanne.transport.EventLoop;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
-import java.util.List;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Logon;
-import java.util.stream.LongStream;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.MessageType;
-import com.rivanne.protocol.NetChange;
-import org.jspecify.annotations.Nullable;
-import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
-import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Speaks the client protocol without the library's retries and filters, and records all input. */
 final class TestClient implements ConnectionHandler {
@@ -72,7 +73,8 @@ final class TestClient implements ConnectionHandler {
   }
 
   void sendOrders(int firm, int instrumentId, long firstNumber, long lastNumber) {
-    LongStream.rangeClosed(firstNumber, lastNumber).forEach(number -> sendOrder(firm, instrumentId, number));
+    LongStream.rangeClosed(firstNumber, lastNumber)
+        .forEach(number -> sendOrder(firm, instrumentId, number));
   }
 
   void sendSubscribe(FirmSet firms, int topicMask, long afterEpoch, long... afterSequences) {
@@ -111,7 +113,8 @@ final class TestClient implements ConnectionHandler {
       case NET -> recordNet();
       case RESULT -> {
         var result = decoder.readResult();
-        results.add(new Result(result.sequence(), Reason.fromCode(result.reason()), result.orderId()));
+        results.add(
+            new Result(result.sequence(), Reason.fromCode(result.reason()), result.orderId()));
       }
       case PROGRESS -> {
         var progress = decoder.readProgress();
@@ -150,7 +153,8 @@ final class TestClient implements ConnectionHandler {
     NetChange net = new NetChange();
     decoder.readNet(net);
     assertThat(net.getEpoch()).isGreaterThan(settledEpoch);
-    nets.add(new Net(net.getEpoch(), net.getFirm(), net.getAsset(), net.getChange().longValueExact()));
+    nets.add(
+        new Net(net.getEpoch(), net.getFirm(), net.getAsset(), net.getChange().longValueExact()));
   }
 
   record Result(long sequence, Reason reason, long orderId) {}

@@ -1,28 +1,28 @@
 package com.rivanne.cluster.shard;
 
-import com.rivanne.protocol.Action;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.transport.Connection;
-import com.rivanne.protocol.ExecutionReport;
-import net.jqwik.api.ForAll;
-import java.util.HexFormat;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.rivanne.codec.MalformedDataException;
-import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
-import net.jqwik.api.Property;
-import java.util.random.RandomGenerator;
-import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.Side;
-import org.junit.jupiter.api.Test;
-import com.rivanne.protocol.TimeInForce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.transport.Connection;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
   @Property(tries = 200, seed = "1")
@@ -37,7 +37,8 @@ class RecordCodecTest {
     for (RequestRecord expected : records) {
       actual.readFrom(reader);
       assertThat(actual.getRequest()).hasToString(expected.getRequest().toString());
-      assertThat(actual.getRequest().getTradingDay()).isEqualTo(expected.getRequest().getTradingDay());
+      assertThat(actual.getRequest().getTradingDay())
+          .isEqualTo(expected.getRequest().getTradingDay());
       assertThat(actual.getStreamId()).isEqualTo(expected.getStreamId());
       assertThat(actual.getSequence()).isEqualTo(expected.getSequence());
       assertThat(actual.isPredecessorRequired()).isEqualTo(expected.isPredecessorRequired());
@@ -47,7 +48,8 @@ class RecordCodecTest {
 
   @Test
   void shouldKeepTheLogFormatOfRequests() {
-    RequestRecord requestRecord = new RequestRecord().setStreamPosition(0x0102030405060708L, 300, true);
+    RequestRecord requestRecord =
+        new RequestRecord().setStreamPosition(0x0102030405060708L, 300, true);
     OrderRequest request = requestRecord.getRequest().setFirm(20_000).setInstrumentId(1_200);
     request.setPrice(1_000_000).setQuantity(100).getClientOrderId().setNumber(50_000);
     ByteWriter writer = new ByteWriter();
@@ -64,13 +66,15 @@ class RecordCodecTest {
     drawRequest(random).writeTo(writer);
     ByteReader reader = new ByteReader(writer.getArray(), 0, random.nextInt(writer.getLength()));
 
-    assertThatThrownBy(() -> new RequestRecord().readFrom(reader)).isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> new RequestRecord().readFrom(reader))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Property(tries = 200, seed = "3")
   void shouldRoundTripReports(@ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    List<ExecutionReport> reports = IntStream.range(0, 8).mapToObj(_ -> drawReport(random)).toList();
+    List<ExecutionReport> reports =
+        IntStream.range(0, 8).mapToObj(_ -> drawReport(random)).toList();
     ReportWriter writer = new ReportWriter();
     reports.forEach(writer::appendReport);
     FrameCapture capture = new FrameCapture(new ByteWriter());
@@ -80,7 +84,12 @@ class RecordCodecTest {
     assertThat(ShardMessageType.readFrom(frame)).isEqualTo(ShardMessageType.FEED);
     ReportReader reader = new ReportReader().wrapFeed(frame);
     assertThat(reader.getShard()).isEqualTo(63);
-    assertThat(List.of(reader.getFilterVersion(), reader.getAfterSequence(), reader.getThroughSequence(), reader.getOpenEpoch()))
+    assertThat(
+            List.of(
+                reader.getFilterVersion(),
+                reader.getAfterSequence(),
+                reader.getThroughSequence(),
+                reader.getOpenEpoch()))
         .containsExactly(5L, 100L, 200L, 9L);
     reports.forEach(expected -> assertThat(reader.readReport()).hasToString(expected.toString()));
     assertThat(reader.hasNextReport()).isFalse();
@@ -88,7 +97,8 @@ class RecordCodecTest {
 
   private static RequestRecord drawRequest(RandomGenerator random) {
     RequestRecord requestRecord =
-        new RequestRecord().setStreamPosition(random.nextLong(), drawLong(random), random.nextBoolean());
+        new RequestRecord()
+            .setStreamPosition(random.nextLong(), drawLong(random), random.nextBoolean());
     OrderRequest request =
         requestRecord
             .getRequest()
@@ -140,16 +150,22 @@ class RecordCodecTest {
 
   private record FrameCapture(ByteWriter frame) implements Connection {
     @Override
-    public int getPeerNodeId() { return NO_NODE; }
+    public int getPeerNodeId() {
+      return NO_NODE;
+    }
 
     @Override
-    public ByteWriter beginFrame() { return frame; }
+    public ByteWriter beginFrame() {
+      return frame;
+    }
 
     @Override
     public void endFrame() {}
 
     @Override
-    public long getQueuedBytes() { return 0; }
+    public long getQueuedBytes() {
+      return 0;
+    }
 
     @Override
     public void setReadingEnabled(boolean enabled) {}
