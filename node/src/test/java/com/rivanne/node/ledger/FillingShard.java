@@ -1,0 +1,115 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.node.sealing.SealableShard;
+import com.rivanne.node.sealing.Sealer;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.Replica;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.settlement.ShardEpochs;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** A shard without an order book, whose log holds only seals and ready-made fills. */
+final class FillingShard implements StateMachine, SealableShard {
+  private final Replica replica;
+  private final Sealer sealer;
+  private final ShardEpochs epochs;
+  private final BiConsumer<Fill, Long> fillObserver;
+
+  /** A fill whose fields follow from its unique {@code number}. Its instrument ID is its shard. */
+  record Fill(int shard, int number) {
+    static final int FIRM_COUNT = 13;
+    static final long PRICE = 100;
+
+    int getBuyFirm() {
+      return 1 + number % FIRM_COUNT;
+    }
+
+    int getSellFirm() {
+      return 1 + number % 7;
+    }
+
+    long getQuantity() {
+      return number;
+    }
+  }
+
+  FillingShard(
+      Replica replica, Sealer sealer, ByteReader state, BiConsumer<Fill, Long> fillObserver) {
+    this.replica = replica;
+    this.sealer = sealer;
+    this.epochs = state == null ? new ShardEpochs() : ShardEpochs.readFrom(state);
+    this.fillObserver = fillObserver;
+  }
+
+  void proposeFill(int number) {
+    ByteWriter entry = new ByteWriter();
+    entry.writeBoolean(false);
+    entry.writeVarInt(number);
+    replica.propose(entry.toByteArray());
+  }
+
+  @Override
+  public boolean proposeSeal(long throughEpoch, long settledEpoch) {
+    ByteWriter entry = new ByteWriter();
+    entry.writeBoolean(true);
+    entry.writeVarLong(throughEpoch);
+    entry.writeVarLong(settledEpoch);
+    return replica.propose(entry.toByteArray()) != Replica.NOT_PROPOSED;
+  }
+
+  @Override
+  public boolean apply(long index, long term, byte[] payload) {
+    ByteReader entry = new ByteReader(payload);
+    boolean isSeal = entry.readBoolean();
+    if (isSeal) {
+      epochs.seal(entry.readVarLong(), entry.readVarLong());
+      sealer.onShardChange(this);
+    } else if (!epochs.isWindowFull()) {
+      Fill fill = new Fill(replica.getGroupId(), entry.readVarInt());
+      epochs.addFill(
+          fill.shard(), fill.getBuyFirm(), fill.getSellFirm(), Fill.PRICE, fill.getQuantity());
+      fillObserver.accept(fill, epochs.getOpenEpoch());
+    }
+    return true;
+  }
+
+  @Override
+  public Replica getReplica() {
+    return replica;
+  }
+
+  @Override
+  public ShardEpochs getEpochs() {
+    return epochs;
+  }
+
+  @Override
+  public void onStart() {
+    sealer.addShard(this);
+  }
+
+  @Override
+  public void onLeadershipChange() {
+    sealer.onShardChange(this);
+  }
+
+  @Override
+  public CapturedSnapshot captureSnapshot() {
+    ShardEpochs.Snapshot snapshot = epochs.captureSnapshot();
+    return state -> {
+      snapshot.writeTo(state);
+      return new CapturedSnapshot.Files(List.of(), List.of());
+    };
+  }
+
+  @Override
+  public void onStop() {
+    sealer.removeShard(this);
+  }
+
+  @Override
+  public void closeFiles() {}
+}

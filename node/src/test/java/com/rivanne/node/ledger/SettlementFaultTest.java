@@ -1,0 +1,179 @@
+package com.rivanne.node.ledger;
+
+import static com.rivanne.node.ledger.SettlementCluster.LEDGER_NODES;
+import static com.rivanne.node.ledger.SettlementCluster.NODE_COUNT;
+import static com.rivanne.node.ledger.SettlementCluster.SHARD_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.settlement.DivergenceException;
+import com.rivanne.transport.WorkerKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class SettlementFaultTest {
+  private static final List<Integer> FIRST_SHARD_NODES = SHARD_NODES.getFirst();
+
+  @Property(seed = "1", tries = 10, shrinking = ShrinkingMode.OFF)
+  void shouldSettleEveryFillOnceWhenLeadersDieInMidEpoch(@ForAll long seed) {
+    SettlementCluster cluster = new SettlementCluster(seed);
+    RandomGenerator random = cluster.simulator.createRandom();
+    // With these delays, some step of settlement is in progress at most instants.
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(15));
+    for (int round = 0; round < 6; round++) {
+      List<Integer> group = round % 2 == 0 ? LEDGER_NODES : SHARD_NODES.get(random.nextInt(2));
+      int leaderId = cluster.awaitLeader(group);
+      cluster.runForMillis(random.nextInt(300));
+      cluster.killNode(leaderId);
+      cluster.runForMillis(random.nextInt(500));
+      cluster.startNode(leaderId);
+    }
+
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldKeepOtherShardOpenAndCatchUpAfterTwoSecondOutage() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    FIRST_SHARD_NODES.forEach(nodeId -> cluster.getHost(nodeId).pause());
+    long fillCount = cluster.awaitLeaderEpochs(1).getFillCount();
+    cluster.runForMillis(2000);
+    assertThat(cluster.awaitLeaderEpochs(1).getFillCount() - fillCount).isGreaterThan(95);
+
+    FIRST_SHARD_NODES.forEach(nodeId -> cluster.getHost(nodeId).resume());
+    cluster.runForMillis(500);
+
+    cluster.assertNormalPace();
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldCloseWindowTenSecondsAfterLedgerStopsAndReopenIt() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    LEDGER_NODES.forEach(cluster::killNode);
+    cluster.runForMillis(9500);
+    assertThat(cluster.awaitLeaderEpochs(0).isWindowFull()).isFalse();
+    cluster.runForMillis(500);
+    assertThat(cluster.awaitLeaderEpochs(0).isWindowFull()).isTrue();
+
+    LEDGER_NODES.forEach(cluster::startNode);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldReopenFullWindowAfterLongShardOutageAndFullRestart() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    FIRST_SHARD_NODES.forEach(cluster::killNode);
+    cluster.runForMillis(30_000);
+    assertThat(cluster.awaitLeaderEpochs(1).isWindowFull()).isTrue();
+
+    LEDGER_NODES.forEach(cluster::killNode);
+    SHARD_NODES.get(1).forEach(cluster::killNode);
+    IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldCloseWindowOfShardThatRestartsWithoutLedger() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    IntStream.range(0, NODE_COUNT).forEach(cluster::killNode);
+    FIRST_SHARD_NODES.forEach(cluster::startNode);
+
+    cluster.runForMillis(12_000);
+
+    assertThat(cluster.awaitLeaderEpochs(0).isWindowFull()).isTrue();
+  }
+
+  @Test
+  void shouldKeepSettlingWhenShardLeaderIsCutOffFromLedgerOnly() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    int leaderId = cluster.awaitLeader(FIRST_SHARD_NODES);
+    LEDGER_NODES.forEach(nodeId -> cluster.simulator.getNetwork().partition(nodeId, leaderId));
+
+    cluster.runForMillis(12_000);
+
+    assertThat(cluster.awaitLeader(FIRST_SHARD_NODES)).isEqualTo(leaderId);
+    cluster.assertNormalPace();
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldFetchFromAnotherReplicaWhenExportStalls() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.getHost(cluster.awaitLeader(FIRST_SHARD_NODES)).stallWorkers(WorkerKind.DEDICATED);
+
+    cluster.runForMillis(3000);
+
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldServeAllEpochsFromLedgerReplicaThatReturnedEmpty() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.runForMillis(10_000);
+    cluster.killNode(2);
+    cluster.getDisk(2).wipeFiles();
+    cluster.startNode(2);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldResumeApplyingAfterEpochStoreStalls() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.getHost(2).stallWorkers(WorkerKind.BACKGROUND);
+    cluster.runForMillis(3000);
+    cluster.getHost(2).resumeWorkers();
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldHaltWhenShardReplicasDiverge() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.getEpochs(FIRST_SHARD_NODES.getLast()).addFill(0, 1, 2, 100, 5);
+
+    assertHalt(cluster, "shard 0 has two histories");
+  }
+
+  @Test
+  void shouldHaltLedgerThatLostSettledEpochs() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    LEDGER_NODES.forEach(cluster::killNode);
+    LEDGER_NODES.forEach(cluster::startOnNewDisk);
+
+    assertHalt(cluster, "the ledger has lost committed state");
+  }
+
+  @Test
+  void shouldHaltShardThatLostSealedEpochs() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    FIRST_SHARD_NODES.forEach(cluster::killNode);
+    FIRST_SHARD_NODES.forEach(cluster::startOnNewDisk);
+
+    assertHalt(cluster, "shard 0 has lost committed state");
+  }
+
+  private static void assertRecovery(SettlementCluster cluster) {
+    cluster.runForMillis(4000);
+    assertThat(cluster.awaitLeaderEpochs(0).isWindowFull()).isFalse();
+    assertThat(cluster.awaitLeaderEpochs(1).isWindowFull()).isFalse();
+    cluster.assertNormalPace();
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  private static void assertHalt(SettlementCluster cluster, String expectedMessage) {
+    assertThatThrownBy(() -> cluster.runForMillis(3000))
+        .rootCause()
+        .isInstanceOf(DivergenceException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,185 @@
+package com.rivanne.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ledger.EpochHash;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.ledger.NetsWriter;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.settlement.LedgerEntry.Chunk;
+import com.rivanne.settlement.LedgerEntry.Close;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final int ONE_FIRM_PER_CHUNK = 1;
+
+  private final List<SettledEpoch> settledEpochs = new ArrayList<>();
+  private final Ledger ledger = new Ledger(settledEpochs::add);
+  private final List<LedgerEntry> entries = createEpoch(new TestVenue(1), 1, 2);
+  private final LedgerEntry buyerChunk = entries.get(0);
+  private final LedgerEntry sellerChunk = entries.get(1);
+  private final Close close = (Close) entries.get(2);
+
+  @Test
+  void shouldSettleRunOfEmptyEpochsWithoutStoringThem() {
+    assertThat(ledger.applyEntry(1, new Close(0, 100, 0, List.of()))).isNull();
+
+    assertThat(ledger.getSettledEpoch()).isEqualTo(100);
+    assertThat(ledger.getHash()).isEqualTo(EpochHash.INITIAL);
+    assertThat(settledEpochs).isEmpty();
+  }
+
+  @Test
+  void shouldDiscardChunksOfDeposedLeader() {
+    ledger.applyEntry(1, buyerChunk);
+
+    assertThat(applyEntries(ledger, 2, entries)).isNull();
+    assertThat(settledEpochs.getFirst().chunks()).hasSize(2);
+  }
+
+  @Test
+  void shouldNeverReviseSettledEpoch() {
+    applyEntries(ledger, 1, entries);
+
+    assertThat(applyEntries(ledger, 2, entries)).contains("the settled epoch is 1");
+    assertThat(settledEpochs).hasSize(1);
+  }
+
+  @Test
+  void shouldRefuseEpochThatIsNotNext() {
+    assertRefused("it follows epoch 1", new Close(1, 2, 0, List.of()));
+  }
+
+  @Test
+  void shouldRefuseMissingChunk() {
+    assertRefused("1 chunks are staged, expected 2", buyerChunk, close);
+  }
+
+  @Test
+  void shouldRefuseUnbalancedCash() {
+    assertRefused("cash does not sum to zero", buyerChunk, new Close(0, 1, 1, close.fillRanges()));
+  }
+
+  @Test
+  void shouldRefuseInstrumentThatBalancesOnlyModulo64Bits() {
+    ByteWriter positions = new ByteWriter();
+    NetsWriter.writePosition(positions, 9, 1, 0);
+    ByteWriter rows = new ByteWriter();
+    NetsWriter.writeGroupHeader(rows, 1, 0, 0, positions.getLength());
+    rows.writeBytes(positions);
+
+    assertRefused(
+        "instrument 9 does not sum to zero",
+        new Chunk(1, rows.toByteArray()),
+        new Close(0, 1, 1, List.of()));
+  }
+
+  @Test
+  void shouldRefuseBalancedRowsOfOtherFirms() {
+    List<LedgerEntry> other = createEpoch(new TestVenue(1), 1, 3);
+
+    assertRefused("the fills have digest", other.get(0), other.get(1), close);
+  }
+
+  @Test
+  void shouldRefuseFirmsOutOfOrder() {
+    assertRefused("firm 1 cannot follow firm 2", sellerChunk, buyerChunk, close);
+  }
+
+  @Test
+  void shouldRefuseGapInFillRanges() {
+    FillRange range = new FillRange(0, 2, 1, close.fillRanges().getFirst().digest());
+
+    assertRefused(
+        "shard 0 starts at fill 2, expected 1",
+        buyerChunk,
+        sellerChunk,
+        new Close(0, 1, 2, List.of(range)));
+  }
+
+  @Test
+  void shouldRefuseDeltaCountedTwice() {
+    FillRange range = close.fillRanges().getFirst();
+
+    assertRefused("shard 0 follows shard 0", new Close(0, 1, 0, List.of(range, range)));
+  }
+
+  @Property(seed = "1")
+  void shouldRefuseArbitraryRowsWithoutThrowing(@ForAll byte[] rows) {
+    List<LedgerEntry> epoch = List.of(new Chunk(1, rows), new Close(0, 1, 1, close.fillRanges()));
+
+    assertThat(applyEntries(ledger, 1, epoch)).isNotNull();
+  }
+
+  @Test
+  void shouldFinishEpochFromSnapshotWithStagedChunks() {
+    ledger.applyEntry(1, buyerChunk);
+    Consumer<ByteWriter> snapshot = ledger.captureSnapshot();
+    applyEntries(ledger, 1, List.of(sellerChunk, close));
+    ByteWriter state = new ByteWriter();
+    snapshot.accept(state);
+
+    Ledger restored = Ledger.readFrom(new ByteReader(state.toByteArray()), epoch -> {});
+
+    assertThat(applyEntries(restored, 1, List.of(sellerChunk, close))).isNull();
+    assertThat(restored.getHash()).isEqualTo(ledger.getHash());
+  }
+
+  @Test
+  void shouldChainHashToEarlierEpochs() {
+    assertThat(computeSecondHash(2)).isEqualTo(computeSecondHash(2));
+    assertThat(computeSecondHash(2)).isNotEqualTo(computeSecondHash(3));
+  }
+
+  @Test
+  void shouldHashIndependentlyOfChunkSizeAndArrivalOrder() {
+    Set<EpochHash> hashes = new LinkedHashSet<>();
+    for (int seed = 1; seed <= 10; seed++) {
+      TestVenue venue = new TestVenue(seed);
+      IntStream.range(0, 50).forEach(fill -> venue.addFill(fill, 1 + fill % 7, 9, 100, 5));
+      Ledger replica = new Ledger(epoch -> {});
+      assertThat(applyEntries(replica, seed, venue.closeEpoch(20 * seed))).isNull();
+      hashes.add(replica.getHash());
+    }
+
+    assertThat(hashes).hasSize(1);
+  }
+
+  private void assertRefused(String expectedReason, LedgerEntry... invalidEntries) {
+    assertThat(applyEntries(ledger, 1, List.of(invalidEntries))).contains(expectedReason);
+    assertThat(ledger.getSettledEpoch()).isZero();
+    assertThat(settledEpochs).isEmpty();
+    assertThat(applyEntries(ledger, 1, entries)).as("the valid epoch afterwards").isNull();
+  }
+
+  private static EpochHash computeSecondHash(int firstSellFirm) {
+    TestVenue venue = new TestVenue(1);
+    Ledger replica = new Ledger(epoch -> {});
+    applyEntries(replica, 1, createEpoch(venue, 1, firstSellFirm));
+    assertThat(applyEntries(replica, 1, createEpoch(venue, 1, 2))).isNull();
+    return replica.getHash();
+  }
+
+  private static List<LedgerEntry> createEpoch(TestVenue venue, int buyFirm, int sellFirm) {
+    venue.addFill(0, buyFirm, sellFirm, 100, 5);
+    return venue.closeEpoch(ONE_FIRM_PER_CHUNK);
+  }
+
+  /** Returns the outcome of the last entry. */
+  private static String applyEntries(Ledger target, long term, List<LedgerEntry> epoch) {
+    String violation = null;
+    for (LedgerEntry entry : epoch) {
+      violation = target.applyEntry(term, entry);
+    }
+    return violation;
+  }
+}

@@ -1,0 +1,90 @@
+package com.rivanne.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.protocol.Limits;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class NettingTest {
+  @Property(seed = "1", tries = 200)
+  void shouldNetRandomFillsLikeBigIntegerSums(
+      @ForAll long seed,
+      @ForAll @IntRange(max = 1000) int fillCount,
+      @ForAll @IntRange(min = 1, max = 100_000) int firmCount,
+      @ForAll @IntRange(min = 1, max = 65_534) int instrumentCount,
+      @ForAll @IntRange(min = 1, max = 4096) int chunkBytes) {
+    TestVenue venue = new TestVenue(seed);
+    venue.addRandomFills(fillCount, firmCount, instrumentCount);
+
+    assertThat(settleEpoch(venue, chunkBytes)).isEqualTo(venue.getExpectedNets());
+  }
+
+  @Test
+  void shouldSumCashBeyond64Bits() {
+    TestVenue venue = new TestVenue(1);
+    for (int fill = 0; fill < 20_000; fill++) {
+      venue.addFill(fill % 8, 1, 2, Limits.MAX_NOTIONAL / Limits.MAX_QUANTITY, Limits.MAX_QUANTITY);
+    }
+
+    assertThat(settleEpoch(venue, 1024))
+        .isEqualTo(venue.getExpectedNets())
+        .containsEntry(
+            new TestVenue.RowKey(1, 2, NetsReader.CASH), new BigInteger("200000000000000000000"));
+  }
+
+  @Test
+  void shouldOmitChangesThatCancelOut() {
+    TestVenue venue = new TestVenue(1);
+    venue.addFill(0, 1, 2, 100, 5);
+    venue.addFill(0, 2, 1, 100, 5);
+    venue.addFill(1, 3, 3, 100, 5);
+
+    assertThat(settleEpoch(venue, 1024)).isEmpty();
+  }
+
+  @Test
+  void shouldKeepPositionsWhenCashCancelsAcrossShards() {
+    TestVenue venue = new TestVenue(1);
+    venue.addFill(0, 1, 2, 100, 5);
+    venue.addFill(1, 2, 1, 50, 10);
+
+    assertThat(settleEpoch(venue, 1024)).hasSize(4).isEqualTo(venue.getExpectedNets());
+  }
+
+  @Test
+  void shouldBoundChunks() {
+    TestVenue venue = new TestVenue(1);
+    venue.addRandomFills(2000, 2000, 10);
+
+    assertThat(venue.closeEpoch(512))
+        .filteredOn(LedgerEntry.Chunk.class::isInstance)
+        .hasSizeGreaterThan(10)
+        .allMatch(entry -> ((LedgerEntry.Chunk) entry).rows().length <= 512);
+  }
+
+  @Test
+  void shouldRefuseSecondDeltaOfOneShard() {
+    EpochAccumulator accumulator = new EpochAccumulator();
+    accumulator.addDelta(3, new byte[0]);
+
+    assertThatThrownBy(() -> accumulator.addDelta(3, new byte[0]))
+        .hasMessage("the delta of shard 3 was already added");
+  }
+
+  private static Map<TestVenue.RowKey, BigInteger> settleEpoch(TestVenue venue, int chunkBytes) {
+    Map<TestVenue.RowKey, BigInteger> nets = new HashMap<>();
+    Ledger ledger =
+        new Ledger(epoch -> epoch.chunks().forEach(rows -> TestVenue.collectRows(1, rows, nets)));
+    venue.closeEpoch(chunkBytes).forEach(entry -> assertThat(ledger.applyEntry(1, entry)).isNull());
+    assertThat(ledger.getSettledEpoch()).isEqualTo(1);
+    return nets;
+  }
+}

@@ -1,0 +1,90 @@
+package com.rivanne.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ShardEpochsTest {
+  private final ShardEpochs epochs = new ShardEpochs();
+
+  @Test
+  void shouldAssignFillsToFirstEpochOfSealedRange() {
+    epochs.addFill(0, 1, 2, 100, 5);
+
+    epochs.seal(20, 0);
+
+    assertThat(epochs.getOpenEpoch()).isEqualTo(21);
+    assertThat(epochs.findDelta(1).fillCount()).isEqualTo(1);
+    assertThat(epochs.findDelta(20)).isNull();
+  }
+
+  @Test
+  void shouldIgnoreRepeatedAndStaleSeals() {
+    epochs.seal(5, 0);
+    epochs.seal(6, 4);
+    epochs.addFill(0, 1, 2, 100, 5);
+
+    epochs.seal(6, 4);
+    epochs.seal(3, 1);
+
+    assertThat(epochs.getOpenEpoch()).isEqualTo(7);
+    assertThat(epochs.getSettledEpoch()).isEqualTo(4);
+    assertThat(epochs.findDelta(7)).isNull();
+  }
+
+  @Test
+  void shouldCloseWindowAfter100EpochsAndReopenOnSettlement() {
+    epochs.seal(99, 0);
+    assertThat(epochs.isWindowFull()).isFalse();
+
+    epochs.seal(Long.MAX_VALUE, 0);
+    assertThat(epochs.getSealedEpoch()).isEqualTo(100);
+    assertThat(epochs.isWindowFull()).isTrue();
+
+    epochs.seal(100, 1);
+    assertThat(epochs.isWindowFull()).isFalse();
+  }
+
+  @Test
+  void shouldKeepDeltaUntilSettled() {
+    epochs.addFill(0, 1, 2, 100, 5);
+    epochs.seal(1, Long.MAX_VALUE);
+    assertThat(epochs.findDelta(1)).isNotNull();
+
+    epochs.seal(2, 1);
+    assertThat(epochs.findDelta(1)).isNull();
+  }
+
+  @Property(seed = "1", tries = 50)
+  void shouldContinueIdenticallyFromSnapshot(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ShardEpochs original = new ShardEpochs();
+    ShardEpochs restored = new ShardEpochs();
+    for (int step = 1; step <= 100; step++) {
+      boolean sealing = random.nextInt(3) == 0;
+      long throughEpoch = original.getSealedEpoch() + random.nextInt(3);
+      long settledEpoch = throughEpoch - random.nextInt(10);
+      for (ShardEpochs replica : List.of(original, restored)) {
+        if (sealing) {
+          replica.seal(throughEpoch, settledEpoch);
+        } else {
+          replica.addFill(step, step, step + 1, step, step);
+        }
+      }
+      restored = ShardEpochs.readFrom(new ByteReader(encodeSnapshot(restored)));
+      assertThat(encodeSnapshot(restored)).isEqualTo(encodeSnapshot(original));
+    }
+  }
+
+  private static byte[] encodeSnapshot(ShardEpochs source) {
+    ByteWriter writer = new ByteWriter();
+    source.captureSnapshot().writeTo(writer);
+    return writer.toByteArray();
+  }
+}
