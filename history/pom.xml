@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-storage</artifactId>
+      <artifactId>rivanne-replication</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>

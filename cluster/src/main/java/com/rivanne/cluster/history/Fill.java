@@ -1,0 +1,77 @@
+package com.rivanne.cluster.history;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Side;
+
+/**
+ * A reusable holder of one trade with both of its sides. Only operators see it. Not thread-safe.
+ */
+public final class Fill {
+  private final int[] firmBySide = new int[2];
+  private final ClientOrderId[] clientOrderIdBySide = {new ClientOrderId(), new ClientOrderId()};
+  private long fillNumber;
+  private long epoch;
+  private int instrumentId;
+  private long fillSequence;
+  private long price;
+  private long quantity;
+  private Side aggressorSide = Side.BUY;
+
+  /** Returns the number of the fill within its shard, from 1. */
+  public long getFillNumber() {
+    return fillNumber;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public int getInstrumentId() {
+    return instrumentId;
+  }
+
+  /** Returns the number of the fill within its instrument, from 1. */
+  public long getFillSequence() {
+    return fillSequence;
+  }
+
+  /** Returns the price in units of 0.0001. */
+  public long getPrice() {
+    return price;
+  }
+
+  public long getQuantity() {
+    return quantity;
+  }
+
+  public Side getAggressorSide() {
+    return aggressorSide;
+  }
+
+  public int getFirm(Side side) {
+    return firmBySide[side.getCode()];
+  }
+
+  /** Returns the ID that the order had when it traded; empty if the reader did not ask for IDs. */
+  public ClientOrderId getClientOrderId(Side side) {
+    return clientOrderIdBySide[side.getCode()];
+  }
+
+  public void setPosition(long fillNumber, long epoch, int instrumentId, long fillSequence) {
+    this.fillNumber = fillNumber;
+    this.epoch = epoch;
+    this.instrumentId = instrumentId;
+    this.fillSequence = fillSequence;
+  }
+
+  public void setTrade(long price, long quantity, Side aggressorSide) {
+    this.price = price;
+    this.quantity = quantity;
+    this.aggressorSide = aggressorSide;
+  }
+
+  public void setParty(Side side, int firm, ClientOrderId clientOrderId) {
+    firmBySide[side.getCode()] = firm;
+    clientOrderIdBySide[side.getCode()].copyFrom(clientOrderId);
+  }
+}

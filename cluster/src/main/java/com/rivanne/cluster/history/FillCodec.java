@@ -1,0 +1,57 @@
+package com.rivanne.cluster.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Side;
+
+/**
+ * Encodes or decodes the rows of one {@link FillsPage}. A row's fill number and epoch are relative
+ * to the row before it. Not thread-safe.
+ */
+public final class FillCodec {
+  private final boolean includeClientOrderIds;
+  private final ClientOrderId clientOrderId = new ClientOrderId();
+  private long fillNumber;
+  private long epoch;
+
+  public FillCodec(boolean includeClientOrderIds) {
+    this.includeClientOrderIds = includeClientOrderIds;
+  }
+
+  public void writeFill(ByteWriter rows, Fill fill) {
+    rows.writeVarLong(fill.getFillNumber() - fillNumber);
+    rows.writeVarLong(((fill.getEpoch() - epoch) << 1) | fill.getAggressorSide().getCode());
+    fillNumber = fill.getFillNumber();
+    epoch = fill.getEpoch();
+    rows.writeVarInt(fill.getInstrumentId());
+    rows.writeVarLong(fill.getFillSequence());
+    rows.writeVarLong(fill.getPrice());
+    rows.writeVarLong(fill.getQuantity());
+    writeParty(rows, fill, Side.BUY);
+    writeParty(rows, fill, Side.SELL);
+  }
+
+  public void readFill(ByteReader rows, Fill fill) {
+    fillNumber += rows.readVarLong();
+    long epochDeltaAndSide = rows.readVarLong();
+    epoch += epochDeltaAndSide >> 1;
+    fill.setPosition(fillNumber, epoch, rows.readVarInt(), rows.readVarLong());
+    fill.setTrade(
+        rows.readVarLong(), rows.readVarLong(), Side.fromCode((int) (epochDeltaAndSide & 1)));
+    readParty(rows, fill, Side.BUY);
+    readParty(rows, fill, Side.SELL);
+  }
+
+  private void writeParty(ByteWriter rows, Fill fill, Side side) {
+    rows.writeVarInt(fill.getFirm(side));
+    if (includeClientOrderIds) {
+      fill.getClientOrderId(side).writeTo(rows);
+    }
+  }
+
+  private void readParty(ByteReader rows, Fill fill, Side side) {
+    int firm = rows.readVarInt();
+    fill.setParty(side, firm, includeClientOrderIds ? clientOrderId.readFrom(rows) : clientOrderId);
+  }
+}

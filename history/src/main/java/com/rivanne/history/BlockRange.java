@@ -1,0 +1,61 @@
+package com.rivanne.history;
+
+import com.rivanne.storage.Block;
+import com.rivanne.storage.BlockLog;
+import com.rivanne.storage.BlockReader;
+import com.rivanne.storage.CorruptDataException;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * An immutable view of consecutive blocks that any thread may read: those from {@code firstBlock}
+ * up to {@code storedEndBlock} in files, followed by {@code cachedBlocks}.
+ */
+record BlockRange(
+    BlockLog blockLog, long firstBlock, long storedEndBlock, List<byte[]> cachedBlocks) {
+  /** Returns whether reading needs no file access. */
+  boolean isCached() {
+    return firstBlock == storedEndBlock;
+  }
+
+  /** Passes each block's payload to {@code visitor} until it returns false. */
+  void visitBlocks(Predicate<byte[]> visitor) {
+    if (!isCached() && !visitStoredBlocks(visitor)) {
+      return;
+    }
+    for (byte[] payload : cachedBlocks) {
+      if (!visitor.test(payload)) {
+        return;
+      }
+    }
+  }
+
+  /** Passes each event to {@code visitor} until it returns false. */
+  void visitEvents(Predicate<Event> visitor) {
+    visitBlocks(
+        payload -> {
+          EventDecoder decoder = new EventDecoder(payload);
+          while (decoder.readNextEvent()) {
+            if (!visitor.test(decoder.getEvent())) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  private boolean visitStoredBlocks(Predicate<byte[]> visitor) {
+    try (BlockReader reader = blockLog.openReader(firstBlock)) {
+      for (long blockNumber = firstBlock; blockNumber < storedEndBlock; blockNumber++) {
+        Block block = reader.readNextBlock();
+        if (block == null || block.key() != blockNumber) {
+          throw new CorruptDataException(EventLog.NAME, "block " + blockNumber + " is missing");
+        }
+        if (!visitor.test(block.payload())) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+}

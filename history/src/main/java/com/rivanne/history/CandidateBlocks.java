@@ -1,0 +1,61 @@
+package com.rivanne.history;
+
+import com.rivanne.history.index.IndexSegment;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The blocks that may mention a key, as of the moment of construction on the event loop. Afterwards
+ * one thread at a time may search them.
+ */
+final class CandidateBlocks {
+  private final EventLog log;
+  private final long hash;
+  private final List<IndexSegment> segments;
+  // Newest first.
+  private final Deque<BlockRange> recentBlocks = new ArrayDeque<>();
+
+  CandidateBlocks(EventLog log, KeyIndex index, long hash) {
+    this.log = log;
+    this.hash = hash;
+    segments = index.findSegments(hash);
+    Set<Long> blocks = new TreeSet<>(Comparator.reverseOrder());
+    index.findRecentBlocks(hash, blocks::add);
+    blocks.forEach(block -> recentBlocks.add(log.captureRange(block, 1)));
+  }
+
+  /** Searches as far as possible without blocking, and returns whether the search is over. */
+  boolean searchMemory(BlockSearch search) {
+    while (!recentBlocks.isEmpty() && recentBlocks.getFirst().isCached()) {
+      if (search.searchBlock(recentBlocks.removeFirst())) {
+        return true;
+      }
+    }
+    return recentBlocks.isEmpty() && segments.isEmpty();
+  }
+
+  /** Searches the remaining blocks, newest first, and returns whether one matched. Blocks. */
+  boolean searchAll(BlockSearch search) {
+    if (recentBlocks.stream().anyMatch(search::searchBlock)) {
+      return true;
+    }
+    for (IndexSegment segment : segments) {
+      Set<Long> blocks = new TreeSet<>(Comparator.reverseOrder());
+      segment.findBlocks(hash, blocks::add);
+      if (blocks.stream().map(log::getStoredBlock).anyMatch(search::searchBlock)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Compares the events of a block with the exact key. */
+  interface BlockSearch {
+    /** Returns whether the block mentions the key. */
+    boolean searchBlock(BlockRange block);
+  }
+}

@@ -1,0 +1,11 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.Reason;
+
+/**
+ * The final result under a client order ID.
+ *
+ * @param orderId the order that the request created, replaced or cancelled; {@code OrderIds.NONE}
+ *     if it was rejected
+ */
+public record DecidedRequest(Reason reason, long orderId) {}

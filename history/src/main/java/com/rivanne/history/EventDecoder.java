@@ -1,0 +1,156 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.storage.FileFormat;
+
+/** Iterates over the events of one block that {@link EventEncoder} wrote. Not thread-safe. */
+final class EventDecoder {
+  private final ByteReader block;
+  private final Event event = new Event();
+  private final InstrumentSlots slots = new InstrumentSlots();
+  private InstrumentSlots.Slot slot = new InstrumentSlots.Slot();
+  private long nextSequence;
+
+  EventDecoder(byte[] payload) {
+    block = new ByteReader(payload);
+    FileFormat.verifyVersion(EventLog.NAME, block.readByte(), EventFormat.VERSION);
+    nextSequence = block.readVarLong();
+    event.fillCount = block.readVarLong();
+  }
+
+  /** Returns the holder that {@link #readNextEvent} overwrites. */
+  Event getEvent() {
+    return event;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the number of bytes decoded so far. */
+  int getPosition() {
+    return block.getPosition();
+  }
+
+  /** Decodes the next event, or returns false at the end of the block. */
+  boolean readNextEvent() {
+    if (!block.hasRemaining()) {
+      return false;
+    }
+    int tag = block.readByte();
+    if (tag == EventFormat.EPOCH_TAG) {
+      event.epoch += block.readVarLong();
+      tag = block.readByte();
+    }
+    event.sequence = nextSequence;
+    event.type = readBody(tag);
+    nextSequence += event.type.getSequenceCount();
+    return true;
+  }
+
+  private EventType readBody(int tag) {
+    if (tag < EventFormat.REJECTED_TAG) {
+      return readAcceptedRequest(tag);
+    }
+    if (tag >= EventFormat.FILL_TAG) {
+      readFill(tag);
+      return EventType.FILL;
+    }
+    return switch (tag) {
+      case EventFormat.EXPIRED_TAG -> EventType.EXPIRED;
+      case EventFormat.REJECTED_TAG -> {
+        event.setRejection(Reason.fromCode(block.readByte()));
+        readRequest(block.readByte());
+        yield EventType.REJECTED;
+      }
+      case EventFormat.CONTINUATION_TAG -> {
+        readRequest(block.readByte());
+        readOrder();
+        yield EventType.CONTINUATION;
+      }
+      default ->
+          throw new MalformedDataException(
+              "unknown event tag " + tag + " at sequence " + nextSequence);
+    };
+  }
+
+  private EventType readAcceptedRequest(int attributes) {
+    readRequest(attributes);
+    Action action = event.request.getAction();
+    if (action == Action.NEW) {
+      event.setEnteringOrder(event.sequence, event.request.getSide(), 0);
+      return EventType.ACCEPTED;
+    }
+    readOrder();
+    return action == Action.CANCEL ? EventType.CANCELLED : EventType.REPLACED;
+  }
+
+  private void readRequest(int attributes) {
+    int slotIndex = block.readVarInt();
+    slot =
+        slotIndex == slots.getUsedCount()
+            ? slots.addSlot(block.readVarInt())
+            : slots.getSlot(slotIndex);
+    OrderRequest request = event.request;
+    request
+        .setAttributes(attributes)
+        .setInstrumentId(slot.instrumentId)
+        .setFirm(block.readVarInt());
+    request.getClientOrderId().readFrom(block);
+    if (request.getAction() == Action.NEW) {
+      request.getOriginalClientOrderId().clear();
+    } else {
+      request.getOriginalClientOrderId().readFrom(block);
+    }
+    if (request.getAction() == Action.CANCEL) {
+      request.setPrice(Prices.NONE).setQuantity(0);
+    } else {
+      request.setPrice(
+          request.getOrderType() == OrderType.LIMIT ? readPrice() : EventFormat.readAmount(block));
+      request.setQuantity(EventFormat.readAmount(block));
+    }
+  }
+
+  private void readOrder() {
+    long distanceAndSide = block.readVarLong();
+    long orderSequence = event.sequence - (distanceAndSide >>> 1);
+    Side side = Side.fromCode((int) (distanceAndSide & 1));
+    long filledQuantity = EventFormat.readAmount(block);
+    if (event.request.getAction() == Action.CANCEL) {
+      event.setOrder(
+          orderSequence, side, readPrice(), filledQuantity, EventFormat.readAmount(block));
+    } else {
+      event.setEnteringOrder(orderSequence, side, filledQuantity);
+    }
+  }
+
+  private void readFill(int tag) {
+    slot.lastFillSequence =
+        (tag & EventFormat.HAS_FILL_SEQUENCE) != 0
+            ? block.readVarLong()
+            : slot.lastFillSequence + 1;
+    event.fillSequence = slot.lastFillSequence;
+    event.fillPrice = (tag & EventFormat.HAS_PRICE) != 0 ? readPrice() : slot.lastPrice;
+    event.addFill(
+        (tag & EventFormat.HAS_QUANTITY) != 0
+            ? EventFormat.readAmount(block)
+            : event.remainingQuantity);
+    event.passiveRemainingQuantity =
+        (tag & EventFormat.HAS_PASSIVE_REMAINDER) != 0 ? EventFormat.readAmount(block) : 0;
+    event.passiveOrderSequence = event.sequence - block.readVarLong();
+    event.passiveFirm = block.readVarInt();
+    event.passiveClientOrderId.readFrom(block);
+  }
+
+  private long readPrice() {
+    slot.lastPrice += EventFormat.readAmount(block);
+    return slot.lastPrice;
+  }
+}

@@ -1,0 +1,145 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import java.util.Arrays;
+import org.agrona.collections.Int2IntHashMap;
+
+/** Encodes the events of one block at a time. {@link EventDecoder} is its inverse. */
+final class EventEncoder {
+  private static final int NO_SLOT = -1;
+
+  private final ByteWriter block = new ByteWriter();
+  private final InstrumentSlots slots = new InstrumentSlots();
+  private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(NO_SLOT);
+  private InstrumentSlots.Slot slot = new InstrumentSlots.Slot();
+  private long epoch;
+
+  /** Returns a copy of the block so far. */
+  byte[] copyBlock() {
+    return block.toByteArray();
+  }
+
+  /** Discards the current block and starts one that follows {@code fillCount} fills. */
+  void startBlock(long firstSequence, long fillCount) {
+    block.clear();
+    slots.clear();
+    slotIndexByInstrument.clear();
+    epoch = 0;
+    block.writeByte(EventFormat.VERSION);
+    block.writeVarLong(firstSequence);
+    block.writeVarLong(fillCount);
+  }
+
+  /** Continues the incomplete block that {@link #copyBlock} returned. */
+  void restoreBlock(byte[] payload) {
+    EventDecoder decoder = new EventDecoder(payload);
+    startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
+    while (decoder.readNextEvent()) {
+      writeEvent(decoder.getEvent());
+    }
+    if (!Arrays.equals(copyBlock(), payload)) {
+      throw new IllegalStateException(
+          "block that ends before sequence "
+              + decoder.getNextSequence()
+              + " changed when encoded again");
+    }
+  }
+
+  void writeEvent(Event event) {
+    if (event.epoch != epoch) {
+      block.writeByte(EventFormat.EPOCH_TAG);
+      block.writeVarLong(event.epoch - epoch);
+      epoch = event.epoch;
+    }
+    switch (event.type) {
+      case ACCEPTED -> writeRequest(event.request);
+      case FILL -> writeFill(event);
+      case EXPIRED -> block.writeByte(EventFormat.EXPIRED_TAG);
+      case REPLACED, CANCELLED -> writeRequestWithOrder(event);
+      case CONTINUATION -> {
+        block.writeByte(EventFormat.CONTINUATION_TAG);
+        writeRequestWithOrder(event);
+      }
+      case REJECTED -> {
+        block.writeByte(EventFormat.REJECTED_TAG);
+        block.writeByte(event.reason.getCode());
+        writeRequest(event.request);
+      }
+    }
+  }
+
+  private void writeRequest(OrderRequest request) {
+    block.writeByte(request.getAttributes());
+    writeInstrument(request.getInstrumentId());
+    block.writeVarInt(request.getFirm());
+    request.getClientOrderId().writeTo(block);
+    if (request.getAction() != Action.NEW) {
+      request.getOriginalClientOrderId().writeTo(block);
+    }
+    if (request.getAction() != Action.CANCEL) {
+      if (request.getOrderType() == OrderType.LIMIT) {
+        writePrice(request.getPrice());
+      } else {
+        EventFormat.writeAmount(block, request.getPrice());
+      }
+      EventFormat.writeAmount(block, request.getQuantity());
+    }
+  }
+
+  private void writeInstrument(int instrumentId) {
+    int index = slotIndexByInstrument.get(instrumentId);
+    if (index == NO_SLOT) {
+      slotIndexByInstrument.put(instrumentId, slots.getUsedCount());
+      block.writeVarInt(slots.getUsedCount());
+      block.writeVarInt(instrumentId);
+      slot = slots.addSlot(instrumentId);
+    } else {
+      block.writeVarInt(index);
+      slot = slots.getSlot(index);
+    }
+  }
+
+  private void writeRequestWithOrder(Event event) {
+    writeRequest(event.request);
+    block.writeVarLong(((event.sequence - event.orderSequence) << 1) | event.side.getCode());
+    EventFormat.writeAmount(block, event.filledQuantity);
+    if (event.type == EventType.CANCELLED) {
+      writePrice(event.orderPrice);
+      EventFormat.writeAmount(block, event.remainingQuantity);
+    }
+  }
+
+  private void writeFill(Event event) {
+    int tagOffset = block.reserveBytes(1);
+    int tag = EventFormat.FILL_TAG;
+    if (event.fillSequence != slot.lastFillSequence + 1) {
+      tag |= EventFormat.HAS_FILL_SEQUENCE;
+      block.writeVarLong(event.fillSequence);
+    }
+    slot.lastFillSequence = event.fillSequence;
+    if (event.fillPrice != slot.lastPrice) {
+      tag |= EventFormat.HAS_PRICE;
+      writePrice(event.fillPrice);
+    }
+    if (event.remainingQuantity != 0) {
+      tag |= EventFormat.HAS_QUANTITY;
+      EventFormat.writeAmount(block, event.fillQuantity);
+    }
+    if (event.passiveRemainingQuantity != 0) {
+      tag |= EventFormat.HAS_PASSIVE_REMAINDER;
+      EventFormat.writeAmount(block, event.passiveRemainingQuantity);
+    }
+    block.writeVarLong(event.sequence - event.passiveOrderSequence);
+    block.writeVarInt(event.passiveFirm);
+    event.passiveClientOrderId.writeTo(block);
+    block.getArray()[tagOffset] = (byte) tag;
+  }
+
+  private void writePrice(long price) {
+    EventFormat.writeAmount(block, price - slot.lastPrice);
+    slot.lastPrice = price;
+  }
+}

@@ -1,0 +1,50 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/** The tags and the amount encoding of event blocks. docs/history.md describes the format. */
+final class EventFormat {
+  static final int VERSION = 1;
+
+  // A smaller tag is an accepted request, and holds OrderRequest.getAttributes().
+  static final int REJECTED_TAG = 0x80;
+  static final int EXPIRED_TAG = 0x81;
+  static final int CONTINUATION_TAG = 0x82;
+  static final int EPOCH_TAG = 0x83;
+
+  // A fill's tag has a flag for each field that differs from its default.
+  static final int FILL_TAG = 0xC0;
+  static final int HAS_FILL_SEQUENCE = 1;
+  static final int HAS_PRICE = 2;
+  static final int HAS_QUANTITY = 4;
+  static final int HAS_PASSIVE_REMAINDER = 8;
+
+  // Both a cent and a round lot.
+  private static final long ROUND_UNIT = 100;
+  private static final long MAX_COMPACT_AMOUNT = 1L << 60;
+  // The code of an unscaled zero, which is never needed because zero is round.
+  private static final long ESCAPE_CODE = 1;
+
+  private EventFormat() {}
+
+  /** Writes any long, in fewer bytes if it is small or a multiple of 100. */
+  static void writeAmount(ByteWriter writer, long amount) {
+    if (amount > MAX_COMPACT_AMOUNT || amount < -MAX_COMPACT_AMOUNT) {
+      writer.writeSignedVarLong(ESCAPE_CODE);
+      writer.writeLong(amount);
+    } else {
+      long unitCount = amount / ROUND_UNIT;
+      writer.writeSignedVarLong(
+          unitCount * ROUND_UNIT == amount ? unitCount << 1 : (amount << 1) | 1);
+    }
+  }
+
+  static long readAmount(ByteReader reader) {
+    long code = reader.readSignedVarLong();
+    if (code == ESCAPE_CODE) {
+      return reader.readLong();
+    }
+    return (code & 1) == 0 ? (code >> 1) * ROUND_UNIT : code >> 1;
+  }
+}

@@ -1,0 +1,138 @@
+package com.rivanne.history;
+
+import com.rivanne.storage.BlockLog;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.RetainedFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A shard's events in blocks: old ones in a {@link BlockLog}, recent ones in memory too, and one
+ * open block. An event belongs to the block of its first sequence, so a sequence locates its block
+ * without an index. Owned by the shard's event loop.
+ */
+final class EventLog {
+  static final String NAME = "events";
+
+  private final HistoryConfig config;
+  private final Workers workers;
+  private final BlockLog blockLog;
+  private final EventEncoder encoder = new EventEncoder();
+  // The complete blocks just before the open one, including every block that is not written yet.
+  private final List<byte[]> cachedBlocks = new ArrayList<>();
+
+  // writtenBlockCount <= submittedBlockCount <= openBlockNumber
+  private long writtenBlockCount;
+  private long submittedBlockCount;
+  private long openBlockNumber;
+
+  EventLog(HistoryConfig config, Workers workers, Directory directory) {
+    this.config = config;
+    this.workers = workers;
+    blockLog = BlockLog.open(directory, NAME, config.layout().maxLogFileBytes());
+    openBlockNumber = blockLog.getLastKey() + 1;
+    submittedBlockCount = openBlockNumber;
+    writtenBlockCount = openBlockNumber;
+    encoder.startBlock(1, 0);
+  }
+
+  long getOpenBlockNumber() {
+    return openBlockNumber;
+  }
+
+  boolean isBacklogged() {
+    return openBlockNumber - writtenBlockCount >= config.maxUnwrittenBlockCount();
+  }
+
+  boolean isCached(long blockNumber) {
+    return blockNumber >= getFirstCachedBlockNumber();
+  }
+
+  void appendEvent(Event event) {
+    encoder.writeEvent(event);
+  }
+
+  /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
+  void startNextBlock(long firstSequence, long fillCount) {
+    cachedBlocks.add(encoder.copyBlock());
+    openBlockNumber++;
+    encoder.startBlock(firstSequence, fillCount);
+    if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
+      submitCompleteBlocks();
+    }
+  }
+
+  /** Hands every complete block to the writer, so that its later tasks find them in the files. */
+  void submitCompleteBlocks() {
+    long firstBlock = submittedBlockCount;
+    long endBlock = openBlockNumber;
+    if (firstBlock == endBlock) {
+      return;
+    }
+    List<byte[]> payloads = getCachedBlocks(firstBlock, endBlock);
+    submittedBlockCount = endBlock;
+    workers.runTask(
+        workers.writer,
+        () -> {
+          for (int index = 0; index < payloads.size(); index++) {
+            blockLog.appendBlock(firstBlock + index, payloads.get(index));
+          }
+        },
+        () -> onBlocksWritten(endBlock));
+  }
+
+  /** Captures up to {@code maxBlockCount} blocks from {@code firstBlock}, which must exist. */
+  BlockRange captureRange(long firstBlock, long maxBlockCount) {
+    Objects.checkIndex(firstBlock, openBlockNumber + 1);
+    long endBlock = Math.min(firstBlock + maxBlockCount, openBlockNumber + 1);
+    long storedEndBlock = Math.clamp(getFirstCachedBlockNumber(), firstBlock, endBlock);
+    return new BlockRange(
+        blockLog, firstBlock, storedEndBlock, getCachedBlocks(storedEndBlock, endBlock));
+  }
+
+  /** Returns a block that the writer has appended. Thread-safe. */
+  BlockRange getStoredBlock(long blockNumber) {
+    return new BlockRange(blockLog, blockNumber, blockNumber + 1, List.of());
+  }
+
+  byte[] copyOpenBlock() {
+    return encoder.copyBlock();
+  }
+
+  void restoreOpenBlock(byte[] payload) {
+    encoder.restoreBlock(payload);
+  }
+
+  /** Runs on the writer. */
+  List<RetainedFile> syncFiles() {
+    return blockLog.syncFiles();
+  }
+
+  /** Runs once all workers are idle. */
+  void closeFiles() {
+    blockLog.close();
+  }
+
+  private long getFirstCachedBlockNumber() {
+    return openBlockNumber - cachedBlocks.size();
+  }
+
+  private List<byte[]> getCachedBlocks(long firstBlock, long endBlock) {
+    List<byte[]> payloads = new ArrayList<>();
+    for (long block = firstBlock; block < endBlock; block++) {
+      payloads.add(
+          block == openBlockNumber
+              ? encoder.copyBlock()
+              : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())));
+    }
+    return payloads;
+  }
+
+  private void onBlocksWritten(long endBlock) {
+    writtenBlockCount = endBlock;
+    int retainedCount = Math.max(config.cachedBlockCount(), (int) (openBlockNumber - endBlock));
+    cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount)).clear();
+    workers.resumeApply();
+  }
+}

@@ -1,0 +1,201 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers a shard's events, and passes each to the log, the index and the live feed. Owned by the
+ * shard's event loop. {@link ShardHistory} documents the recording methods.
+ */
+final class EventRecorder {
+  private final HistoryLayout layout;
+  private final EventLog log;
+  private final KeyIndex index;
+  private final DuplicateDetector duplicates;
+  private final KeyHasher hasher;
+  private final Event event = new Event();
+  private @Nullable ReportGenerator liveReports;
+  private long lastSequence;
+  private boolean orderInProgress;
+
+  EventRecorder(HistoryLayout layout, EventLog log, KeyIndex index, DuplicateDetector duplicates) {
+    this.layout = layout;
+    this.log = log;
+    this.index = index;
+    this.duplicates = duplicates;
+    hasher = new KeyHasher(layout.hashSeed());
+    event.epoch = 1;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  long getFillCount() {
+    return event.fillCount;
+  }
+
+  long getEpoch() {
+    return event.epoch;
+  }
+
+  void setEpoch(long epoch) {
+    checkOrderInProgress(false);
+    if (epoch < event.epoch) {
+      throw new IllegalArgumentException(
+          "epoch " + epoch + " is below the open epoch " + event.epoch);
+    }
+    event.epoch = epoch;
+  }
+
+  void setLiveReports(@Nullable ReportGenerator generator) {
+    liveReports = generator;
+  }
+
+  void appendRejected(OrderRequest request, Reason reason) {
+    startRequest(EventType.REJECTED, request);
+    event.setRejection(reason);
+    if (event.usesUpOriginalId()) {
+      duplicates.addId(request, request.getOriginalClientOrderId());
+    }
+    publishEvent();
+  }
+
+  void appendCancelled(
+      OrderRequest request,
+      long orderSequence,
+      Side side,
+      long price,
+      long filledQuantity,
+      long remainingQuantity) {
+    startRequest(EventType.CANCELLED, request);
+    event.setOrder(orderSequence, side, price, filledQuantity, remainingQuantity);
+    indexOrder();
+    publishEvent();
+  }
+
+  /** Returns the sequence of the order's acceptance. */
+  long beginOrder(OrderRequest request) {
+    startRequest(EventType.ACCEPTED, request);
+    event.setEnteringOrder(event.sequence, request.getSide(), 0);
+    orderInProgress = true;
+    publishEvent();
+    return event.orderSequence;
+  }
+
+  void beginReplace(OrderRequest request, long orderSequence, Side side, long filledQuantity) {
+    startRequest(EventType.REPLACED, request);
+    event.setEnteringOrder(orderSequence, side, filledQuantity);
+    orderInProgress = true;
+    indexOrder();
+    publishEvent();
+  }
+
+  void appendFill(
+      long fillSequence,
+      long price,
+      long quantity,
+      long passiveOrderSequence,
+      int passiveFirm,
+      ClientOrderId passiveClientOrderId,
+      long passiveRemainingQuantity) {
+    checkOrderInProgress(true);
+    if (quantity < 1 || quantity > event.remainingQuantity) {
+      throw new IllegalArgumentException(
+          "fill quantity " + quantity + " is outside 1.." + event.remainingQuantity);
+    }
+    startEvent(EventType.FILL);
+    event.addFill(quantity);
+    event.fillSequence = fillSequence;
+    event.fillPrice = price;
+    event.passiveOrderSequence = passiveOrderSequence;
+    event.passiveFirm = passiveFirm;
+    event.passiveClientOrderId.copyFrom(passiveClientOrderId);
+    event.passiveRemainingQuantity = passiveRemainingQuantity;
+    publishEvent();
+  }
+
+  void finishOrder(boolean resting) {
+    checkOrderInProgress(true);
+    if (!resting && event.remainingQuantity > 0) {
+      startEvent(EventType.EXPIRED);
+      publishEvent();
+    }
+    orderInProgress = false;
+  }
+
+  /** Copies the counters, and returns their encoder for any thread. */
+  Consumer<ByteWriter> captureState() {
+    checkOrderInProgress(false);
+    long sequence = lastSequence;
+    long epoch = event.epoch;
+    long fillCount = event.fillCount;
+    return state -> {
+      state.writeVarLong(sequence);
+      state.writeVarLong(epoch);
+      state.writeVarLong(fillCount);
+    };
+  }
+
+  void restoreState(ByteReader state) {
+    lastSequence = state.readVarLong();
+    event.epoch = state.readVarLong();
+    event.fillCount = state.readVarLong();
+  }
+
+  private void startRequest(EventType type, OrderRequest request) {
+    checkOrderInProgress(false);
+    startEvent(type);
+    event.request.copyFrom(request);
+    duplicates.addId(request, request.getClientOrderId());
+  }
+
+  private void startEvent(EventType type) {
+    event.sequence = lastSequence + 1;
+    if (layout.getBlockNumber(event.sequence) != log.getOpenBlockNumber()) {
+      startNextBlock();
+    }
+    event.type = type;
+  }
+
+  private void startNextBlock() {
+    log.startNextBlock(event.sequence, event.fillCount);
+    if (index.isActiveTableFull()) {
+      log.submitCompleteBlocks();
+      index.rotateTable(log.getOpenBlockNumber());
+    }
+    if (orderInProgress) {
+      event.type = EventType.CONTINUATION;
+      log.appendEvent(event);
+      indexOrder();
+    }
+  }
+
+  /** Lists the open block under the order. The block of its acceptance needs no entry. */
+  private void indexOrder() {
+    index.addEntry(hasher.hashOrderKey(event.orderSequence), log.getOpenBlockNumber());
+  }
+
+  private void publishEvent() {
+    log.appendEvent(event);
+    lastSequence = event.getLastSequence();
+    if (liveReports != null) {
+      liveReports.emitReports(event);
+    }
+  }
+
+  private void checkOrderInProgress(boolean expected) {
+    if (orderInProgress != expected) {
+      throw new IllegalStateException(
+          "orderInProgress is " + orderInProgress + " after sequence " + lastSequence);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package com.rivanne.history;
+
+/** The kinds of event in a shard's history. */
+enum EventType {
+  ACCEPTED(1),
+  REPLACED(1),
+  CANCELLED(1),
+  /** Has no report, but takes a sequence so that a block holds a bounded number of events. */
+  REJECTED(1),
+  /** Takes the sequence of the aggressor's report and then that of the resting order's. */
+  FILL(2),
+  /** The unfilled remainder of an order did not rest. */
+  EXPIRED(1),
+  /** Restates the current request at the start of a block, so that each block decodes alone. */
+  CONTINUATION(0);
+
+  private final int sequenceCount;
+
+  EventType(int sequenceCount) {
+    this.sequenceCount = sequenceCount;
+  }
+
+  int getSequenceCount() {
+    return sequenceCount;
+  }
+}

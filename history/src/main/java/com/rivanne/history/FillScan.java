@@ -1,0 +1,52 @@
+package com.rivanne.history;
+
+import com.rivanne.cluster.history.Fill;
+import com.rivanne.cluster.history.FillCodec;
+import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.codec.ByteWriter;
+
+/** Collects one page of two-sided fills. Used by one thread at a time. */
+final class FillScan {
+  private final FillsRequest request;
+  private final Fill fill = new Fill();
+  private final ByteWriter rows = new ByteWriter();
+  private final FillCodec codec;
+  private long throughSequence;
+  private long throughEpoch;
+
+  FillScan(FillsRequest request) {
+    this.request = request;
+    codec = new FillCodec(request.selection().includeClientOrderIds());
+    throughSequence = request.afterSequence();
+  }
+
+  /** Returns false once the page is complete. */
+  boolean visitEvent(Event event) {
+    if (event.sequence > request.throughSequence()) {
+      return false;
+    }
+    if (event.getLastSequence() <= request.afterSequence()) {
+      return true;
+    }
+    if (event.type == EventType.FILL
+        && request
+            .selection()
+            .includesFill(
+                event.request.getInstrumentId(), event.request.getFirm(), event.passiveFirm)) {
+      fill.setPosition(
+          event.fillCount, event.epoch, event.request.getInstrumentId(), event.fillSequence);
+      fill.setTrade(event.fillPrice, event.fillQuantity, event.side);
+      fill.setParty(event.side, event.request.getFirm(), event.request.getClientOrderId());
+      fill.setParty(event.side.getOpposite(), event.passiveFirm, event.passiveClientOrderId);
+      codec.writeFill(rows, fill);
+    }
+    throughSequence = event.getLastSequence();
+    throughEpoch = event.epoch;
+    return rows.getLength() < request.maxRowBytes();
+  }
+
+  FillsPage createPage() {
+    return new FillsPage(throughSequence, throughEpoch, rows.toByteArray());
+  }
+}

@@ -1,0 +1,61 @@
+package com.rivanne.history;
+
+import com.rivanne.history.layout.HistoryLayout;
+
+/**
+ * The sizes of a shard's history.
+ *
+ * @param layout the sizes that decide the bytes of files
+ * @param blocksPerWrite complete blocks that are handed to the writer together
+ * @param cachedBlockCount newest complete blocks that stay in memory after they are written
+ * @param maxUnwrittenBlockCount backlog of the writer at which the shard stops applying requests
+ * @param maxLoopScanBlockCount most blocks that one page decodes on the event loop
+ * @param maxWorkerScanBlockCount most blocks that one page decodes on a worker
+ * @param maxPrefetchCount most lookups kept for entries that are not applied yet
+ */
+public record HistoryConfig(
+    HistoryLayout layout,
+    int blocksPerWrite,
+    int cachedBlockCount,
+    int maxUnwrittenBlockCount,
+    int maxLoopScanBlockCount,
+    int maxWorkerScanBlockCount,
+    int maxPrefetchCount) {
+  public static final HistoryConfig DEFAULT =
+      new HistoryConfig(
+          new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0), 8, 32, 4096, 8, 256, 16_384);
+
+  /**
+   * Reaches cold reads, false positives, merges and back-pressure within a few hundred requests.
+   */
+  public static final HistoryConfig SMALL =
+      new HistoryConfig(new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8);
+
+  public HistoryConfig {
+    if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {
+      throw new IllegalArgumentException(
+          "blocksPerWrite " + blocksPerWrite + " is outside 1.." + maxUnwrittenBlockCount);
+    }
+    if (maxLoopScanBlockCount < 1 || maxLoopScanBlockCount > cachedBlockCount) {
+      throw new IllegalArgumentException(
+          "maxLoopScanBlockCount " + maxLoopScanBlockCount + " is outside 1.." + cachedBlockCount);
+    }
+    // A scan starts in the block of the last sequence read, which may hold nothing new.
+    if (maxWorkerScanBlockCount < 2) {
+      throw new IllegalArgumentException(
+          "maxWorkerScanBlockCount " + maxWorkerScanBlockCount + " is below 2");
+    }
+  }
+
+  /** Returns these sizes with another {@link HistoryLayout#hashSeed}. */
+  public HistoryConfig withHashSeed(long hashSeed) {
+    return new HistoryConfig(
+        layout.withHashSeed(hashSeed),
+        blocksPerWrite,
+        cachedBlockCount,
+        maxUnwrittenBlockCount,
+        maxLoopScanBlockCount,
+        maxWorkerScanBlockCount,
+        maxPrefetchCount);
+  }
+}

@@ -1,0 +1,139 @@
+package com.rivanne.history;
+
+import com.rivanne.cluster.history.DigestPage;
+import com.rivanne.cluster.history.DigestRequest;
+import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves queries and pages, reading files on workers. Owned by the shard's event loop. {@link
+ * ShardHistory} documents the methods.
+ */
+final class HistoryReader {
+  private final int shard;
+  private final HistoryConfig config;
+  private final Workers workers;
+  private final EventLog log;
+  private final KeyIndex index;
+  private final EventRecorder recorder;
+  private final KeyHasher hasher;
+
+  HistoryReader(
+      int shard,
+      HistoryConfig config,
+      Workers workers,
+      EventLog log,
+      KeyIndex index,
+      EventRecorder recorder) {
+    this.shard = shard;
+    this.config = config;
+    this.workers = workers;
+    this.log = log;
+    this.index = index;
+    this.recorder = recorder;
+    this.hasher = new KeyHasher(config.layout().hashSeed());
+  }
+
+  void queryRequest(
+      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
+    RequestSearch search = new RequestSearch(shard, firm, instrumentId, id);
+    CandidateBlocks candidates =
+        new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id));
+    if (candidates.searchMemory(search)) {
+      callback.accept(search.getResult());
+    } else {
+      workers.runTask(
+          workers.queryWorker,
+          () -> candidates.searchAll(search),
+          () -> callback.accept(search.getResult()));
+    }
+  }
+
+  void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
+    long orderSequence = OrderIds.getReportSequence(orderId);
+    if (OrderIds.getShard(orderId) != shard
+        || orderSequence < 1
+        || orderSequence > recorder.getLastSequence()) {
+      callback.accept(null);
+      return;
+    }
+    OrderSearch search = new OrderSearch(orderId);
+    CandidateBlocks laterBlocks =
+        new CandidateBlocks(log, index, hasher.hashOrderKey(orderSequence));
+    BlockRange acceptanceBlock = log.captureRange(getBlockNumber(orderSequence), 1);
+    workers.runTask(
+        workers.queryWorker,
+        () -> {
+          if (!laterBlocks.searchAll(search)) {
+            search.searchBlock(acceptanceBlock);
+          }
+        },
+        () -> callback.accept(search.getResult()));
+  }
+
+  void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
+    ReportGenerator generator = new ReportGenerator(shard, page, Math.max(0, afterSequence));
+    Runnable finishPage =
+        () -> {
+          long position = generator.getThroughSequence();
+          if (position < recorder.getLastSequence() && !page.isFull() && isNearHead(position)) {
+            generator.emitPage(
+                log.captureRange(getBlockNumber(position), config.maxLoopScanBlockCount()));
+          }
+          callback.accept(generator.getThroughSequence());
+        };
+    if (isNearHead(generator.getThroughSequence())) {
+      finishPage.run();
+    } else {
+      BlockRange range = captureScanRange(generator.getThroughSequence());
+      workers.runTask(workers.reportWorker, () -> generator.emitPage(range), finishPage);
+    }
+  }
+
+  void readFills(FillsRequest request, Consumer<FillsPage> callback) {
+    FillScan scan = new FillScan(request);
+    if (request.afterSequence() >= recorder.getLastSequence()) {
+      callback.accept(scan.createPage());
+      return;
+    }
+    BlockRange range = captureScanRange(request.afterSequence());
+    workers.runTask(
+        workers.operatorWorker,
+        () -> range.visitEvents(scan::visitEvent),
+        () -> callback.accept(scan.createPage()));
+  }
+
+  void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
+    DigestScan scan = new DigestScan(request);
+    if (request.throughSequence() > recorder.getLastSequence()
+        || request.afterSequence() >= request.throughSequence()) {
+      callback.accept(scan.createPage());
+      return;
+    }
+    BlockRange range = captureScanRange(request.afterSequence());
+    workers.runTask(
+        workers.operatorWorker,
+        () -> range.visitBlocks(scan::visitBlock),
+        () -> callback.accept(scan.createPage()));
+  }
+
+  // Starts in the block of afterSequence itself, because a fill there may hold the next sequence.
+  private BlockRange captureScanRange(long afterSequence) {
+    return log.captureRange(getBlockNumber(afterSequence), config.maxWorkerScanBlockCount());
+  }
+
+  private boolean isNearHead(long sequence) {
+    long block = getBlockNumber(sequence);
+    return log.getOpenBlockNumber() - block < config.maxLoopScanBlockCount() && log.isCached(block);
+  }
+
+  private long getBlockNumber(long sequence) {
+    return config.layout().getBlockNumber(sequence);
+  }
+}

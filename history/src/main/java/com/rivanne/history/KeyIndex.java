@@ -1,0 +1,226 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.index.IndexSegment;
+import com.rivanne.history.index.RecentTable;
+import com.rivanne.history.index.SegmentId;
+import com.rivanne.history.index.SegmentMerge;
+import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps key hashes to the blocks that mention them: a log-structured merge tree of one active table,
+ * full tables that wait for the writer, and segments on disk. Owned by the shard's event loop.
+ *
+ * <p>Tables end at points that the log decides, and a merge combines an aligned group of segments,
+ * so each file is a pure function of the log. Which merges have finished depends on timing; only a
+ * snapshot's list of files shows that, never its state.
+ */
+final class KeyIndex {
+  private static final int MAX_PENDING_MERGE_COUNT = 8;
+
+  private final HistoryLayout layout;
+  private final Workers workers;
+  private final Directory directory;
+  // Oldest first. The last is activeTable.
+  private final List<RecentTable> tables = new ArrayList<>();
+  // Oldest first.
+  private final List<IndexSegment> segments = new ArrayList<>();
+  // Merged, but possibly still in use by a search or a snapshot.
+  private final List<IndexSegment> retiredSegments = new ArrayList<>();
+  private final List<String> obsoleteFileNames = new ArrayList<>();
+  private RecentTable activeTable;
+  private long activeTableNumber;
+  private @Nullable RecentTable spareTable;
+  private @Nullable SegmentMerge runningMerge;
+  private boolean backlogged;
+
+  KeyIndex(HistoryLayout layout, Workers workers, Directory directory) {
+    this.layout = layout;
+    this.workers = workers;
+    this.directory = directory;
+    activeTable = new RecentTable(layout.idsPerTableLog2());
+    tables.add(activeTable);
+  }
+
+  /** Loads the directory's segments and the state of {@link #captureSnapshot}. Blocks. */
+  void restoreState(ByteReader state) {
+    activeTableNumber = state.readVarLong();
+    activeTable.restoreState(state);
+    long tableCount = 0;
+    for (String fileName : directory.listFiles()) {
+      SegmentId id = SegmentId.parseFileName(fileName);
+      if (id == null) {
+        continue;
+      }
+      if (id.firstTable() != tableCount) {
+        throw new CorruptDataException(
+            fileName, "expected a segment that starts at table " + tableCount);
+      }
+      IndexSegment segment = new IndexSegment(directory, layout, id);
+      segments.add(segment);
+      segment.loadFile();
+      tableCount += segment.getTableCount();
+    }
+    if (tableCount != activeTableNumber) {
+      throw new CorruptDataException(
+          new SegmentId(tableCount, 0).getFileName(),
+          "segments hold " + tableCount + " tables, expected " + activeTableNumber);
+    }
+  }
+
+  /** Returns whether merges are so far behind that lookups would slow down. */
+  boolean isBacklogged() {
+    return backlogged;
+  }
+
+  boolean isActiveTableFull() {
+    return activeTable.isFull();
+  }
+
+  void addEntry(long hash, long block) {
+    activeTable.addEntry(hash, block);
+  }
+
+  /** Returns false only if no entry has {@code hash}. Does not allocate. */
+  boolean mightContain(long hash) {
+    boolean found = false;
+    for (int index = 0; index < segments.size(); index++) {
+      found |= segments.get(index).mightContain(hash);
+    }
+    for (int index = 0; index < tables.size(); index++) {
+      found |= tables.get(index).containsHash(hash);
+    }
+    return found;
+  }
+
+  /** Passes the blocks that the in-memory tables list under {@code hash} to {@code blocks}. */
+  void findRecentBlocks(long hash, LongConsumer blocks) {
+    for (RecentTable table : tables) {
+      table.findBlocks(hash, blocks);
+    }
+  }
+
+  /**
+   * Returns the segments that may list {@code hash}, newest first. They stay open for a task that
+   * is submitted to the lookup or the query worker at once.
+   */
+  List<IndexSegment> findSegments(long hash) {
+    return segments.reversed().stream().filter(segment -> segment.mightContain(hash)).toList();
+  }
+
+  /**
+   * Hands the active table to the writer and starts one for blocks from {@code nextBlock} on. The
+   * caller has submitted all earlier blocks, so a segment only ever lists blocks that are in files.
+   */
+  void rotateTable(long nextBlock) {
+    if (activeTableNumber % (1L << layout.tablesPerSegmentLog2()) == 0) {
+      segments.add(new IndexSegment(directory, layout, new SegmentId(activeTableNumber, 0)));
+    }
+    IndexSegment segment = segments.getLast();
+    RecentTable fullTable = activeTable;
+    activeTable = spareTable == null ? new RecentTable(layout.idsPerTableLog2()) : spareTable;
+    spareTable = null;
+    activeTable.clear(nextBlock);
+    activeTableNumber++;
+    tables.add(activeTable);
+    workers.runTask(
+        workers.writer,
+        () -> segment.appendTable(fullTable, nextBlock),
+        () -> {
+          spareTable = tables.removeFirst();
+          scheduleMerge();
+        });
+  }
+
+  /** Starts the oldest merge that is due, unless one is running. */
+  void scheduleMerge() {
+    int fanIn = 1 << layout.mergeFanInLog2();
+    List<List<IndexSegment>> groups =
+        IntStream.rangeClosed(0, segments.size() - fanIn)
+            .mapToObj(index -> segments.subList(index, index + fanIn))
+            .filter(this::isMergeable)
+            .toList();
+    backlogged = groups.size() > MAX_PENDING_MERGE_COUNT;
+    if (runningMerge == null && !groups.isEmpty()) {
+      runningMerge = new SegmentMerge(directory, layout, groups.getFirst());
+      continueMerge(runningMerge);
+    }
+  }
+
+  CapturedSnapshot captureSnapshot() {
+    long tableNumber = activeTableNumber;
+    Consumer<ByteWriter> tableState = activeTable.captureState();
+    List<IndexSegment> capturedSegments = List.copyOf(segments);
+    List<String> obsolete = List.copyOf(obsoleteFileNames);
+    obsoleteFileNames.clear();
+    return state -> {
+      state.writeVarLong(tableNumber);
+      tableState.accept(state);
+      return new CapturedSnapshot.Files(
+          capturedSegments.stream().map(IndexSegment::syncFile).toList(), obsolete);
+    };
+  }
+
+  /** Runs once all workers are idle. */
+  void closeFiles() {
+    segments.forEach(IndexSegment::closeFile);
+    retiredSegments.forEach(IndexSegment::closeFile);
+    if (runningMerge != null) {
+      runningMerge.closeOutput();
+    }
+  }
+
+  private boolean isMergeable(List<IndexSegment> group) {
+    SegmentId first = group.getFirst().getId();
+    long mergedTableCount = 1L << layout.getTableCountLog2(first.level() + 1);
+    long writtenTableCount = activeTableNumber - (tables.size() - 1);
+    return first.level() < layout.maxLevel()
+        && first.firstTable() % mergedTableCount == 0
+        && first.firstTable() + mergedTableCount <= writtenTableCount
+        && group.stream().allMatch(segment -> segment.getId().level() == first.level());
+  }
+
+  private void continueMerge(SegmentMerge merge) {
+    if (!merge.isComplete()) {
+      workers.runTask(workers.mergeWorker, merge::mergeNextSlice, () -> continueMerge(merge));
+      return;
+    }
+    List<IndexSegment> inputs = merge.getInputs();
+    segments.add(segments.indexOf(inputs.getFirst()), merge.getOutput());
+    segments.removeAll(inputs);
+    retiredSegments.addAll(inputs);
+    inputs.forEach(input -> obsoleteFileNames.add(input.getId().getFileName()));
+    closeAfterQueuedTasks(inputs, List.of(workers.lookupWorker, workers.queryWorker));
+    runningMerge = null;
+    scheduleMerge();
+    workers.resumeApply();
+  }
+
+  /**
+   * Closes {@code retired} once {@code readers} and then the writer have run their queued tasks.
+   */
+  private void closeAfterQueuedTasks(List<IndexSegment> retired, List<Executor> readers) {
+    if (readers.isEmpty()) {
+      workers.runTask(
+          workers.writer,
+          () -> retired.forEach(IndexSegment::closeFile),
+          () -> retiredSegments.removeAll(retired));
+    } else {
+      workers.runTask(
+          readers.getFirst(),
+          () -> {},
+          () -> closeAfterQueuedTasks(retired, readers.subList(1, readers.size())));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives how an order that is not live ended, from the last event of its own requests. If that
+ * event left the order resting, passive fills must have taken all of it, so they need no index
+ * entries. Used by one thread at a time.
+ */
+final class OrderSearch implements CandidateBlocks.BlockSearch {
+  private final long orderId;
+  private @Nullable EndedOrder result;
+
+  OrderSearch(long orderId) {
+    this.orderId = orderId;
+  }
+
+  /** Returns null if no block had an event of the order. */
+  @Nullable EndedOrder getResult() {
+    return result;
+  }
+
+  @Override
+  public boolean searchBlock(BlockRange block) {
+    long orderSequence = OrderIds.getReportSequence(orderId);
+    block.visitEvents(
+        event -> {
+          if (event.orderSequence == orderSequence) {
+            result = deriveEndedOrder(event);
+          }
+          return true;
+        });
+    return result != null;
+  }
+
+  private EndedOrder deriveEndedOrder(Event event) {
+    boolean cancelled =
+        event.type == EventType.CANCELLED
+            || event.type == EventType.EXPIRED
+            || (event.type == EventType.REPLACED && event.remainingQuantity == 0);
+    long quantity =
+        event.type == EventType.CANCELLED
+            ? event.filledQuantity + event.remainingQuantity
+            : event.request.getQuantity();
+    return new EndedOrder(
+        orderId,
+        event.request.getFirm(),
+        event.request.getInstrumentId(),
+        new ClientOrderId().copyFrom(event.getOrderClientOrderId()),
+        event.side,
+        event.orderPrice,
+        quantity,
+        cancelled ? OrderStatus.CANCELLED : OrderStatus.FILLED,
+        cancelled ? event.filledQuantity : quantity);
+  }
+}

@@ -1,0 +1,17 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.ReportKind;
+
+/** Receives reports in sequence order. */
+public interface ReportSink {
+  boolean isSelected(int firm, ReportKind kind);
+
+  /** Takes a selected report, whose holder is valid only during the call. */
+  void onReport(ExecutionReport report);
+
+  /** Returns whether a page should end here. Both sides of a fill are always on one page. */
+  default boolean isFull() {
+    return false;
+  }
+}

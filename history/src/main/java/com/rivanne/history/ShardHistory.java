@@ -1,0 +1,310 @@
+package com.rivanne.history;
+
+import com.rivanne.cluster.history.DigestPage;
+import com.rivanne.cluster.history.DigestRequest;
+import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.Replica;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.RetainedFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one shard replica has decided: each request with its result, and each fill. It
+ * assigns report sequences, detects duplicates, and serves reports, queries and the operator.
+ *
+ * <p>Owned by the shard's event loop, which it never blocks. Callbacks run on that loop, possibly
+ * during the call that takes them and never after {@link #stop}. The caller bounds the number of
+ * queries and pages in flight.
+ */
+public final class ShardHistory {
+  private static final int STATE_VERSION = 1;
+  private static final DecidedRequest CONFLICT =
+      new DecidedRequest(Reason.DUPLICATE_CLIENT_ORDER_ID, OrderIds.NONE);
+
+  private final int shard;
+  private final HistoryLayout layout;
+  private final Workers workers;
+  private final EventLog log;
+  private final KeyIndex index;
+  private final DuplicateDetector duplicates;
+  private final EventRecorder recorder;
+  private final HistoryReader reader;
+  private @Nullable DecidedRequest foundResult;
+
+  private ShardHistory(Replica replica, Executor loop, Directory directory, HistoryConfig config) {
+    shard = replica.getGroupId();
+    layout = config.layout();
+    workers = new Workers(replica, loop);
+    log = new EventLog(config, workers, directory);
+    index = new KeyIndex(layout, workers, directory);
+    duplicates = new DuplicateDetector(shard, config, workers, log, index);
+    recorder = new EventRecorder(layout, log, index, duplicates);
+    reader = new HistoryReader(shard, config, workers, log, index, recorder);
+  }
+
+  /**
+   * Opens a history. Blocks, so call it on a worker.
+   *
+   * @param directory holds exactly the retained files of the snapshot
+   * @param state what {@link #captureSnapshot} wrote, or null for an empty shard
+   */
+  public static ShardHistory restore(
+      Replica replica,
+      Executor loop,
+      Directory directory,
+      HistoryConfig config,
+      @Nullable ByteReader state) {
+    ShardHistory history = new ShardHistory(replica, loop, directory, config);
+    try {
+      if (state != null) {
+        history.restoreState(state);
+      }
+      history.verifyBlockCount();
+      return history;
+    } catch (RuntimeException e) {
+      history.closeFiles();
+      throw e;
+    }
+  }
+
+  /** Resumes the merges that a restart interrupted. */
+  public void start() {
+    index.scheduleMerge();
+  }
+
+  public void stop() {
+    workers.stop();
+  }
+
+  /** Call on a worker after {@link #stop}, once the replica's workers are idle. */
+  public void closeFiles() {
+    log.closeFiles();
+    index.closeFiles();
+  }
+
+  /** Captures a state whose bytes are a pure function of the applied log. */
+  public CapturedSnapshot captureSnapshot() {
+    log.submitCompleteBlocks();
+    Consumer<ByteWriter> counters = recorder.captureState();
+    byte[] openBlock = log.copyOpenBlock();
+    Consumer<ByteWriter> highestIds = duplicates.getHighestIds().captureState();
+    CapturedSnapshot indexSnapshot = index.captureSnapshot();
+    return state -> {
+      state.writeByte(STATE_VERSION);
+      layout.writeTo(state);
+      counters.accept(state);
+      state.writeByteArray(openBlock);
+      highestIds.accept(state);
+      CapturedSnapshot.Files indexFiles = indexSnapshot.writeTo(state);
+      List<RetainedFile> retained = new ArrayList<>(log.syncFiles());
+      retained.addAll(indexFiles.retained());
+      return new CapturedSnapshot.Files(retained, indexFiles.obsolete());
+    };
+  }
+
+  /** Returns the highest sequence assigned, or 0. A rejection takes one but has no report. */
+  public long getLastSequence() {
+    return recorder.getLastSequence();
+  }
+
+  public long getFillCount() {
+    return recorder.getFillCount();
+  }
+
+  public long getEpoch() {
+    return recorder.getEpoch();
+  }
+
+  /** Sets the epoch of later events. It starts at 1 and never falls. */
+  public void setEpoch(long openEpoch) {
+    recorder.setEpoch(openEpoch);
+  }
+
+  /** Starts any cold read that {@link #findResult} will need for the entry at {@code logIndex}. */
+  public void prefetchResult(long logIndex, OrderRequest request) {
+    duplicates.prefetchId(logIndex, request, request.getClientOrderId());
+  }
+
+  /**
+   * Starts any cold read that {@link #findOriginal} will need for the entry at {@code logIndex}.
+   */
+  public void prefetchOriginal(long logIndex, OrderRequest request) {
+    duplicates.prefetchId(logIndex, request, request.getOriginalClientOrderId());
+  }
+
+  /**
+   * Looks up the request's own ID. After {@link Lookup#FOUND}, the answer is {@link
+   * #getFoundReason} with {@link #getFoundOrderId}, and nothing may be recorded. The result is also
+   * {@link Lookup#PENDING} while background writes are too far behind.
+   */
+  public Lookup findResult(OrderRequest request) {
+    if (log.isBacklogged() || index.isBacklogged()) {
+      workers.suspendApply();
+      return Lookup.PENDING;
+    }
+    Lookup lookup = duplicates.findId(request, request.getClientOrderId());
+    if (lookup == Lookup.FOUND) {
+      RequestSearch search = duplicates.getLastSearch();
+      foundResult = search.conflictsWith(request) ? CONFLICT : search.getResult();
+    }
+    return lookup;
+  }
+
+  public Reason getFoundReason() {
+    return Objects.requireNonNull(foundResult).reason();
+  }
+
+  public long getFoundOrderId() {
+    return Objects.requireNonNull(foundResult).orderId();
+  }
+
+  /** Looks up the ID that a cancel or a replace names. */
+  public Lookup findOriginal(OrderRequest request) {
+    return duplicates.findId(request, request.getOriginalClientOrderId());
+  }
+
+  /** Frees the lookups of entries through {@code appliedIndex}. Call after each entry. */
+  public void releaseLookups(long appliedIndex) {
+    duplicates.releaseSearches(appliedIndex);
+  }
+
+  /** Records a rejection. A cancel with {@link Reason#UNKNOWN_ORDER} uses its original ID up. */
+  public void appendRejected(OrderRequest request, Reason reason) {
+    recorder.appendRejected(request, reason);
+  }
+
+  /** Records an accepted cancel, with the state of the order that it removed. */
+  public void appendCancelled(
+      OrderRequest request,
+      long orderId,
+      Side side,
+      long price,
+      long filledQuantity,
+      long remainingQuantity) {
+    recorder.appendCancelled(
+        request,
+        OrderIds.getReportSequence(orderId),
+        side,
+        price,
+        filledQuantity,
+        remainingQuantity);
+  }
+
+  /** Records an accepted order and returns its ID. Its fills and {@link #finishOrder} follow. */
+  public long beginOrder(OrderRequest request) {
+    return OrderIds.createOrderId(shard, recorder.beginOrder(request));
+  }
+
+  /** Records an accepted replace. Its fills and {@link #finishOrder} follow. */
+  public void beginReplace(OrderRequest request, long orderId, Side side, long filledQuantity) {
+    recorder.beginReplace(request, OrderIds.getReportSequence(orderId), side, filledQuantity);
+  }
+
+  /**
+   * Records a trade of the order in progress with a resting order.
+   *
+   * @param fillSequence the number of the fill within its instrument
+   * @param passiveRemainingQuantity the resting order's open quantity after the fill
+   */
+  public void appendFill(
+      long fillSequence,
+      long price,
+      long quantity,
+      long passiveOrderId,
+      int passiveFirm,
+      ClientOrderId passiveClientOrderId,
+      long passiveRemainingQuantity) {
+    recorder.appendFill(
+        fillSequence,
+        price,
+        quantity,
+        OrderIds.getReportSequence(passiveOrderId),
+        passiveFirm,
+        passiveClientOrderId,
+        passiveRemainingQuantity);
+  }
+
+  /** Ends the order in progress. A remainder that is not {@code resting} is reported cancelled. */
+  public void finishOrder(boolean resting) {
+    recorder.finishOrder(resting);
+  }
+
+  /** Sets the sink that gets each later report while its event is recorded. */
+  public void setLiveSink(@Nullable ReportSink sink) {
+    recorder.setLiveReports(
+        sink == null ? null : new ReportGenerator(shard, sink, getLastSequence()));
+  }
+
+  /**
+   * Passes reports after {@code afterSequence} to {@code page}, on a worker or the loop but never
+   * concurrently, until it is full, a scan limit is reached or no report is left.
+   *
+   * @param callback gets the sequence through which the page is complete; the page has reached the
+   *     head if that is at least {@link #getLastSequence} during the callback
+   */
+  public void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
+    reader.readReports(afterSequence, page, callback);
+  }
+
+  /** Finds the result under a client order ID, which is null if the shard has never seen it. */
+  public void queryRequest(
+      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
+    reader.queryRequest(firm, instrumentId, id, callback);
+  }
+
+  /** Finds the final state of an order that is not live, or null if there never was one. */
+  public void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
+    reader.queryEndedOrder(orderId, callback);
+  }
+
+  /** Reads one page of two-sided fills. */
+  public void readFills(FillsRequest request, Consumer<FillsPage> callback) {
+    reader.readFills(request, callback);
+  }
+
+  /** Digests one page of the event log. */
+  public void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
+    reader.computeDigest(request, callback);
+  }
+
+  private void restoreState(ByteReader state) {
+    FileFormat.verifyVersion("snapshot", state.readByte(), STATE_VERSION);
+    HistoryLayout storedLayout = HistoryLayout.readFrom(state);
+    if (!storedLayout.equals(layout)) {
+      throw new IllegalStateException(
+          "snapshot has " + storedLayout + ", but the node is configured with " + layout);
+    }
+    recorder.restoreState(state);
+    log.restoreOpenBlock(state.readByteArray());
+    duplicates.getHighestIds().restoreState(state);
+    index.restoreState(state);
+  }
+
+  private void verifyBlockCount() {
+    long firstSequence = new EventDecoder(log.copyOpenBlock()).getNextSequence();
+    long expectedCount = layout.getBlockNumber(firstSequence);
+    if (log.getOpenBlockNumber() != expectedCount) {
+      throw new CorruptDataException(
+          EventLog.NAME,
+          "found " + log.getOpenBlockNumber() + " blocks, expected " + expectedCount);
+    }
+  }
+}

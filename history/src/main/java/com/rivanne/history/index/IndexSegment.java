@@ -1,0 +1,155 @@
+package com.rivanne.history.index;
+
+import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.PacedAppender;
+import com.rivanne.storage.RetainedFile;
+import com.rivanne.storage.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One index file with its in-memory filter. A segment of level 0 grows by one run for each recent
+ * table; a merged segment is a single run. Only request keys are in the filter, because only
+ * queries look up order keys.
+ *
+ * <p>One worker at a time writes. Any thread may probe the filter, and any worker may read.
+ */
+public final class IndexSegment {
+  private static final FileFormat FORMAT = new FileFormat("RVID", 1);
+  private static final int MAX_PAGES_PER_READ = 256;
+
+  private final Directory directory;
+  private final HistoryLayout layout;
+  private final SegmentId id;
+  private final BloomFilter filter;
+  private volatile List<IndexRun> runs = List.of();
+  private volatile @Nullable StorageFile file;
+  private @Nullable PacedAppender appender;
+  private long syncedLength;
+
+  /** Creates an empty segment without touching the disk. */
+  public IndexSegment(Directory directory, HistoryLayout layout, SegmentId id) {
+    this.directory = directory;
+    this.layout = layout;
+    this.id = id;
+    int idCountLog2 = layout.idsPerTableLog2() + layout.getTableCountLog2(id.level());
+    filter = new BloomFilter((long) layout.filterBitsPerId() << idCountLog2);
+  }
+
+  public SegmentId getId() {
+    return id;
+  }
+
+  /** Returns the number of recent tables whose entries have been written to the file. */
+  public long getTableCount() {
+    return id.level() == 0
+        ? runs.size()
+        : (long) runs.size() << layout.getTableCountLog2(id.level());
+  }
+
+  /** Returns false only if no entry has {@code hash}. Does not block. */
+  public boolean mightContain(long hash) {
+    return !KeyHasher.isRequestHash(hash) || filter.mightContain(hash);
+  }
+
+  /** Passes the block of each entry with {@code hash} to {@code blocks}. */
+  public void findBlocks(long hash, LongConsumer blocks) {
+    for (IndexRun run : runs) {
+      run.readPages(
+          getFile(),
+          run.getPage(hash),
+          1,
+          (entryHash, block) -> {
+            if (entryHash == hash) {
+              blocks.accept(block);
+            }
+          });
+    }
+  }
+
+  /** Opens the existing file, verifies all of it and rebuilds the filter. */
+  public void loadFile() {
+    StorageFile opened = directory.openFile(id.getFileName());
+    file = opened;
+    appender = new PacedAppender(opened);
+    syncedLength = opened.getLength();
+    FORMAT.verifyHeader(opened);
+    List<IndexRun> loadedRuns = new ArrayList<>();
+    for (long end = syncedLength;
+        end > FileFormat.HEADER_BYTES;
+        end = loadedRuns.getFirst().pageOffsets()[0]) {
+      loadedRuns.addFirst(IndexRun.readTrailer(opened, end, layout.getPageCountLog2(id.level())));
+    }
+    loadedRuns.forEach(this::addToFilter);
+    runs = List.copyOf(loadedRuns);
+  }
+
+  /** Appends the entries of a full table, whose blocks are all before {@code endBlock}. */
+  public void appendTable(RecentTable table, long endBlock) {
+    EntryList entries = table.copySortedEntries();
+    RunWriter writer = startRun(entries.getFirstBlock(), endBlock);
+    writer.writeSlice(entries, 1);
+    publishRun(writer);
+  }
+
+  public RetainedFile syncFile() {
+    PacedAppender output = Objects.requireNonNull(appender);
+    if (output.getLength() != syncedLength) {
+      output.sync();
+      syncedLength = output.getLength();
+    }
+    return new RetainedFile(id.getFileName(), syncedLength);
+  }
+
+  public void closeFile() {
+    StorageFile opened = file;
+    if (opened != null) {
+      opened.close();
+    }
+  }
+
+  List<IndexRun> getRuns() {
+    return runs;
+  }
+
+  StorageFile getFile() {
+    return Objects.requireNonNull(file);
+  }
+
+  RunWriter startRun(long firstBlock, long endBlock) {
+    if (appender == null) {
+      StorageFile created = directory.createFile(id.getFileName());
+      file = created;
+      FORMAT.writeHeader(created);
+      appender = new PacedAppender(created);
+    }
+    return new RunWriter(
+        appender, filter, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
+  }
+
+  void publishRun(RunWriter writer) {
+    List<IndexRun> extended = new ArrayList<>(runs);
+    extended.add(writer.finishRun());
+    runs = List.copyOf(extended);
+  }
+
+  private void addToFilter(IndexRun run) {
+    int pagesPerRead = Math.min(run.getPageCount(), MAX_PAGES_PER_READ);
+    for (int page = 0; page < run.getPageCount(); page += pagesPerRead) {
+      run.readPages(
+          getFile(),
+          page,
+          pagesPerRead,
+          (hash, _) -> {
+            if (KeyHasher.isRequestHash(hash)) {
+              filter.addHash(hash);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package com.rivanne.history.index;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.PacedAppender;
+
+/**
+ * Appends one {@link IndexRun} to a file and adds its request keys to a filter. Not thread-safe.
+ */
+final class RunWriter {
+  private final PacedAppender appender;
+  private final BloomFilter filter;
+  private final IndexRun run;
+  private final ByteWriter buffer = new ByteWriter();
+  private int nextPage;
+
+  RunWriter(
+      PacedAppender appender,
+      BloomFilter filter,
+      long firstBlock,
+      long endBlock,
+      int pageCountLog2) {
+    this.appender = appender;
+    this.filter = filter;
+    run = new IndexRun(firstBlock, endBlock, new int[(1 << pageCountLog2) + 1]);
+    run.pageOffsets()[0] = Math.toIntExact(appender.getLength());
+  }
+
+  /** Writes the next of {@code sliceCount} equal hash ranges, which holds {@code sortedEntries}. */
+  void writeSlice(EntryList sortedEntries, int sliceCount) {
+    buffer.ensureWritable(sortedEntries.getCount() * Long.BYTES);
+    int index = 0;
+    for (int remaining = run.getPageCount() / sliceCount; remaining > 0; remaining--) {
+      index = encodePage(sortedEntries, index);
+    }
+    if (index != sortedEntries.getCount()) {
+      throw new IllegalStateException(
+          "hash "
+              + sortedEntries.getHash(index)
+              + " is outside the slice that ends at page "
+              + nextPage);
+    }
+    flushBuffer();
+  }
+
+  IndexRun finishRun() {
+    if (nextPage != run.getPageCount()) {
+      throw new IllegalStateException(
+          "wrote " + nextPage + " pages, expected " + run.getPageCount());
+    }
+    run.writeTrailer(buffer);
+    Checksums.appendChecksum(buffer);
+    flushBuffer();
+    return run;
+  }
+
+  /** Encodes the next page from {@code firstIndex}, and returns the index after its last entry. */
+  private int encodePage(EntryList entries, int firstIndex) {
+    int pageStart = buffer.getLength();
+    int blockBits = run.getBlockBits();
+    long previousHash = run.getLowestHash(nextPage);
+    int index = firstIndex;
+    for (; index < entries.getCount() && run.getPage(entries.getHash(index)) == nextPage; index++) {
+      long hash = entries.getHash(index);
+      long block = entries.getBlock(index);
+      if (index > firstIndex && hash == previousHash && block == entries.getBlock(index - 1)) {
+        continue;
+      }
+      buffer.writeVarLong(((hash - previousHash) << blockBits) | (block - run.firstBlock()));
+      previousHash = hash;
+      if (KeyHasher.isRequestHash(hash)) {
+        filter.addHash(hash);
+      }
+    }
+    buffer.writeInt(
+        Checksums.computeChecksum(buffer.getArray(), pageStart, buffer.getLength() - pageStart));
+    run.pageOffsets()[++nextPage] = Math.toIntExact(appender.getLength() + buffer.getLength());
+    return index;
+  }
+
+  private void flushBuffer() {
+    appender.appendBytes(buffer.getArray(), 0, buffer.getLength());
+    buffer.clear();
+  }
+}
