@@ -1,5 +1,6 @@
 package com.rivanne.cluster.history;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -23,11 +24,7 @@ public sealed interface HistoryRequest permits HeadRequest, FillsRequest, Digest
   }
 
   static HistoryRequest readFrom(ByteReader frame) {
-    int version = frame.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "history request has version " + version + ", expected " + VERSION);
-    }
+    FormatVersions.checkVersion(frame, VERSION, "history protocol");
     int shard = frame.readVarInt();
     int type = frame.readByte();
     try {
