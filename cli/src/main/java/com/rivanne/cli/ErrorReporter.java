@@ -1,6 +1,7 @@
 package com.rivanne.cli;
 
 import com.rivanne.cli.output.StandardOutput;
+import com.rivanne.client.ClientException;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.storage.StorageException;
 import java.io.IOException;
@@ -44,7 +45,11 @@ final class ErrorReporter {
       case FileAlreadyExistsException _ -> printError(ExitCode.FAILURE, message + ": file exists");
       case StandardOutput.WriteException write ->
           write.isBrokenPipe() ? ExitCode.FAILURE : printError(ExitCode.FAILURE, message);
-      case CommandException _, OperatorException _, StorageException _, IOException _ ->
+      case CommandException _,
+          ClientException _,
+          OperatorException _,
+          StorageException _,
+          IOException _ ->
           printError(ExitCode.FAILURE, message);
       default -> {
         err.print("error: internal failure: ");

@@ -1,5 +1,7 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.order.OrderCommand;
+import com.rivanne.cli.order.ReplayCommand;
 import com.rivanne.cli.output.StandardOutput;
 import java.io.PrintWriter;
 import picocli.CommandLine;
@@ -15,7 +17,10 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:success", "1:failure", "2:bad usage or input"},
-    subcommands = {})
+    subcommands = {
+      OrderCommand.class,
+      ReplayCommand.class,
+    })
 public final class Main {
   @Mixin ClusterOption cluster = new ClusterOption();
 

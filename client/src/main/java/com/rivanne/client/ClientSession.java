@@ -147,10 +147,12 @@ public final class ClientSession {
 
   /** Returns the position after the last delivered event, which includes one being delivered. */
   public ReportCursor getCursor() {
-    if (reports == null) {
-      throw new IllegalStateException("session has no subscription");
-    }
-    return reports.getCursor();
+    return requireSubscription().getCursor();
+  }
+
+  /** Returns the cursor's report sequence for {@code shard}, or -1 while that is still "now". */
+  public long getReportSequence(int shard) {
+    return requireSubscription().getReportSequence(shard);
   }
 
   /** Disconnects, and gives each pending request and query a non-final result. Idempotent. */
@@ -166,6 +168,13 @@ public final class ClientSession {
     link.checkTimeouts(nowNs);
     requests.checkTimeouts(nowNs);
     queries.checkTimeouts(nowNs);
+  }
+
+  private ReportStream requireSubscription() {
+    if (reports == null) {
+      throw new IllegalStateException("session has no subscription");
+    }
+    return reports;
   }
 
   private void resumeReports() {

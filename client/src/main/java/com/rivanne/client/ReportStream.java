@@ -43,6 +43,10 @@ final class ReportStream {
     return new ReportCursor(reportSequences, settledEpoch, deliveredNetCount, highestFillEpoch);
   }
 
+  long getReportSequence(int shard) {
+    return reportSequences[shard];
+  }
+
   long getHighestFillEpoch() {
     return highestFillEpoch;
   }

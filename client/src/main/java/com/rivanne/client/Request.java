@@ -120,6 +120,21 @@ public record Request(
         postOnly);
   }
 
+  public Request withInstrument(String value) {
+    return new Request(
+        firm,
+        clientOrderId,
+        action,
+        value,
+        side,
+        type,
+        timeInForce,
+        price,
+        quantity,
+        originalClientOrderId,
+        postOnly);
+  }
+
   public Request withTimeInForce(TimeInForce value) {
     return new Request(
         firm,

@@ -1,5 +1,7 @@
 package com.rivanne.protocol;
 
+import java.math.BigDecimal;
+
 /** The venue's limits on prices and quantities. Prices and money are in units of 0.0001. */
 public final class Limits {
   public static final long MIN_PRICE = 1;
@@ -16,6 +18,15 @@ public final class Limits {
   public static final long UNREPRESENTABLE = -1;
 
   private Limits() {}
+
+  /** Returns {@code value} as a long, or {@link #UNREPRESENTABLE}. Never rounds. */
+  public static long toExactLong(BigDecimal value) {
+    try {
+      return value.longValueExact();
+    } catch (ArithmeticException e) {
+      return UNREPRESENTABLE;
+    }
+  }
 
   public static boolean isValidPrice(long price) {
     return price >= MIN_PRICE && price <= MAX_PRICE;

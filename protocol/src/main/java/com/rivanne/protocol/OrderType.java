@@ -16,6 +16,11 @@ public enum OrderType {
     return EnumCodes.getConstant(BY_CODE, code);
   }
 
+  /** Returns the time in force of an order that states none. */
+  public TimeInForce getDefaultTimeInForce() {
+    return this == MARKET ? TimeInForce.IOC : TimeInForce.DAY;
+  }
+
   public int getCode() {
     return ordinal();
   }

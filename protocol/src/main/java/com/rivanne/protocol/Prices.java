@@ -15,11 +15,7 @@ public final class Prices {
 
   /** Returns {@code price} in units, or {@link Limits#UNREPRESENTABLE}. Never rounds. */
   public static long toUnits(BigDecimal price) {
-    try {
-      return price.scaleByPowerOfTen(DECIMAL_PLACES).longValueExact();
-    } catch (ArithmeticException e) {
-      return Limits.UNREPRESENTABLE;
-    }
+    return Limits.toExactLong(price.multiply(BigDecimal.valueOf(UNITS_PER_WHOLE)));
   }
 
   public static BigDecimal toDecimal(long units) {

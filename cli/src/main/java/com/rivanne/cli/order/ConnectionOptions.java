@@ -1,0 +1,62 @@
+package com.rivanne.cli.order;
+
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.client.ClientCredential;
+import com.rivanne.client.ClientException;
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.RivanneClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a gateway. */
+final class ConnectionOptions {
+  private static final double MIN_TIMEOUT_SECONDS = 0.001;
+  private static final int MAX_TIMEOUT_SECONDS = 1_000_000;
+
+  @Option(
+      names = "--credential",
+      paramLabel = "FILE",
+      description = "Client credential (default: the cluster's operator credential).")
+  @Nullable Path credentialFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description =
+          "How long after its first send a request is retried (default: ${DEFAULT-VALUE}).")
+  double timeoutSeconds;
+
+  ConnectionOptions(int defaultTimeoutSeconds) {
+    timeoutSeconds = defaultTimeoutSeconds;
+  }
+
+  /** Connects with {@code options} and the chosen timeout, or throws {@link ClientException}. */
+  RivanneClient connectClient(ClusterDirectory directory, ClientOptions options)
+      throws IOException {
+    if (!(timeoutSeconds >= MIN_TIMEOUT_SECONDS && timeoutSeconds <= MAX_TIMEOUT_SECONDS)) {
+      throw new InputException(
+          "--timeout "
+              + timeoutSeconds
+              + " is outside "
+              + MIN_TIMEOUT_SECONDS
+              + ".."
+              + MAX_TIMEOUT_SECONDS);
+    }
+    Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    Path file =
+        credentialFile != null
+            ? credentialFile
+            : directory.requireCluster().getOperatorCredentialFile();
+    try {
+      return RivanneClient.connect(ClientCredential.load(file), options.withRequestTimeout(timeout))
+          .join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof ClientException cause ? cause : exception;
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package com.rivanne.cli.order;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that handle one order. */
+@Command(
+    name = "order",
+    description = "Submit, cancel, replace or query one order.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      SubmitCommand.class,
+      CancelCommand.class,
+      ReplaceCommand.class,
+      QueryCommand.class
+    })
+public final class OrderCommand {}

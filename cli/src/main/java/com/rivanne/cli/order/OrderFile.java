@@ -1,0 +1,123 @@
+package com.rivanne.cli.order;
+
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.input.CsvReader;
+import com.rivanne.client.Request;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An order file that can be read more than once: first to validate it, and then to send it. */
+final class OrderFile {
+  private static final List<String> REQUIRED_COLUMNS =
+      List.of(
+          "firm",
+          "client_order_id",
+          "action",
+          "instrument",
+          "side",
+          "type",
+          "time_in_force",
+          "price",
+          "quantity",
+          "original_client_order_id");
+  private static final List<String> OPTIONAL_COLUMNS = List.of("post_only");
+
+  private final Path file;
+  private final String sourceName;
+
+  private OrderFile(Path file, String sourceName) {
+    this.file = file;
+    this.sourceName = sourceName;
+  }
+
+  /**
+   * Opens {@code source}. A pipe, or {@code -} for standard input, is copied to a temporary file.
+   */
+  static OrderFile open(Path source) throws IOException {
+    boolean standardInput = source.toString().equals("-");
+    if (Files.isDirectory(source)) {
+      throw new InputException(source + ": is a directory");
+    }
+    if (!standardInput && Files.isRegularFile(source)) {
+      return new OrderFile(source, source.toString());
+    }
+    Path copy = Files.createTempFile("rivanne-orders", ".csv");
+    copy.toFile().deleteOnExit();
+    try (InputStream input = standardInput ? System.in : Files.newInputStream(source);
+        OutputStream output = Files.newOutputStream(copy)) {
+      input.transferTo(output);
+    }
+    return new OrderFile(copy, standardInput ? "standard input" : source.toString());
+  }
+
+  /**
+   * Passes each row to {@code consumer} in file order, and returns the names of ignored columns.
+   */
+  List<String> readRequests(Consumer<Request> consumer) throws IOException {
+    try (CsvReader reader = CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS)) {
+      while (reader.readRow()) {
+        consumer.accept(parseRequest(reader));
+      }
+      return reader.getIgnoredColumns();
+    }
+  }
+
+  /** Checks only syntax. A number outside the venue's limits is sent, and the venue rejects it. */
+  private static Request parseRequest(CsvReader row) {
+    int firm = parseFirm(row);
+    String id = parseId(row, "client_order_id");
+    Action action = row.getEnum("action", Action.class);
+    String instrument = row.getRequiredText("instrument").strip();
+    if (action == Action.CANCEL) {
+      return Request.createCancel(firm, id, instrument, parseId(row, "original_client_order_id"));
+    }
+    if (action == Action.NEW && row.hasValue("original_client_order_id")) {
+      // Most likely an unquoted decimal comma has shifted the quantity into this column.
+      throw row.createError("original_client_order_id", "is not allowed in a new order");
+    }
+    Side side = row.getEnum("side", Side.class);
+    OrderType type = row.hasValue("type") ? row.getEnum("type", OrderType.class) : OrderType.LIMIT;
+    return new Request(
+        firm,
+        id,
+        action,
+        instrument,
+        side,
+        type,
+        row.hasValue("time_in_force")
+            ? row.getEnum("time_in_force", TimeInForce.class)
+            : type.getDefaultTimeInForce(),
+        type == OrderType.LIMIT || row.hasValue("price") ? row.getDecimal("price") : null,
+        Limits.toExactLong(row.getCount("quantity")),
+        action == Action.REPLACE ? parseId(row, "original_client_order_id") : null,
+        row.getBoolean("post_only"));
+  }
+
+  private static int parseFirm(CsvReader row) {
+    try {
+      return row.getCount("firm").intValueExact();
+    } catch (ArithmeticException _) {
+      throw row.createError("firm", "is not a firm number");
+    }
+  }
+
+  private static String parseId(CsvReader row, String column) {
+    String id = row.getRequiredText(column);
+    if (!ClientOrderId.isValid(id)) {
+      throw row.createError(
+          column, "is not 1 to " + ClientOrderId.MAX_LENGTH + " printable ASCII characters");
+    }
+    return id;
+  }
+}

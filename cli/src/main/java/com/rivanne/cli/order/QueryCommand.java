@@ -1,0 +1,99 @@
+package com.rivanne.cli.order;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.output.FormatOption;
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.OrderQuery;
+import com.rivanne.client.OrderState;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.Query;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "query",
+    description = "Look up an order. Exits 1 if a shard that could hold it does not answer.")
+final class QueryCommand extends ClusterCommand {
+  @Option(
+      names = "--firm",
+      paramLabel = "F",
+      description = "The firm's number. Required with --client-order-id.")
+  int firm = Query.ANY_FIRM;
+
+  @Option(
+      names = "--client-order-id",
+      paramLabel = "ID",
+      converter = ClientOrderIdConverter.class,
+      description = "The ID of any request for the order.")
+  @Nullable String clientOrderId;
+
+  @Option(names = "--order-id", paramLabel = "N", description = "The venue's ID of the order.")
+  @Nullable Long orderId;
+
+  @Option(
+      names = "--instrument",
+      paramLabel = "S",
+      description = "Search only this instrument (default: all).")
+  @Nullable String instrument;
+
+  @Mixin
+  ConnectionOptions connection = new ConnectionOptions(RequestCommand.DEFAULT_TIMEOUT_SECONDS);
+
+  @Mixin FormatOption format = new FormatOption();
+
+  @Override
+  public Integer call() throws IOException {
+    OrderQuery query = createQuery();
+    try (RivanneClient client =
+        connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
+      printMatches(client.queryOrders(addInstrument(query, client.getReferenceData())).join());
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private OrderQuery createQuery() {
+    if (clientOrderId != null && orderId == null && firm != Query.ANY_FIRM) {
+      return OrderQuery.ofClientOrderId(firm, clientOrderId);
+    }
+    if (clientOrderId == null && orderId != null && orderId > 0) {
+      return OrderQuery.ofOrderId(firm, orderId);
+    }
+    throw new InputException("pass either --firm and --client-order-id, or a positive --order-id");
+  }
+
+  private OrderQuery addInstrument(OrderQuery query, ReferenceData referenceData) {
+    if (instrument == null) {
+      return query;
+    }
+    String symbol = new SymbolResolver(referenceData).resolveSymbol(instrument);
+    if (referenceData.findInstrument(symbol) == null) {
+      throw new InputException("unknown instrument '" + symbol + "'");
+    }
+    return query.withInstrument(symbol);
+  }
+
+  private void printMatches(List<OrderState> matches) {
+    try (RowWriter writer =
+        format
+            .getFormat()
+            .openRowWriter(
+                getOut(), "instrument", "order_id", "status", "filled_quantity", "reason")) {
+      for (OrderState match : matches) {
+        writer.writeRow(
+            match.instrument(),
+            ResultRow.toOrderIdCell(match.orderId()),
+            match.status().getLabel(),
+            match.filledQuantity(),
+            match.reason().getLabel());
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package com.rivanne.cli.order;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.output.FormatOption;
+import com.rivanne.cli.output.OutputFormat;
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.client.ClientException;
+import com.rivanne.client.Result;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Validates an order file, sends it, and prints one result for each row. */
+@Command(name = "replay", description = "Send an order file. Exits 1 if any result is not final.")
+public final class ReplayCommand extends ClusterCommand {
+  private static final int DEFAULT_TIMEOUT_SECONDS = 30;
+  private static final double MIN_RATE = 0.001;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A CSV file, optionally .gz, or - for standard input.")
+  Path file = Path.of("-");
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Send at most N rows a second (default: no limit).")
+  double rowsPerSecond = Double.POSITIVE_INFINITY;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions(DEFAULT_TIMEOUT_SECONDS);
+  @Mixin FormatOption format = new FormatOption(OutputFormat.CSV);
+
+  @Override
+  public Integer call() throws IOException {
+    if (!(rowsPerSecond >= MIN_RATE)) {
+      throw new InputException("--rate " + rowsPerSecond + " is below " + MIN_RATE);
+    }
+    OrderFile orders = OrderFile.open(file);
+    // The first pass sends nothing, so a malformed file has no effect.
+    for (String column : orders.readRequests(_ -> {})) {
+      getErr().println("warning: ignoring the unknown column '" + column + "'");
+    }
+    Map<ResultStatus, Long> counts;
+    try (RowWriter writer = ResultRow.openWriter(format.getFormat(), getOut())) {
+      counts = sendRequests(orders, writer);
+    }
+    StringJoiner summary = new StringJoiner(", ").setEmptyValue("the file has no rows");
+    counts.forEach((status, count) -> summary.add(count + " " + status.getLabel()));
+    getErr().println(summary);
+    return counts.keySet().stream().allMatch(ResultStatus::isFinal)
+        ? ExitCode.SUCCESS
+        : ExitCode.FAILURE;
+  }
+
+  private Map<ResultStatus, Long> sendRequests(OrderFile orders, RowWriter writer)
+      throws IOException {
+    try (RivanneClient client =
+        connection.connectClient(getClusterDirectory(), ReplayPipeline.CLIENT_OPTIONS)) {
+      ReplayPipeline pipeline = new ReplayPipeline(client, rowsPerSecond, writer);
+      orders.readRequests(pipeline::sendRequest);
+      return pipeline.awaitResults();
+    } catch (ClientException exception) {
+      // Only connecting throws this unwrapped, so nothing was sent.
+      orders.readRequests(
+          request ->
+              ResultRow.of(new Result(request, Reason.NO_GATEWAY, OrderIds.NONE)).writeTo(writer));
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package com.rivanne.cli.order;
+
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.Request;
+import com.rivanne.client.Result;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ResultStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Keeps a bounded number of rows in flight, and prints their results in file order. Used by one
+ * thread, which it blocks.
+ */
+final class ReplayPipeline {
+  static final ClientOptions CLIENT_OPTIONS =
+      ClientOptions.DEFAULT.withRetryRefusals(true).withMaxPendingPerShard(8_192);
+
+  private static final int MAX_UNPRINTED_ROWS = 100_000;
+  // After a stall, at most this much of the schedule is made up in a burst.
+  private static final long MAX_CATCH_UP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final RivanneClient client;
+  private final ReferenceData referenceData;
+  private final SymbolResolver symbolResolver;
+  private final RowWriter writer;
+  private final long sendIntervalNs;
+  private final Deque<UnprintedRow> unprintedRows = new ArrayDeque<>();
+  private final int[] unprintedCountByShard;
+  private final Map<ResultStatus, Long> resultCounts = new EnumMap<>(ResultStatus.class);
+  private long nextSendNs = System.nanoTime();
+
+  private record UnprintedRow(int shard, CompletableFuture<Result> result) {}
+
+  ReplayPipeline(RivanneClient client, double rowsPerSecond, RowWriter writer) {
+    this.client = client;
+    this.writer = writer;
+    referenceData = client.getReferenceData();
+    symbolResolver = new SymbolResolver(referenceData);
+    sendIntervalNs = Math.round(TimeUnit.SECONDS.toNanos(1) / rowsPerSecond);
+    unprintedCountByShard = new int[referenceData.getShardCount()];
+  }
+
+  void sendRequest(Request request) {
+    String symbol = symbolResolver.resolveSymbol(request.instrument());
+    Instrument instrument = referenceData.findInstrument(symbol);
+    int shard = instrument == null ? 0 : instrument.shard();
+    while (isOldestRowDone()
+        || unprintedRows.size() == MAX_UNPRINTED_ROWS
+        || unprintedCountByShard[shard] == CLIENT_OPTIONS.maxPendingPerShard()) {
+      printOldestRow();
+    }
+    waitForSendTime();
+    unprintedCountByShard[shard]++;
+    unprintedRows.addLast(
+        new UnprintedRow(shard, client.submitRequest(request.withInstrument(symbol))));
+  }
+
+  /** Prints the remaining results, and returns the number of rows with each status. */
+  Map<ResultStatus, Long> awaitResults() {
+    while (!unprintedRows.isEmpty()) {
+      printOldestRow();
+    }
+    return resultCounts;
+  }
+
+  private boolean isOldestRowDone() {
+    return !unprintedRows.isEmpty() && unprintedRows.getFirst().result().isDone();
+  }
+
+  private void printOldestRow() {
+    if (!isOldestRowDone()) {
+      writer.flush();
+    }
+    UnprintedRow row = unprintedRows.removeFirst();
+    unprintedCountByShard[row.shard()]--;
+    Result result = row.result().join();
+    resultCounts.merge(result.getStatus(), 1L, Long::sum);
+    ResultRow.of(result).writeTo(writer);
+  }
+
+  private void waitForSendTime() {
+    long nowNs = System.nanoTime();
+    for (; nextSendNs - nowNs > 0; nowNs = System.nanoTime()) {
+      writer.flush();
+      LockSupport.parkNanos(nextSendNs - nowNs);
+    }
+    nextSendNs = nowNs - Math.min(nowNs - nextSendNs, MAX_CATCH_UP_NS) + sendIntervalNs;
+  }
+}
