@@ -49,6 +49,8 @@ public enum Reason {
   RATE_LIMITED(68, ResultStatus.BUSY),
   /** Applying the request would break the send order of its stream. */
   OUT_OF_ORDER(69, ResultStatus.BUSY),
+  /** The disk of the shard's leader is nearly full. */
+  DISK_FULL(70, ResultStatus.BUSY),
 
   NO_LEADER(96, ResultStatus.UNAVAILABLE),
   /** The client library reached no gateway, and never sent the request. */

@@ -1,6 +1,7 @@
 package com.rivanne.matching.book;
 
 import com.rivanne.codec.LittleEndian;
+import com.rivanne.matching.table.RecordPool;
 import com.rivanne.protocol.ClientOrderId;
 
 /**

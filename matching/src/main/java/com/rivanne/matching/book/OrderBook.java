@@ -2,6 +2,7 @@ package com.rivanne.matching.book;
 
 import static com.rivanne.matching.book.OrderStore.NONE;
 
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
 
 /**
@@ -49,11 +50,12 @@ public final class OrderBook {
     return remainingQuantity;
   }
 
-  /** Queues a newly created order, which must not cross the book, last at its price. */
-  public void addOrder(int order) {
-    Side side = orders.getSide(order);
+  /** Queues an order, which must not cross the book, last at its price. Returns its handle. */
+  public int addOrder(long orderId, OrderRequest terms, long remainingQuantity) {
+    int order = orders.createOrder(orderId, terms, remainingQuantity);
+    Side side = terms.getSide();
     LevelTree levels = getLevels(side);
-    levels.addQuantity(toRank(side, orders.getPrice(order)), orders.getRemainingQuantity(order));
+    levels.addQuantity(toRank(side, terms.getPrice()), remainingQuantity);
     long queue = levels.getSelectedQueue();
     int tail = getTail(queue);
     orders.setLinks(order, tail, NONE);
@@ -63,6 +65,7 @@ public final class OrderBook {
       orders.setNext(tail, order);
       levels.setSelectedQueue(toQueue(getHead(queue), order));
     }
+    return order;
   }
 
   /** Lowers an order's quantity by less than its remaining quantity. It keeps its priority. */

@@ -1,8 +1,11 @@
 package com.rivanne.matching.book;
 
+import com.rivanne.matching.table.HashIndex;
+import com.rivanne.matching.table.RecordPool;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -32,8 +35,10 @@ public final class OrderStore {
   private final long hashSeed;
   private final RecordPool records;
   private final ClientOrderIdPool clientOrderIds;
-  private final HashIndex index = new HashIndex();
+  private final HashIndex orderIdIndex = new HashIndex();
+  private final HashIndex keyIndex = new HashIndex();
   private final KeyMatcher keyMatcher = new KeyMatcher();
+  private int[] orderCountsByFirm = new int[1];
   private int orderCount;
 
   /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
@@ -47,26 +52,16 @@ public final class OrderStore {
     this.clientOrderIds = clientOrderIds;
   }
 
-  /** Creates an order from the terms of {@code request}, to pass to {@link OrderBook#addOrder}. */
-  public int createOrder(long orderId, OrderRequest request, long remainingQuantity) {
-    int order = records.allocateRecord();
-    long price = request.getPrice();
-    records.setWord(order, REMAINING_QUANTITY, remainingQuantity);
-    records.setWord(order, QUANTITY, request.getQuantity());
-    records.setWord(order, SIGNED_PRICE, request.getSide() == Side.BUY ? price : -price);
-    records.setWord(order, ORDER_ID, orderId);
-    records.setWord(
-        order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
-    addKey(order, request.getClientOrderId());
-    orderCount++;
-    return order;
-  }
-
   /** Returns the live order whose most recent ID is {@code clientOrderId}, or {@link #NONE}. */
   public int findOrder(int firm, int instrumentId, ClientOrderId clientOrderId) {
     keyMatcher.firmAndInstrument = packInts(firm, instrumentId);
     keyMatcher.expectedId.copyFrom(clientOrderId);
-    return index.findEntry(hashKey(keyMatcher.firmAndInstrument, clientOrderId), keyMatcher);
+    return keyIndex.findEntry(hashKey(keyMatcher.firmAndInstrument, clientOrderId), keyMatcher);
+  }
+
+  /** Returns the live order with {@code orderId}, or {@link #NONE}. */
+  public int findOrder(long orderId) {
+    return orderIdIndex.findEntry(hashOrderId(orderId), order -> getOrderId(order) == orderId);
   }
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
@@ -76,6 +71,10 @@ public final class OrderStore {
 
   public int getOrderCount() {
     return orderCount;
+  }
+
+  public int getOrderCount(int firm) {
+    return firm < orderCountsByFirm.length ? orderCountsByFirm[firm] : 0;
   }
 
   public long getOrderId(int order) {
@@ -145,6 +144,25 @@ public final class OrderStore {
             });
   }
 
+  int createOrder(long orderId, OrderRequest request, long remainingQuantity) {
+    int order = records.allocateRecord();
+    long price = request.getPrice();
+    records.setWord(order, REMAINING_QUANTITY, remainingQuantity);
+    records.setWord(order, QUANTITY, request.getQuantity());
+    records.setWord(order, SIGNED_PRICE, request.getSide() == Side.BUY ? price : -price);
+    records.setWord(order, ORDER_ID, orderId);
+    records.setWord(
+        order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
+    addKey(order, request.getClientOrderId());
+    orderIdIndex.addEntry(hashOrderId(orderId), order);
+    if (request.getFirm() >= orderCountsByFirm.length) {
+      orderCountsByFirm = Arrays.copyOf(orderCountsByFirm, 2 * Integer.highestOneBit(request.getFirm()));
+    }
+    orderCountsByFirm[request.getFirm()]++;
+    orderCount++;
+    return order;
+  }
+
   void setRemainingQuantity(int order, long quantity) {
     records.setWord(order, REMAINING_QUANTITY, quantity);
   }
@@ -176,26 +194,32 @@ public final class OrderStore {
 
   void deleteOrder(int order) {
     removeKey(order);
+    orderIdIndex.removeEntry(hashOrderId(getOrderId(order)), order);
     setRemainingQuantity(order, 0);
-    records.releaseRecord(order);
+    orderCountsByFirm[getFirm(order)]--;
     orderCount--;
+    records.releaseRecord(order);
   }
 
   private void addKey(int order, ClientOrderId clientOrderId) {
     int hash = hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), clientOrderId);
     records.setWord(order, CLIENT_ORDER_ID, clientOrderIds.storeId(clientOrderId));
     records.setWord(order, KEY_HASH, hash);
-    index.addEntry(hash, order);
+    keyIndex.addEntry(hash, order);
   }
 
   private void removeKey(int order) {
-    index.removeEntry((int) records.getWord(order, KEY_HASH), order);
+    keyIndex.removeEntry((int) records.getWord(order, KEY_HASH), order);
     clientOrderIds.releaseId(records.getWord(order, CLIENT_ORDER_ID));
   }
 
   private int hashKey(long firmAndInstrument, ClientOrderId clientOrderId) {
     long seed = ClientOrderId.hashNumber(hashSeed + firmAndInstrument);
     return (int) ClientOrderIdPool.hashId(clientOrderId, seed);
+  }
+
+  private int hashOrderId(long orderId) {
+    return (int) ClientOrderId.hashNumber(hashSeed + orderId);
   }
 
   private static long packInts(int high, int low) {

@@ -1,4 +1,4 @@
-package com.rivanne.matching.book;
+package com.rivanne.matching.table;
 
 import java.util.function.IntPredicate;
 
@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
  * <p>The top bits of the hash select one of many linear-probing segments, which grow separately.
  * One insertion therefore rehashes only a small fraction of the entries.
  */
-final class HashIndex {
+public final class HashIndex {
   private static final int SEGMENT_BITS = 6;
   private static final int INITIAL_SEGMENT_CAPACITY = 8;
   private static final long EMPTY = 0;
@@ -18,7 +18,7 @@ final class HashIndex {
   private final int[] entryCounts = new int[1 << SEGMENT_BITS];
 
   /** Returns the index under {@code hash} that {@code matcher} accepts, or {@code NONE}. */
-  int findEntry(int hash, IntPredicate matcher) {
+  public int findEntry(int hash, IntPredicate matcher) {
     long[] entries = segments[getSegment(hash)];
     int mask = entries.length - 1;
     for (int slot = hash & mask; entries[slot] != EMPTY; slot = (slot + 1) & mask) {
@@ -30,7 +30,7 @@ final class HashIndex {
     return RecordPool.NONE;
   }
 
-  void addEntry(int hash, int recordIndex) {
+  public void addEntry(int hash, int recordIndex) {
     int segment = getSegment(hash);
     entryCounts[segment]++;
     if (2 * entryCounts[segment] > segments[segment].length) {
@@ -39,7 +39,7 @@ final class HashIndex {
     insertEntry(segments[segment], createEntry(hash, recordIndex));
   }
 
-  void removeEntry(int hash, int recordIndex) {
+  public void removeEntry(int hash, int recordIndex) {
     int segment = getSegment(hash);
     long[] entries = segments[segment];
     int mask = entries.length - 1;

@@ -1,4 +1,4 @@
-package com.rivanne.matching.book;
+package com.rivanne.matching.table;
 
 import java.util.Arrays;
 
@@ -8,8 +8,8 @@ import java.util.Arrays;
  * <p>Records live in small pages, so growth never copies them. {@link #captureCopy} shares the
  * pages, and this pool then copies each page at its next write.
  */
-final class RecordPool {
-  static final int NONE = -1;
+public final class RecordPool {
+  public static final int NONE = -1;
 
   private static final int PAGE_SHIFT = 8;
   private static final int RECORDS_PER_PAGE = 1 << PAGE_SHIFT;
@@ -22,12 +22,12 @@ final class RecordPool {
   private int indexLimit;
   private int firstFreeIndex = NONE;
 
-  RecordPool(int wordsPerRecord) {
+  public RecordPool(int wordsPerRecord) {
     this.wordsPerRecord = wordsPerRecord;
   }
 
   /** Returns the index of a record with unspecified content. */
-  int allocateRecord() {
+  public int allocateRecord() {
     if (firstFreeIndex != NONE) {
       int index = firstFreeIndex;
       firstFreeIndex = (int) getWord(index, FREE_LINK_WORD);
@@ -40,21 +40,21 @@ final class RecordPool {
   }
 
   /** Frees a record for reuse. Only its first word is overwritten. */
-  void releaseRecord(int index) {
+  public void releaseRecord(int index) {
     setWord(index, FREE_LINK_WORD, firstFreeIndex);
     firstFreeIndex = index;
   }
 
   /** Returns a bound above every index allocated so far. */
-  int getIndexLimit() {
+  public int getIndexLimit() {
     return indexLimit;
   }
 
-  long getWord(int index, int word) {
+  public long getWord(int index, int word) {
     return pages[index >>> PAGE_SHIFT][getOffset(index) + word];
   }
 
-  void setWord(int index, int word, long value) {
+  public void setWord(int index, int word, long value) {
     int pageIndex = index >>> PAGE_SHIFT;
     if (!exclusive[pageIndex]) {
       setExclusivePage(pageIndex, pages[pageIndex].clone());
@@ -63,7 +63,7 @@ final class RecordPool {
   }
 
   /** Returns a copy that another thread may read, in time proportional to the page count. */
-  RecordPool captureCopy() {
+  public RecordPool captureCopy() {
     RecordPool copy = new RecordPool(wordsPerRecord);
     copy.pages = pages.clone();
     copy.exclusive = new boolean[pages.length];

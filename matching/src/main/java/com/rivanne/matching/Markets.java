@@ -1,0 +1,126 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Side;
+import java.util.function.Consumer;
+
+/** The configuration, markets and resting orders of a shard. Owned by the shard's event loop. */
+final class Markets {
+  private final OrderStore orders;
+  private ShardConfig config = ShardConfig.EMPTY;
+  // Indexed by instrument ID; null for the instruments of other shards.
+  private Market[] marketsById = {};
+
+  Markets(long hashSeed) {
+    orders = new OrderStore(hashSeed);
+  }
+
+  boolean isConfigured() {
+    return config.firmCount() > 0;
+  }
+
+  /** Opens an empty market for each instrument, unless the shard is configured already. */
+  void applyConfig(ShardConfig newConfig) {
+    if (isConfigured()) {
+      return;
+    }
+    config = newConfig;
+    int maxId = config.instruments().stream().mapToInt(InstrumentConfig::id).max().orElse(-1);
+    marketsById = new Market[maxId + 1];
+    for (InstrumentConfig instrument : config.instruments()) {
+      marketsById[instrument.id()] = new Market(instrument.tickSize(), new OrderBook(orders));
+    }
+  }
+
+  ShardConfig getConfig() {
+    return config;
+  }
+
+  OrderStore getOrders() {
+    return orders;
+  }
+
+  boolean hasFirm(int firm) {
+    return firm >= 1 && firm <= config.firmCount();
+  }
+
+  boolean hasMarket(int instrumentId) {
+    return instrumentId < marketsById.length && marketsById[instrumentId] != null;
+  }
+
+  Market getMarket(int instrumentId) {
+    return marketsById[instrumentId];
+  }
+
+  /** Returns whether the limits allow one more resting order of {@code firm}. */
+  boolean hasCapacity(int firm) {
+    return orders.getOrderCount() < config.limits().maxOrders()
+        && orders.getOrderCount(firm) < config.limits().maxOrdersPerFirm();
+  }
+
+  /** Returns the live order that a cancel or a replace names, or {@link OrderStore#NONE}. */
+  int findOriginalOrder(OrderRequest request) {
+    return orders.findOrder(
+        request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  Consumer<ByteWriter> captureState() {
+    ShardConfig capturedConfig = config;
+    OrderStore capturedOrders = orders.captureCopy();
+    long[] fillCounts =
+        config.instruments().stream()
+            .mapToLong(instrument -> getMarket(instrument.id()).getFillCount())
+            .toArray();
+    return writer -> {
+      capturedConfig.writeTo(writer);
+      for (long fillCount : fillCounts) {
+        writer.writeVarLong(fillCount);
+      }
+      writeOrders(capturedOrders, writer);
+    };
+  }
+
+  /** Loads the output of {@link #captureState} into this unconfigured instance. */
+  void restoreState(ByteReader reader) {
+    applyConfig(ShardConfig.readFrom(reader));
+    for (InstrumentConfig instrument : config.instruments()) {
+      getMarket(instrument.id()).setFillCount(reader.readVarLong());
+    }
+    OrderRequest terms = new OrderRequest();
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      terms
+          .setInstrumentId(reader.readVarInt())
+          .setFirm(reader.readVarInt())
+          .setSide(Side.fromCode(reader.readByte()))
+          .setPrice(reader.readVarLong())
+          .setQuantity(reader.readVarLong());
+      terms.getClientOrderId().readFrom(reader);
+      long orderId = reader.readVarLong();
+      long remainingQuantity = reader.readVarLong();
+      getMarket(terms.getInstrumentId()).getBook().addOrder(orderId, terms, remainingQuantity);
+    }
+  }
+
+  private static void writeOrders(OrderStore source, ByteWriter writer) {
+    ClientOrderId clientOrderId = new ClientOrderId();
+    writer.writeVarInt(source.getOrderCount());
+    source.visitOrders(
+        order -> {
+          writer.writeVarInt(source.getInstrumentId(order));
+          writer.writeVarInt(source.getFirm(order));
+          writer.writeByte(source.getSide(order).getCode());
+          writer.writeVarLong(source.getPrice(order));
+          writer.writeVarLong(source.getQuantity(order));
+          source.loadClientOrderId(order, clientOrderId).writeTo(writer);
+          writer.writeVarLong(source.getOrderId(order));
+          writer.writeVarLong(source.getRemainingQuantity(order));
+        });
+  }
+}

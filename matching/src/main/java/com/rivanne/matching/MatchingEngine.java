@@ -1,0 +1,185 @@
+package com.rivanne.matching;
+
+import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.book.FillListener;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.settlement.ShardEpochs;
+
+/**
+ * The matching rules: decides an admitted request, changes the book, and records the outcome in the
+ * history and the open epoch. Owned by the shard's event loop.
+ */
+final class MatchingEngine implements FillListener {
+  private final OrderRequest request;
+  private final Markets markets;
+  private final OrderStore orders;
+  private final ShardHistory history;
+  private final ShardEpochs epochs;
+  private final ClientOrderId restingClientOrderId = new ClientOrderId();
+
+  /** {@code request} is the holder into which the caller decodes each request. */
+  MatchingEngine(OrderRequest request, Markets markets, ShardHistory history, ShardEpochs epochs) {
+    this.request = request;
+    this.markets = markets;
+    this.orders = markets.getOrders();
+    this.history = history;
+    this.epochs = epochs;
+  }
+
+  /**
+   * Gives the current request its final result. Its firm and instrument must exist, and its client
+   * order ID must be unused.
+   *
+   * @return false, with nothing changed, if the result depends on a pending read of the history
+   */
+  boolean decideRequest(ResultListener results) {
+    Market market = markets.getMarket(request.getInstrumentId());
+    Action action = request.getAction();
+    if (action != Action.CANCEL) {
+      Reason reason = OrderValidator.validateTerms(request, market.getTickSize());
+      if (reason != Reason.NONE) {
+        rejectRequest(reason, results);
+        return true;
+      }
+    }
+    if (action == Action.NEW) {
+      enterOrder(market.getBook(), results);
+      return true;
+    }
+    int order = markets.findOriginalOrder(request);
+    if (order == OrderStore.NONE) {
+      return rejectMissingOrder(results);
+    }
+    if (action == Action.CANCEL) {
+      cancelOrder(market.getBook(), order, results);
+    } else {
+      replaceOrder(market.getBook(), order, results);
+    }
+    return true;
+  }
+
+  @Override
+  public void onFill(int restingOrder, long price, long quantity) {
+    int instrumentId = request.getInstrumentId();
+    int restingFirm = orders.getFirm(restingOrder);
+    history.appendFill(
+        markets.getMarket(instrumentId).assignFillSequence(),
+        price,
+        quantity,
+        orders.getOrderId(restingOrder),
+        restingFirm,
+        orders.loadClientOrderId(restingOrder, restingClientOrderId),
+        orders.getRemainingQuantity(restingOrder));
+    boolean buying = request.getSide() == Side.BUY;
+    int buyFirm = buying ? request.getFirm() : restingFirm;
+    int sellFirm = buying ? restingFirm : request.getFirm();
+    epochs.addFill(instrumentId, buyFirm, sellFirm, price, quantity);
+  }
+
+  private void enterOrder(OrderBook book, ResultListener results) {
+    if (violatesPostOnly(book)) {
+      rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
+      return;
+    }
+    if (OrderValidator.canRest(request) && !markets.hasCapacity(request.getFirm()) && !canFill(book)) {
+      rejectRequest(Reason.BOOK_FULL, results);
+      return;
+    }
+    long orderId = history.beginOrder(request);
+    if (request.getTimeInForce() == TimeInForce.FOK && !canFill(book)) {
+      history.finishOrder(false);
+    } else {
+      executeOrder(book, orderId, request.getQuantity());
+    }
+    results.onResult(Reason.NONE, orderId);
+  }
+
+  private void cancelOrder(OrderBook book, int order, ResultListener results) {
+    long orderId = orders.getOrderId(order);
+    history.appendCancelled(
+        request,
+        orderId,
+        orders.getSide(order),
+        orders.getPrice(order),
+        orders.getFilledQuantity(order),
+        orders.getRemainingQuantity(order));
+    book.cancelOrder(order);
+    results.onResult(Reason.NONE, orderId);
+  }
+
+  private void replaceOrder(OrderBook book, int order, ResultListener results) {
+    long filledQuantity = orders.getFilledQuantity(order);
+    long remainingQuantity = Math.max(0, request.getQuantity() - filledQuantity);
+    if (request.getSide() != orders.getSide(order)) {
+      rejectRequest(Reason.SIDE_MISMATCH, results);
+      return;
+    }
+    if (remainingQuantity > 0 && violatesPostOnly(book)) {
+      rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
+      return;
+    }
+    long orderId = orders.getOrderId(order);
+    long reduction = orders.getQuantity(order) - request.getQuantity();
+    history.beginReplace(request, orderId, request.getSide(), filledQuantity);
+    if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
+      book.reduceOrder(order, reduction);
+      orders.setClientOrderId(order, request.getClientOrderId());
+      history.finishOrder(true);
+    } else {
+      book.cancelOrder(order);
+      executeOrder(book, orderId, remainingQuantity);
+    }
+    results.onResult(Reason.NONE, orderId);
+  }
+
+  /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
+  private void executeOrder(OrderBook book, long orderId, long quantity) {
+    long remainingQuantity = book.matchOrder(request.getSide(), getLimitPrice(), quantity, this);
+    boolean resting = remainingQuantity > 0 && OrderValidator.canRest(request);
+    if (resting) {
+      book.addOrder(orderId, request, remainingQuantity);
+    }
+    history.finishOrder(resting);
+  }
+
+  private boolean rejectMissingOrder(ResultListener results) {
+    switch (history.findOriginal(request)) {
+      case FOUND -> rejectRequest(Reason.ORDER_NOT_LIVE, results);
+      case ABSENT -> rejectRequest(Reason.UNKNOWN_ORDER, results);
+      case PENDING -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void rejectRequest(Reason reason, ResultListener results) {
+    history.appendRejected(request, reason);
+    results.onResult(reason, OrderIds.NONE);
+  }
+
+  private boolean violatesPostOnly(OrderBook book) {
+    return request.isPostOnly() && book.canTrade(request.getSide(), getLimitPrice());
+  }
+
+  private boolean canFill(OrderBook book) {
+    return book.canFill(request.getSide(), getLimitPrice(), request.getQuantity());
+  }
+
+  private long getLimitPrice() {
+    if (request.getOrderType() == OrderType.LIMIT) {
+      return request.getPrice();
+    }
+    return request.getSide() == Side.BUY ? Limits.MAX_PRICE : Limits.MIN_PRICE;
+  }
+}

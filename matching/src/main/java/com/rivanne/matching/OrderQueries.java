@@ -1,0 +1,141 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult.Match;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Answers order queries from the books and the history, without changing either. An answer reflects
+ * at least the entries applied before the call. Owned by the shard's event loop.
+ */
+public final class OrderQueries {
+  private final Markets markets;
+  private final OrderStore orders;
+  private final ShardHistory history;
+
+  /** Receives the answer to a query on the event loop, possibly during the call. */
+  @FunctionalInterface
+  public interface Callback {
+    /** {@code matches} belong to {@code firm} and are ordered by instrument. */
+    void onAnswer(int firm, List<Match> matches);
+  }
+
+  OrderQueries(Markets markets, ShardHistory history) {
+    this.markets = markets;
+    this.orders = markets.getOrders();
+    this.history = history;
+  }
+
+  /** Looks up an order by its order ID, or by the client order ID of any request that it had. */
+  public void answerQuery(Query query, Callback callback) {
+    new Search(query, callback).startLookups();
+  }
+
+  /** One query, which joins one lookup for each instrument that could hold a match. */
+  private final class Search {
+    private final Query query;
+    private final Callback callback;
+    private final List<Match> matches = new ArrayList<>();
+    private int ownerFirm;
+    // Includes one for startLookups, so that synchronous lookups cannot finish the search early.
+    private int pendingLookupCount = 1;
+
+    Search(Query query, Callback callback) {
+      this.query = query;
+      this.callback = callback;
+      this.ownerFirm = query.firm();
+    }
+
+    void startLookups() {
+      if (query.orderId() > OrderIds.NONE) {
+        pendingLookupCount++;
+        lookUpOrder(query.orderId());
+      } else if (markets.hasFirm(query.firm()) && !query.clientOrderId().isEmpty()) {
+        for (InstrumentConfig instrument : markets.getConfig().instruments()) {
+          if (query.instrumentId() == Query.ANY_INSTRUMENT || query.instrumentId() == instrument.id()) {
+            pendingLookupCount++;
+            lookUpRequest(instrument.id());
+          }
+        }
+      }
+      finishLookup();
+    }
+
+    private void lookUpRequest(int instrumentId) {
+      int order = orders.findOrder(query.firm(), instrumentId, query.clientOrderId());
+      if (order != OrderStore.NONE) {
+        finishWithLiveOrder(order);
+        return;
+      }
+      history.queryRequest(
+          query.firm(),
+          instrumentId,
+          query.clientOrderId(),
+          decided -> {
+            if (decided == null) {
+              finishLookup();
+            } else if (decided.reason() == Reason.NONE) {
+              lookUpOrder(decided.orderId());
+            } else {
+              finishWithMatch(
+                  query.firm(),
+                  new Match(instrumentId, OrderIds.NONE, OrderStatus.REJECTED, decided.reason(), 0));
+            }
+          });
+    }
+
+    private void lookUpOrder(long orderId) {
+      int order = orders.findOrder(orderId);
+      if (order != OrderStore.NONE) {
+        finishWithLiveOrder(order);
+        return;
+      }
+      history.queryEndedOrder(
+          orderId,
+          ended -> {
+            if (ended == null) {
+              finishLookup();
+            } else {
+              finishWithMatch(
+                  ended.firm(),
+                  new Match(ended.instrumentId(), orderId, ended.status(), Reason.NONE, ended.filledQuantity()));
+            }
+          });
+    }
+
+    private void finishWithLiveOrder(int order) {
+      finishWithMatch(
+          orders.getFirm(order),
+          new Match(
+              orders.getInstrumentId(order),
+              orders.getOrderId(order),
+              OrderStatus.LIVE,
+              Reason.NONE,
+              orders.getFilledQuantity(order)));
+    }
+
+    private void finishWithMatch(int firm, Match match) {
+      if (query.firm() == firm || query.firm() == Query.ANY_FIRM) {
+        ownerFirm = firm;
+        matches.add(match);
+      }
+      finishLookup();
+    }
+
+    private void finishLookup() {
+      pendingLookupCount--;
+      if (pendingLookupCount == 0) {
+        matches.sort(Comparator.comparingInt(Match::instrumentId));
+        callback.onAnswer(ownerFirm, matches);
+      }
+    }
+  }
+}

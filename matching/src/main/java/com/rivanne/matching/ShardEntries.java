@@ -1,0 +1,67 @@
+package com.rivanne.matching;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * Encodes the entries of a shard's log.
+ *
+ * <pre>
+ * entry = 0 config
+ *       | 1 diskFull:u8 fillEpoch:varint requestRecord*
+ *       | 2 throughEpoch:varint settledEpoch:varint
+ * </pre>
+ *
+ * <p>The first byte is both type and version: a changed layout takes a new value.
+ */
+public final class ShardEntries {
+  private static final Type[] TYPES = Type.values();
+  private static final int MAX_HEADER_BYTES = 24;
+
+  enum Type {
+    CONFIGURE,
+    REQUESTS,
+    SEAL_EPOCH
+  }
+
+  private ShardEntries() {}
+
+  /** Encodes the entry that must precede all requests. Only the first one has an effect. */
+  public static byte[] encodeConfigure(ShardConfig config) {
+    ByteWriter entry = beginEntry(Type.CONFIGURE, 0);
+    config.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /**
+   * Encodes a batch of requests.
+   *
+   * @param records well-formed {@code RequestRecord}s
+   * @param fillEpoch the highest epoch of a fill that a sender may have seen, or 0
+   * @param diskFull whether to refuse the requests that could rest or trade
+   */
+  public static byte[] encodeRequests(ByteWriter records, long fillEpoch, boolean diskFull) {
+    ByteWriter entry = beginEntry(Type.REQUESTS, records.getLength());
+    entry.writeBoolean(diskFull);
+    entry.writeVarLong(fillEpoch);
+    entry.writeBytes(records);
+    return entry.toByteArray();
+  }
+
+  public static byte[] encodeSealEpoch(long throughEpoch, long settledEpoch) {
+    ByteWriter entry = beginEntry(Type.SEAL_EPOCH, 0);
+    entry.writeVarLong(throughEpoch);
+    entry.writeVarLong(settledEpoch);
+    return entry.toByteArray();
+  }
+
+  static Type readType(ByteReader entry) {
+    return entry.readEnum(TYPES);
+  }
+
+  private static ByteWriter beginEntry(Type type, int bodyBytes) {
+    ByteWriter entry = new ByteWriter(MAX_HEADER_BYTES + bodyBytes);
+    entry.writeByte(type.ordinal());
+    return entry;
+  }
+}

@@ -1,0 +1,212 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.Lookup;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.settlement.ShardEpochs;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of one shard. Its results, history, epochs and snapshot bytes are
+ * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
+ */
+public final class ShardState {
+  private static final int SNAPSHOT_VERSION = 1;
+
+  private final ShardHistory history;
+  private final ShardEpochs epochs;
+  private final Markets markets;
+  private final StreamTable streams;
+  private final MatchingEngine engine;
+  private final OrderQueries queries;
+  private final RequestRecord record = new RequestRecord();
+  private final OrderRequest request = record.getRequest();
+  private final ByteReader entry = new ByteReader();
+  // The offset of the request at which the current entry is suspended, or 0.
+  private int resumeOffset;
+
+  /**
+   * Creates an empty shard, or restores one.
+   *
+   * @param snapshot the output of {@link #captureSnapshot}, whose first part {@code history} has
+   *     consumed, or null
+   * @param hashSeed a secret that changes only the layout of hash tables
+   */
+  public ShardState(ShardHistory history, @Nullable ByteReader snapshot, long hashSeed) {
+    this.history = history;
+    markets = new Markets(hashSeed);
+    streams = new StreamTable(hashSeed);
+    if (snapshot == null) {
+      epochs = new ShardEpochs();
+    } else {
+      checkSnapshotVersion(snapshot.readByte());
+      epochs = ShardEpochs.readFrom(snapshot);
+      markets.restoreState(snapshot);
+      streams.restoreState(snapshot);
+    }
+    engine = new MatchingEngine(request, markets, history, epochs);
+    queries = new OrderQueries(markets, history);
+  }
+
+  public boolean isConfigured() {
+    return markets.isConfigured();
+  }
+
+  public ShardHistory getHistory() {
+    return history;
+  }
+
+  public ShardEpochs getEpochs() {
+    return epochs;
+  }
+
+  public OrderQueries getQueries() {
+    return queries;
+  }
+
+  /** Starts the disk reads that applying {@code payload} will probably need. */
+  public void prefetchEntry(long index, byte[] payload) {
+    if (ShardEntries.readType(entry.wrap(payload)) != ShardEntries.Type.REQUESTS) {
+      return;
+    }
+    entry.readBoolean();
+    entry.readVarLong();
+    while (entry.hasRemaining()) {
+      record.readFrom(entry);
+      if (validateReferences() == Reason.NONE) {
+        history.prefetchResult(index, request);
+        if (request.getAction() != Action.NEW && markets.findOriginalOrder(request) == OrderStore.NONE) {
+          history.prefetchOriginal(index, request);
+        }
+      }
+    }
+  }
+
+  /**
+   * Applies a committed entry.
+   *
+   * @return false if a request must wait for the history; the next call must pass the same entry,
+   *     and continues with that request
+   */
+  public boolean applyEntry(long index, byte[] payload, ResultListener results) {
+    switch (ShardEntries.readType(entry.wrap(payload))) {
+      case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
+      case SEAL_EPOCH -> sealEpochs(entry.readVarLong(), entry.readVarLong());
+      case REQUESTS -> {
+        if (!applyRequests(results)) {
+          return false;
+        }
+      }
+    }
+    history.releaseLookups(index);
+    return true;
+  }
+
+  /** Captures the state between two entries, without copying the orders. */
+  public CapturedSnapshot captureSnapshot() {
+    if (resumeOffset != 0) {
+      throw new IllegalStateException("an entry is suspended at offset " + resumeOffset);
+    }
+    CapturedSnapshot capturedHistory = history.captureSnapshot();
+    ShardEpochs.Snapshot capturedEpochs = epochs.captureSnapshot();
+    Consumer<ByteWriter> capturedMarkets = markets.captureState();
+    Consumer<ByteWriter> capturedStreams = streams.captureState();
+    return writer -> {
+      CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
+      writer.writeByte(SNAPSHOT_VERSION);
+      capturedEpochs.writeTo(writer);
+      capturedMarkets.accept(writer);
+      capturedStreams.accept(writer);
+      return files;
+    };
+  }
+
+  private boolean applyRequests(ResultListener results) {
+    boolean diskFull = entry.readBoolean();
+    long fillEpoch = entry.readVarLong();
+    // The causal cut: an order sent in response to a fill must not settle before that fill. If the
+    // window stops the seal short, the window is full and the order is refused.
+    if (fillEpoch > epochs.getOpenEpoch()) {
+      sealEpochs(fillEpoch - 1, 0);
+    }
+    if (resumeOffset != 0) {
+      entry.skipBytes(resumeOffset - entry.getPosition());
+    }
+    while (entry.hasRemaining()) {
+      resumeOffset = entry.getPosition();
+      record.readFrom(entry);
+      if (!applyRequest(diskFull, results)) {
+        return false;
+      }
+    }
+    resumeOffset = 0;
+    return true;
+  }
+
+  /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
+  private boolean applyRequest(boolean diskFull, ResultListener results) {
+    boolean inOrder = streams.isInOrder(record);
+    Reason referenceError = validateReferences();
+    Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
+    if (lookup == Lookup.PENDING) {
+      return false;
+    }
+    Reason refusal = findRefusal(inOrder, diskFull);
+    if (referenceError != Reason.NONE) {
+      results.onResult(referenceError, OrderIds.NONE);
+    } else if (lookup == Lookup.FOUND) {
+      results.onResult(history.getFoundReason(), history.getFoundOrderId());
+    } else if (refusal != Reason.NONE) {
+      // Not final, so the stream does not advance and the same sequence may be sent again.
+      results.onResult(refusal, OrderIds.NONE);
+      return true;
+    } else if (!engine.decideRequest(results)) {
+      return false;
+    }
+    if (inOrder) {
+      streams.advanceStream(record, markets.getConfig().limits().maxStreams());
+    }
+    return true;
+  }
+
+  private Reason validateReferences() {
+    if (!markets.hasMarket(request.getInstrumentId())) {
+      return Reason.UNKNOWN_INSTRUMENT;
+    }
+    return markets.hasFirm(request.getFirm()) ? Reason.NONE : Reason.UNKNOWN_FIRM;
+  }
+
+  private Reason findRefusal(boolean inOrder, boolean diskFull) {
+    if (request.getAction() != Action.CANCEL) {
+      if (epochs.isWindowFull()) {
+        return Reason.SETTLEMENT_LAG;
+      }
+      if (diskFull) {
+        return Reason.DISK_FULL;
+      }
+    }
+    return inOrder ? Reason.NONE : Reason.OUT_OF_ORDER;
+  }
+
+  private void sealEpochs(long throughEpoch, long settledEpoch) {
+    epochs.seal(throughEpoch, settledEpoch);
+    history.setEpoch(epochs.getOpenEpoch());
+  }
+
+  private static void checkSnapshotVersion(int version) {
+    if (version != SNAPSHOT_VERSION) {
+      throw new MalformedDataException(
+          "shard snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
+    }
+  }
+}
