@@ -1,0 +1,29 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.history.HistoryConfig;
+import com.rivanne.matching.ShardLimits;
+
+/**
+ * The sizes of the matching role.
+ *
+ * @param limits the limits that a new shard is configured with
+ * @param maxEntriesInFlight while this many request entries are unapplied, batches accumulate
+ * @param targetEntryBytes an entry of this size is proposed regardless of {@code
+ *     maxEntriesInFlight}
+ * @param reportFrameBytes the size at which a feed frame or a page is cut
+ * @param maxLinkBacklogBytes feed frames are dropped while a link has more bytes queued
+ */
+public record MatchingConfig(
+    ShardLimits limits,
+    HistoryConfig history,
+    int maxEntriesInFlight,
+    int targetEntryBytes,
+    int reportFrameBytes,
+    int maxLinkBacklogBytes) {
+  public static final MatchingConfig DEFAULT =
+      new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20);
+
+  /** Sizes at which a short test splits entries, pages and feed frames. */
+  public static final MatchingConfig SMALL =
+      new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10);
+}

@@ -1,0 +1,144 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.ResultListener;
+import com.rivanne.matching.ShardConfig;
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.matching.ShardState;
+import com.rivanne.node.sealing.SealableShard;
+import com.rivanne.node.sealing.Sealer;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.Replica;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.replication.StateMachineFactory;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.storage.Directory;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The matching role of one event loop. It creates the state machines of the loop's shard replicas,
+ * and connects them to gateways, the ledger and the operator. Create it on that loop.
+ */
+public final class MatchingRole implements StateMachineFactory {
+  private final EventLoop loop;
+  private final ClusterConfig cluster;
+  private final MatchingConfig config;
+  private final long hashSeed;
+  private final ShardService shardService;
+  private final Sealer sealer;
+
+  public MatchingRole(
+      Host host, int loopIndex, ClusterConfig cluster, NodeConfig node, MatchingConfig config) {
+    this.loop = host.getEventLoops().get(loopIndex);
+    this.cluster = cluster;
+    this.config = config;
+    this.hashSeed = loop.getRandom().nextLong();
+    this.shardService = new ShardService(cluster);
+    this.sealer = new Sealer(host, loopIndex, cluster, node);
+    host.listen(loopIndex, ServiceId.SHARD, shardService);
+  }
+
+  @Override
+  public StateMachine restore(Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
+    ShardHistory history = ShardHistory.restore(replica, loop, retainedFiles, config.history(), state);
+    return new Shard(replica, new ShardState(history, state, hashSeed));
+  }
+
+  /** One shard replica, which has a {@link ShardLeader} for as long as it leads. */
+  private final class Shard implements StateMachine, SealableShard {
+    private final Replica replica;
+    private final ShardState state;
+    private @Nullable ShardLeader leader;
+
+    Shard(Replica replica, ShardState state) {
+      this.replica = replica;
+      this.state = state;
+    }
+
+    @Override
+    public void onStart() {
+      state.getHistory().start();
+      sealer.addShard(this);
+      onLeadershipChange();
+    }
+
+    @Override
+    public void onAppend(long index, byte[] payload) {
+      state.prefetchEntry(index, payload);
+    }
+
+    @Override
+    public boolean apply(long index, long term, byte[] payload) {
+      long openEpoch = getEpochs().getOpenEpoch();
+      long settledEpoch = getEpochs().getSettledEpoch();
+      boolean applied =
+          leader == null
+              ? state.applyEntry(index, payload, ResultListener.DISCARD)
+              : leader.applyEntry(index, term, payload);
+      if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
+        sealer.onShardChange(this);
+      }
+      return applied;
+    }
+
+    @Override
+    public void onLeadershipChange() {
+      if (leader != null && !leader.isCurrent()) {
+        stopLeading();
+      }
+      if (leader == null && replica.isLeader()) {
+        ShardConfig shardConfig = ShardConfig.forShard(cluster, replica.getGroupId(), config.limits());
+        leader = new ShardLeader(loop, replica, state, shardConfig, config);
+        shardService.addLeader(leader);
+      }
+      sealer.onShardChange(this);
+    }
+
+    @Override
+    public CapturedSnapshot captureSnapshot() {
+      return state.captureSnapshot();
+    }
+
+    @Override
+    public void onStop() {
+      stopLeading();
+      sealer.removeShard(this);
+      state.getHistory().stop();
+    }
+
+    @Override
+    public void closeFiles() {
+      state.getHistory().closeFiles();
+    }
+
+    @Override
+    public Replica getReplica() {
+      return replica;
+    }
+
+    @Override
+    public ShardEpochs getEpochs() {
+      return state.getEpochs();
+    }
+
+    @Override
+    public boolean proposeSeal(long throughEpoch, long settledEpoch) {
+      byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch);
+      return replica.propose(payload) != Replica.NOT_PROPOSED;
+    }
+
+    private void stopLeading() {
+      if (leader != null) {
+        shardService.removeLeader(leader);
+        leader.stop();
+        leader = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.matching.ResultListener;
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.protocol.Reason;
+import com.rivanne.replication.Replica;
+import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Joins the batches of all gateways into log entries for one leader's term, and splits the results
+ * back into batches. Owned by the shard's event loop.
+ *
+ * <p>No timer delays a batch. An idle shard proposes at the end of the loop iteration; a busy one
+ * accumulates batches until an earlier entry is applied, so entries grow with the load. Batches,
+ * entries and results are all FIFO, so the next result always belongs to the oldest batch.
+ */
+final class RequestPipeline implements ResultListener {
+  // Gateways limit their own requests in flight. This also bounds what closed links leave behind.
+  private static final int MAX_PENDING_REQUESTS = 64 * RequestBatch.MAX_IN_FLIGHT_REQUESTS;
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final MatchingConfig config;
+  private final long term;
+  private final DeferredTask proposeTask;
+  private final RequestRecord record = new RequestRecord();
+
+  // The entry under construction.
+  private final ByteWriter openRecords = new ByteWriter();
+  private long openFillEpoch;
+
+  private final ArrayDeque<byte[]> unproposedEntries = new ArrayDeque<>();
+  private final ArrayDeque<Long> proposedIndexes = new ArrayDeque<>();
+  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private int pendingRequestCount;
+
+  // The results so far of the oldest pending batch.
+  private final ByteWriter results = new ByteWriter();
+  private int resultCount;
+
+  private boolean retryScheduled;
+  private boolean stopped;
+
+  private record PendingBatch(GatewayChannel channel, long batchNumber, int requestCount) {}
+
+  RequestPipeline(EventLoop loop, Replica replica, MatchingConfig config) {
+    this.loop = loop;
+    this.replica = replica;
+    this.config = config;
+    this.term = replica.getTerm();
+    this.proposeTask = new DeferredTask(loop, this::proposeEntries);
+  }
+
+  boolean isFull() {
+    return pendingRequestCount >= MAX_PENDING_REQUESTS;
+  }
+
+  /** Queues a batch, or throws {@link MalformedDataException} and changes nothing. */
+  void addBatch(GatewayChannel channel, RequestBatch batch, ByteReader records) {
+    int offset = records.getPosition();
+    int length = records.getRemaining();
+    validateRecords(records, batch.getRequestCount());
+    openRecords.writeBytes(records.getArray(), offset, length);
+    openFillEpoch = Math.max(openFillEpoch, batch.getFillEpoch());
+    pendingBatches.add(new PendingBatch(channel, batch.getBatchNumber(), batch.getRequestCount()));
+    pendingRequestCount += batch.getRequestCount();
+    if (openRecords.getLength() >= config.targetEntryBytes()) {
+      addEntry(takeOpenEntry());
+    } else if (proposedIndexes.size() < config.maxEntriesInFlight()) {
+      proposeTask.requestRun();
+    }
+  }
+
+  /** Queues a complete entry, to be proposed before any batch that is added later. */
+  void addEntry(byte[] payload) {
+    unproposedEntries.add(payload);
+    proposeTask.requestRun();
+  }
+
+  boolean isOldestProposal(long index) {
+    return !proposedIndexes.isEmpty() && proposedIndexes.getFirst() == index;
+  }
+
+  @Override
+  public void onResult(Reason reason, long orderId) {
+    BatchReply.writeResult(results, reason, orderId);
+    resultCount++;
+    if (resultCount == pendingBatches.getFirst().requestCount()) {
+      PendingBatch batch = pendingBatches.removeFirst();
+      batch.channel().sendResults(batch.batchNumber(), results);
+      pendingRequestCount -= resultCount;
+      results.clear();
+      resultCount = 0;
+    }
+  }
+
+  void onProposalApplied() {
+    long index = proposedIndexes.removeFirst();
+    if (resultCount != 0) {
+      throw new IllegalStateException("entry " + index + " ended " + resultCount + " results into a batch");
+    }
+    if (!openRecords.isEmpty()) {
+      proposeTask.requestRun();
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** A record that cannot be decoded must not reach the log, where it would stop every replica. */
+  private void validateRecords(ByteReader records, int requestCount) {
+    for (int index = 0; index < requestCount; index++) {
+      record.readFrom(records);
+    }
+    if (records.hasRemaining()) {
+      throw new MalformedDataException(
+          "batch has " + records.getRemaining() + " bytes after its " + requestCount + " records");
+    }
+  }
+
+  private byte[] takeOpenEntry() {
+    byte[] payload = ShardEntries.encodeRequests(openRecords, openFillEpoch, replica.isDiskSpaceLow());
+    openRecords.clear();
+    openFillEpoch = 0;
+    return payload;
+  }
+
+  private void proposeEntries() {
+    if (stopped || replica.getTerm() != term) {
+      return;
+    }
+    if (!openRecords.isEmpty() && proposedIndexes.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
+      unproposedEntries.add(takeOpenEntry());
+    }
+    while (!unproposedEntries.isEmpty()) {
+      long index = replica.propose(unproposedEntries.getFirst());
+      if (index == Replica.NOT_PROPOSED) {
+        scheduleRetry();
+        return;
+      }
+      unproposedEntries.removeFirst();
+      proposedIndexes.add(index);
+    }
+  }
+
+  /** Polls during a leadership transfer, because no callback reports that one has failed. */
+  private void scheduleRetry() {
+    if (!retryScheduled) {
+      retryScheduled = true;
+      loop.schedule(
+          RETRY_DELAY_NS,
+          () -> {
+            retryScheduled = false;
+            proposeEntries();
+          });
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.shard.FeedFilter;
+import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.matching.ResultListener;
+import com.rivanne.matching.ShardConfig;
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.matching.ShardState;
+import com.rivanne.replication.Replica;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
+
+/**
+ * Everything that a replica keeps only while it leads a shard in one term. None of it is replicated:
+ * it is discarded with the leadership, and gateways resend their unanswered batches to the next
+ * leader. Owned by the shard's event loop.
+ */
+final class ShardLeader {
+  private final Replica replica;
+  private final ShardState state;
+  private final int shard;
+  private final long term;
+  private final RequestPipeline pipeline;
+  private final ReportFeeds feeds;
+  private final ShardReads reads;
+
+  /** Proposes {@code shardConfig} first, if the shard has no configuration yet. */
+  ShardLeader(
+      EventLoop loop, Replica replica, ShardState state, ShardConfig shardConfig, MatchingConfig config) {
+    this.replica = replica;
+    this.state = state;
+    this.shard = replica.getGroupId();
+    this.term = replica.getTerm();
+    this.pipeline = new RequestPipeline(loop, replica, config);
+    this.feeds = new ReportFeeds(state, config);
+    this.reads = new ShardReads(replica, state, config);
+    state.getHistory().setLiveSink(feeds);
+    if (!state.isConfigured()) {
+      pipeline.addEntry(ShardEntries.encodeConfigure(shardConfig));
+    }
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns whether the replica still leads in this term. */
+  boolean isCurrent() {
+    return replica.isLeader() && replica.getTerm() == term;
+  }
+
+  RequestPipeline getPipeline() {
+    return pipeline;
+  }
+
+  ShardReads getReads() {
+    return reads;
+  }
+
+  GatewayChannel openChannel(Connection connection, FeedFilter filter) {
+    new LeadershipNotice(shard, term, true).send(connection);
+    return new GatewayChannel(this, connection, feeds.openFeed(shard, connection, filter));
+  }
+
+  void closeChannel(GatewayChannel channel) {
+    feeds.closeFeed(channel.getFeed());
+    new LeadershipNotice(shard, term, false).send(channel.getConnection());
+  }
+
+  /** Applies a committed entry as {@link ShardState#applyEntry} does, and sends its output. */
+  boolean applyEntry(long index, long entryTerm, byte[] payload) {
+    boolean awaited = entryTerm == term && pipeline.isOldestProposal(index);
+    boolean applied = state.applyEntry(index, payload, awaited ? pipeline : ResultListener.DISCARD);
+    if (awaited && applied) {
+      pipeline.onProposalApplied();
+    }
+    feeds.flushFeeds();
+    return applied;
+  }
+
+  void stop() {
+    pipeline.stop();
+    state.getHistory().setLiveSink(null);
+  }
+}

@@ -1,0 +1,109 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.cluster.shard.ReportWriter;
+import com.rivanne.history.ReportSink;
+import com.rivanne.matching.ShardState;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.replication.Replica;
+import com.rivanne.transport.Connection;
+import java.util.List;
+
+/** Serves a leader's order queries and report pages. Owned by the shard's event loop. */
+final class ShardReads {
+  static final int MAX_PENDING_QUERIES = 1024;
+  private static final int MAX_PENDING_PAGES = 256;
+
+  private final Replica replica;
+  private final ShardState state;
+  private final MatchingConfig config;
+  private int pendingQueryCount;
+  private int pendingPageCount;
+
+  ShardReads(Replica replica, ShardState state, MatchingConfig config) {
+    this.replica = replica;
+    this.state = state;
+    this.config = config;
+  }
+
+  static void refuseQuery(Connection connection, QueryRequest request, Reason reason) {
+    QueryResult result = new QueryResult(request.query().queryId(), reason, List.of());
+    new QueryResponse(request.shard(), request.query().firm(), result).send(connection);
+  }
+
+  /** Answers once a majority has confirmed the leadership, so "not found" is never stale. */
+  void answerQuery(Connection connection, QueryRequest request) {
+    if (pendingQueryCount == MAX_PENDING_QUERIES) {
+      refuseQuery(connection, request, Reason.SHARD_QUEUE_FULL);
+      return;
+    }
+    pendingQueryCount++;
+    replica.confirmRead(
+        confirmed -> {
+          if (confirmed) {
+            runQuery(connection, request);
+          } else {
+            pendingQueryCount--;
+            refuseQuery(connection, request, Reason.NO_LEADER);
+          }
+        });
+  }
+
+  /** Sends a page, which is empty if too many are being read; the gateway then asks again. Feeds are flushed after every apply, so a page cannot overtake a feed frame. */
+  void readPage(Connection connection, PageRequest request) {
+    int maxBytes = Math.clamp(request.maxBytes(), 1, config.reportFrameBytes());
+    Page page = new Page(request.selection(), maxBytes, new ReportWriter());
+    long afterSequence = request.afterSequence();
+    boolean hasReports = afterSequence >= 0 && afterSequence < state.getHistory().getLastSequence();
+    if (!hasReports || pendingPageCount == MAX_PENDING_PAGES) {
+      page.writer().sendPage(connection, request, afterSequence);
+      return;
+    }
+    pendingPageCount++;
+    state
+        .getHistory()
+        .readReports(
+            afterSequence,
+            page,
+            throughSequence -> {
+              pendingPageCount--;
+              page.writer().sendPage(connection, request, throughSequence);
+            });
+  }
+
+  private void runQuery(Connection connection, QueryRequest request) {
+    state
+        .getQueries()
+        .answerQuery(
+            request.query(),
+            (firm, matches) -> {
+              pendingQueryCount--;
+              QueryResult result = new QueryResult(request.query().queryId(), Reason.NONE, matches);
+              new QueryResponse(request.shard(), firm, result).send(connection);
+            });
+  }
+
+  /** Collects one page. Used by one thread at a time. */
+  private record Page(ReportSelection selection, int maxBytes, ReportWriter writer) implements ReportSink {
+    @Override
+    public boolean isSelected(int firm, ReportKind kind) {
+      return selection.isSelected(firm, kind);
+    }
+
+    @Override
+    public void onReport(ExecutionReport report) {
+      writer.appendReport(report);
+    }
+
+    @Override
+    public boolean isFull() {
+      return writer.getByteCount() >= maxBytes;
+    }
+  }
+}

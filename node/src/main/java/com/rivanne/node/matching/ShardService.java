@@ -1,0 +1,153 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.FeedFilter;
+import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.ShardMessageType;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Reason;
+import com.rivanne.transport.Acceptor;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the gateways on one event loop, which owns it. It keeps one {@link GatewayChannel} for each
+ * pair of an open link and a led shard, and routes each message to its channel.
+ */
+final class ShardService implements Acceptor {
+  // A gateway that sends requests but reads no answers is disconnected at this backlog.
+  private static final long MAX_QUEUED_BYTES = 128L << 20;
+
+  private final ClusterConfig cluster;
+  private final List<ShardLeader> leaders = new ArrayList<>();
+  private final List<Link> links = new ArrayList<>();
+  private final RequestBatch batch = new RequestBatch();
+
+  ShardService(ClusterConfig cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public ConnectionHandler accept(Connection connection) {
+    return new Link(connection);
+  }
+
+  void addLeader(ShardLeader leader) {
+    leaders.add(leader);
+    links.forEach(link -> link.openChannel(leader));
+  }
+
+  void removeLeader(ShardLeader leader) {
+    leaders.remove(leader);
+    links.forEach(link -> link.closeChannel(leader));
+  }
+
+  /** The connection from one gateway loop. */
+  private final class Link implements ConnectionHandler {
+    private final Connection connection;
+    private final FeedFilter filter = new FeedFilter();
+    private final @Nullable GatewayChannel[] channelsByShard = new GatewayChannel[cluster.getShardCount()];
+
+    Link(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      int peerId = connection.getPeerNodeId();
+      if (cluster.getNodes(Role.GATEWAY).stream().noneMatch(node -> node.id() == peerId)) {
+        connection.close();
+        return;
+      }
+      links.add(this);
+      leaders.forEach(this::openChannel);
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteReader frame) {
+      if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        connection.close();
+        return;
+      }
+      ShardMessageType type = ShardMessageType.readFrom(frame);
+      switch (type) {
+        case BATCH -> onBatch(frame);
+        case PING -> onPing(frame);
+        case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
+        case PAGE_REQUEST -> onPageRequest(PageRequest.readFrom(frame));
+        case QUERY_REQUEST -> onQueryRequest(QueryRequest.readFrom(frame));
+        default -> throw new MalformedDataException("unexpected " + type + " from a gateway");
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed, String reason) {
+      if (links.remove(this)) {
+        leaders.forEach(this::closeChannel);
+      }
+    }
+
+    void openChannel(ShardLeader leader) {
+      channelsByShard[leader.getShard()] = leader.openChannel(connection, filter);
+    }
+
+    void closeChannel(ShardLeader leader) {
+      leader.closeChannel(getChannel(leader));
+      channelsByShard[leader.getShard()] = null;
+    }
+
+    private void onBatch(ByteReader frame) {
+      GatewayChannel channel = findChannel(batch.readFrom(frame).getShard());
+      if (channel == null || !channel.acceptBatch(batch, frame)) {
+        BatchReply.sendRefusal(connection, batch);
+      }
+    }
+
+    private void onPing(ByteReader frame) {
+      Ping.checkVersion(frame);
+      Ping.send(connection);
+      leaders.forEach(leader -> getChannel(leader).getFeed().revealGap());
+    }
+
+    private void onFeedUpdate(FeedUpdate update) {
+      leaders.forEach(leader -> getChannel(leader).getFeed().sendThroughHead());
+      filter.applyUpdate(update);
+      leaders.forEach(leader -> getChannel(leader).getFeed().sendThroughHead());
+    }
+
+    private void onPageRequest(PageRequest request) {
+      GatewayChannel channel = findChannel(request.shard());
+      if (channel != null) {
+        channel.getLeader().getReads().readPage(connection, request);
+      }
+    }
+
+    private void onQueryRequest(QueryRequest request) {
+      GatewayChannel channel = findChannel(request.shard());
+      if (channel == null) {
+        ShardReads.refuseQuery(connection, request, Reason.NO_LEADER);
+      } else {
+        channel.getLeader().getReads().answerQuery(connection, request);
+      }
+    }
+
+    private GatewayChannel getChannel(ShardLeader leader) {
+      return Objects.requireNonNull(channelsByShard[leader.getShard()]);
+    }
+
+    private @Nullable GatewayChannel findChannel(int shard) {
+      return shard < channelsByShard.length ? channelsByShard[shard] : null;
+    }
+  }
+}
