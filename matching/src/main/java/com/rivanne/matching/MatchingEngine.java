@@ -91,7 +91,9 @@ final class MatchingEngine implements FillListener {
       rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
       return;
     }
-    if (OrderValidator.canRest(request) && !markets.hasCapacity(request.getFirm()) && !canFill(book)) {
+    if (OrderValidator.canRest(request)
+        && !markets.hasCapacity(request.getFirm())
+        && !canFill(book)) {
       rejectRequest(Reason.BOOK_FULL, results);
       return;
     }

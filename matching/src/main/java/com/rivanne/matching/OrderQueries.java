@@ -60,7 +60,8 @@ public final class OrderQueries {
         lookUpOrder(query.orderId());
       } else if (markets.hasFirm(query.firm()) && !query.clientOrderId().isEmpty()) {
         for (InstrumentConfig instrument : markets.getConfig().instruments()) {
-          if (query.instrumentId() == Query.ANY_INSTRUMENT || query.instrumentId() == instrument.id()) {
+          if (query.instrumentId() == Query.ANY_INSTRUMENT
+              || query.instrumentId() == instrument.id()) {
             pendingLookupCount++;
             lookUpRequest(instrument.id());
           }
@@ -87,7 +88,8 @@ public final class OrderQueries {
             } else {
               finishWithMatch(
                   query.firm(),
-                  new Match(instrumentId, OrderIds.NONE, OrderStatus.REJECTED, decided.reason(), 0));
+                  new Match(
+                      instrumentId, OrderIds.NONE, OrderStatus.REJECTED, decided.reason(), 0));
             }
           });
     }
@@ -106,7 +108,12 @@ public final class OrderQueries {
             } else {
               finishWithMatch(
                   ended.firm(),
-                  new Match(ended.instrumentId(), orderId, ended.status(), Reason.NONE, ended.filledQuantity()));
+                  new Match(
+                      ended.instrumentId(),
+                      orderId,
+                      ended.status(),
+                      Reason.NONE,
+                      ended.filledQuantity()));
             }
           });
     }

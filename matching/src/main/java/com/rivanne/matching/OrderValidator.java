@@ -31,7 +31,9 @@ final class OrderValidator {
     if (price % tickSize != 0) {
       return Reason.PRICE_OFF_TICK;
     }
-    return Limits.isValidNotional(price, request.getQuantity()) ? Reason.NONE : Reason.NOTIONAL_TOO_LARGE;
+    return Limits.isValidNotional(price, request.getQuantity())
+        ? Reason.NONE
+        : Reason.NOTIONAL_TOO_LARGE;
   }
 
   static boolean canRest(OrderRequest request) {

@@ -24,7 +24,11 @@ public record ShardLimits(int maxOrders, int maxOrdersPerFirm, int maxStreams) {
     }
     if (maxOrdersPerFirm < 1 || maxStreams < 1) {
       throw new IllegalArgumentException(
-          "maxOrdersPerFirm " + maxOrdersPerFirm + " and maxStreams " + maxStreams + " must be positive");
+          "maxOrdersPerFirm "
+              + maxOrdersPerFirm
+              + " and maxStreams "
+              + maxStreams
+              + " must be positive");
     }
   }
 

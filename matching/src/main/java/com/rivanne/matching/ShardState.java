@@ -1,9 +1,9 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderStore;
@@ -49,7 +49,7 @@ public final class ShardState {
     if (snapshot == null) {
       epochs = new ShardEpochs();
     } else {
-      checkSnapshotVersion(snapshot.readByte());
+      FormatVersions.checkVersion(snapshot, SNAPSHOT_VERSION, "shard snapshot");
       epochs = ShardEpochs.readFrom(snapshot);
       markets.restoreState(snapshot);
       streams.restoreState(snapshot);
@@ -85,7 +85,8 @@ public final class ShardState {
       record.readFrom(entry);
       if (validateReferences() == Reason.NONE) {
         history.prefetchResult(index, request);
-        if (request.getAction() != Action.NEW && markets.findOriginalOrder(request) == OrderStore.NONE) {
+        if (request.getAction() != Action.NEW
+            && markets.findOriginalOrder(request) == OrderStore.NONE) {
           history.prefetchOriginal(index, request);
         }
       }
@@ -203,10 +204,4 @@ public final class ShardState {
     history.setEpoch(epochs.getOpenEpoch());
   }
 
-  private static void checkSnapshotVersion(int version) {
-    if (version != SNAPSHOT_VERSION) {
-      throw new MalformedDataException(
-          "shard snapshot version is " + version + ", expected " + SNAPSHOT_VERSION);
-    }
-  }
 }

@@ -47,7 +47,8 @@ final class StreamTable {
   void advanceStream(RequestRecord record, int maxStreams) {
     long streamId = record.getStreamId();
     if (selectStream(streamId) == RecordPool.NONE) {
-      selectedStream = streams.getIndexLimit() < maxStreams ? streams.allocateRecord() : evictStream();
+      selectedStream =
+          streams.getIndexLimit() < maxStreams ? streams.allocateRecord() : evictStream();
       assignStream(selectedStream, streamId);
     }
     streams.setWord(selectedStream, SEQUENCE, record.getSequence());

@@ -156,7 +156,8 @@ public final class OrderStore {
     addKey(order, request.getClientOrderId());
     orderIdIndex.addEntry(hashOrderId(orderId), order);
     if (request.getFirm() >= orderCountsByFirm.length) {
-      orderCountsByFirm = Arrays.copyOf(orderCountsByFirm, 2 * Integer.highestOneBit(request.getFirm()));
+      orderCountsByFirm =
+          Arrays.copyOf(orderCountsByFirm, 2 * Integer.highestOneBit(request.getFirm()));
     }
     orderCountsByFirm[request.getFirm()]++;
     orderCount++;

@@ -1,0 +1,35 @@
+package com.rivanne.matching;
+
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+
+/** Builds requests of firm 1 for instrument 0. */
+final class Requests {
+  private Requests() {}
+
+  static OrderRequest createBuy(String id, long quantity, long price) {
+    OrderRequest request = new OrderRequest().setFirm(1).setQuantity(quantity).setPrice(price);
+    request.getClientOrderId().setText(id);
+    return request;
+  }
+
+  static OrderRequest createSell(String id, long quantity, long price) {
+    return createBuy(id, quantity, price).setSide(Side.SELL);
+  }
+
+  static OrderRequest createMarketBuy(String id, long quantity) {
+    return createBuy(id, quantity, Prices.NONE).setOrderType(OrderType.MARKET);
+  }
+
+  static OrderRequest createCancel(String id, String originalId) {
+    return createReplace(originalId, createBuy(id, 0, Prices.NONE)).setAction(Action.CANCEL);
+  }
+
+  static OrderRequest createReplace(String originalId, OrderRequest terms) {
+    terms.getOriginalClientOrderId().setText(originalId);
+    return terms.setAction(Action.REPLACE);
+  }
+}

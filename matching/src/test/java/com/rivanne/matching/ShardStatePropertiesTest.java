@@ -1,0 +1,151 @@
+package com.rivanne.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.QueryResult.Match;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+
+@PropertyDefaults(tries = 12, shrinking = ShrinkingMode.OFF)
+class ShardStatePropertiesTest {
+  private static final int BATCH_COUNT = 300;
+  private static final long[] EXTREME_VALUES = {
+    Long.MIN_VALUE,
+    -1,
+    0,
+    1,
+    10_000,
+    1_000_000,
+    Limits.MAX_PRICE,
+    Limits.MAX_QUANTITY,
+    Long.MAX_VALUE
+  };
+
+  @Property(seed = "3")
+  void shouldAgreeWithNaiveVenueAcrossRestarts(@ForAll long seed) {
+    TestShard shard = new TestShard(seed, ShardLimits.DEFAULT);
+    NaiveVenue model = new NaiveVenue();
+    RandomFlow flow = new RandomFlow(seed);
+    Set<Reason> reasons = EnumSet.noneOf(Reason.class);
+    for (int batchIndex = 1; batchIndex <= BATCH_COUNT; batchIndex++) {
+      List<OrderRequest> batch = flow.createBatch();
+      List<Reason> expected = batch.stream().map(model::submitRequest).toList();
+      reasons.addAll(expected);
+
+      assertThat(shard.submitRequests(batch)).map(TestShard.Result::reason).isEqualTo(expected);
+      assertThat(shard.takeReports())
+          .filteredOn(report -> report.getKind() == ReportKind.FILL)
+          .map(ShardStatePropertiesTest::toFill)
+          .containsExactlyInAnyOrderElementsOf(model.takeFills());
+      if (batchIndex % 70 == 0) {
+        shard.restartFromSnapshot();
+      }
+    }
+
+    model.getDecisions().forEach((key, decision) -> assertQueriesAgree(shard, key, decision));
+    assertThat(shard.getSuspensionCount()).isPositive();
+    assertThat(reasons)
+        .contains(
+            Reason.POST_ONLY_WOULD_TRADE,
+            Reason.DUPLICATE_CLIENT_ORDER_ID,
+            Reason.UNKNOWN_ORDER,
+            Reason.ORDER_NOT_LIVE);
+  }
+
+  /** The replicas differ in hash seeds, worker timing and restarts, and the limits are reached. */
+  @Property(seed = "4")
+  void shouldKeepReplicasIdenticalUnderExtremeInput(@ForAll long seed) {
+    ShardLimits limits = new ShardLimits(150, 40, 6);
+    TestShard running = new TestShard(seed, limits);
+    TestShard restarted = new TestShard(~seed, limits);
+    RandomFlow flow = new RandomFlow(seed);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int batchIndex = 1; batchIndex <= BATCH_COUNT; batchIndex++) {
+      boolean comparing = batchIndex % 30 == 0;
+      // The running replica's snapshot is encoded after its state has changed again.
+      CompletableFuture<TestShard.Snapshot> delayed = comparing ? running.beginSnapshot() : null;
+      TestShard.Snapshot expected =
+          comparing ? restarted.awaitResult(restarted.beginSnapshot()) : null;
+      List<OrderRequest> batch = flow.createBatch();
+      byte[] entry = encodeExtremeEntry(batch, batchIndex, random);
+
+      assertThat(running.applyEntry(entry))
+          .hasSameSizeAs(batch)
+          .isEqualTo(restarted.applyEntry(entry));
+      if (comparing) {
+        TestShard.Snapshot actual = running.awaitResult(delayed);
+        assertThat(actual.state().toByteArray()).isEqualTo(expected.state().toByteArray());
+        running.sealEpochs(batchIndex, batchIndex - 40);
+        restarted.sealEpochs(batchIndex, batchIndex - 40);
+        restarted.restartFromSnapshot();
+      }
+    }
+  }
+
+  private static byte[] encodeExtremeEntry(
+      List<OrderRequest> batch, int batchIndex, SplittableRandom random) {
+    ByteWriter records = new ByteWriter();
+    long sequence = 100L * batchIndex;
+    for (OrderRequest request : batch) {
+      OrderRequest changed = new OrderRequest().copyFrom(request);
+      changed.setPrice(distortValue(request.getPrice(), random));
+      changed.setQuantity(distortValue(request.getQuantity(), random));
+      changed.setFirm((int) distortValue(request.getFirm(), random) & Integer.MAX_VALUE);
+      changed.setInstrumentId(
+          (int) distortValue(request.getInstrumentId(), random) & Integer.MAX_VALUE);
+      changed.setTradingDay((int) distortValue(0, random) & Integer.MAX_VALUE);
+      boolean predecessorRequired = request.getAction() == Action.CANCEL;
+      long streamId = batchIndex + random.nextLong(8);
+      TestShard.createRecord(
+              changed, streamId, distortValue(++sequence, random), predecessorRequired)
+          .writeTo(records);
+    }
+    return ShardEntries.encodeRequests(
+        records, random.nextLong(-1, batchIndex), random.nextInt(20) == 0);
+  }
+
+  private static long distortValue(long value, SplittableRandom random) {
+    return random.nextInt(12) == 0 ? EXTREME_VALUES[random.nextInt(EXTREME_VALUES.length)] : value;
+  }
+
+  private static void assertQueriesAgree(
+      TestShard shard, NaiveVenue.Key key, NaiveVenue.Decision decision) {
+    NaiveVenue.Order order = decision.order();
+    List<Match> matches = shard.queryOrder(key.firm(), key.instrumentId(), key.clientOrderId());
+    assertThat(matches)
+        .as("%s", decision)
+        .singleElement()
+        .returns(decision.reason(), Match::reason)
+        .returns(order == null ? OrderStatus.REJECTED : order.status, Match::status)
+        .returns(order == null ? 0 : order.filledQuantity, Match::filledQuantity);
+    if (order != null) {
+      assertThat(shard.queryOrder(key.firm(), matches.getFirst().orderId())).isEqualTo(matches);
+    }
+  }
+
+  private static NaiveVenue.Fill toFill(ExecutionReport report) {
+    return new NaiveVenue.Fill(
+        new NaiveVenue.Key(
+            report.getFirm(), report.getInstrumentId(), report.getClientOrderId().toString()),
+        report.getFillSequence(),
+        report.getSide(),
+        report.getPrice(),
+        report.getQuantity(),
+        report.getRemainingQuantity());
+  }
+}

@@ -1,0 +1,188 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.HistoryConfig;
+import com.rivanne.history.ReportSink;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult.Match;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.storage.SnapshotStore;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.testkit.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A shard state with its real history on a simulated host, driven by blocking calls. */
+final class TestShard implements ReportSink {
+  static final int SHARD = 3;
+  static final int FIRM_COUNT = 5;
+  static final List<InstrumentConfig> INSTRUMENTS =
+      List.of(
+          new InstrumentConfig(0, "FINE", 1, SHARD), new InstrumentConfig(2, "COARSE", 5, SHARD));
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Simulator simulator;
+  private final SimulatedHost host;
+  private final SnapshotStore store;
+  private final List<ExecutionReport> reports = new ArrayList<>();
+  private StubReplica replica;
+  private ShardState state;
+  private long lastIndex;
+  private long lastSequence;
+  private int suspensionCount;
+
+  record Result(Reason reason, long orderId) {}
+
+  record Snapshot(ByteWriter state, CapturedSnapshot.Files files) {}
+
+  TestShard() {
+    this(1, ShardLimits.DEFAULT);
+  }
+
+  TestShard(long seed, ShardLimits limits) {
+    simulator = new Simulator(seed);
+    host = simulator.startNode(0, 1);
+    store = new SnapshotStore(new MemoryDisk(seed).getRoot());
+    startState(null);
+    applyEntry(ShardEntries.encodeConfigure(new ShardConfig(FIRM_COUNT, INSTRUMENTS, limits)));
+  }
+
+  static RequestRecord createRecord(
+      OrderRequest request, long streamId, long sequence, boolean predecessorRequired) {
+    RequestRecord record = new RequestRecord();
+    record.getRequest().copyFrom(request);
+    return record.setStreamPosition(streamId, sequence, predecessorRequired);
+  }
+
+  ShardState getState() {
+    return state;
+  }
+
+  int getSuspensionCount() {
+    return suspensionCount;
+  }
+
+  /** Encodes {@code requests} as the next ones of the default stream. */
+  ByteWriter encodeRecords(List<OrderRequest> requests) {
+    ByteWriter records = new ByteWriter();
+    for (OrderRequest request : requests) {
+      createRecord(request, 0, ++lastSequence, false).writeTo(records);
+    }
+    return records;
+  }
+
+  Result submitRequest(OrderRequest request) {
+    return submitRequests(List.of(request)).getFirst();
+  }
+
+  List<Result> submitRequests(List<OrderRequest> requests) {
+    return applyEntry(ShardEntries.encodeRequests(encodeRecords(requests), 0, false));
+  }
+
+  Result submitRecord(RequestRecord record) {
+    ByteWriter records = new ByteWriter();
+    record.writeTo(records);
+    return applyEntry(ShardEntries.encodeRequests(records, 0, false)).getFirst();
+  }
+
+  void sealEpochs(long throughEpoch, long settledEpoch) {
+    applyEntry(ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch));
+  }
+
+  /** Applies an entry to its end. Only every second one is prefetched, as both cases occur. */
+  List<Result> applyEntry(byte[] payload) {
+    List<Result> results = new ArrayList<>();
+    lastIndex++;
+    if (lastIndex % 2 == 0) {
+      state.prefetchEntry(lastIndex, payload);
+    }
+    while (!state.applyEntry(
+        lastIndex, payload, (reason, orderId) -> results.add(new Result(reason, orderId)))) {
+      suspensionCount++;
+      simulator.runUntil(replica::takeResumeRequest, TIMEOUT);
+    }
+    return results;
+  }
+
+  List<Match> queryOrder(int firm, int instrumentId, String clientOrderId) {
+    return answerQuery(
+        new Query(1, firm, instrumentId, OrderIds.NONE, ClientOrderId.of(clientOrderId)));
+  }
+
+  List<Match> queryOrder(int firm, long orderId) {
+    return answerQuery(new Query(1, firm, Query.ANY_INSTRUMENT, orderId, new ClientOrderId()));
+  }
+
+  /** Returns and forgets the reports since the last call. */
+  List<ExecutionReport> takeReports() {
+    List<ExecutionReport> taken = List.copyOf(reports);
+    reports.clear();
+    return taken;
+  }
+
+  /** Captures a snapshot, which is encoded at some later point of the simulation. */
+  CompletableFuture<Snapshot> beginSnapshot() {
+    CapturedSnapshot captured = state.captureSnapshot();
+    ByteWriter writer = new ByteWriter();
+    return CompletableFuture.supplyAsync(
+        () -> new Snapshot(writer, captured.writeTo(writer)), replica.getWriter());
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    simulator.runUntil(future::isDone, TIMEOUT);
+    return future.join();
+  }
+
+  void restartFromSnapshot() {
+    Snapshot snapshot = awaitResult(beginSnapshot());
+    state.getHistory().stop();
+    simulator.runFor(TIMEOUT);
+    state.getHistory().closeFiles();
+    store.restoreFiles(snapshot.files().retained());
+    startState(new ByteReader(snapshot.state().toByteArray()));
+  }
+
+  @Override
+  public boolean isSelected(int firm, ReportKind kind) {
+    return true;
+  }
+
+  @Override
+  public void onReport(ExecutionReport report) {
+    reports.add(new ExecutionReport().copyFrom(report));
+  }
+
+  private List<Match> answerQuery(Query query) {
+    CompletableFuture<List<Match>> answer = new CompletableFuture<>();
+    state.getQueries().answerQuery(query, (firm, matches) -> answer.complete(matches));
+    return awaitResult(answer);
+  }
+
+  private void startState(ByteReader snapshot) {
+    replica = new StubReplica(host, SHARD);
+    ShardHistory history =
+        ShardHistory.restore(
+            replica,
+            host.getEventLoop(0),
+            store.getFilesDirectory(),
+            HistoryConfig.SMALL,
+            snapshot);
+    state = new ShardState(history, snapshot, simulator.createRandom().nextLong());
+    history.start();
+    history.setLiveSink(this);
+  }
+}
