@@ -203,5 +203,4 @@ public final class ShardState {
     epochs.seal(throughEpoch, settledEpoch);
     history.setEpoch(epochs.getOpenEpoch());
   }
-
 }

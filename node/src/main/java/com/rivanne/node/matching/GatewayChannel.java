@@ -48,7 +48,8 @@ final class GatewayChannel {
   }
 
   void sendResults(long batchNumber, ByteWriter results) {
-    BatchReply.beginResults(connection, leader.getShard(), leader.getTerm(), batchNumber).writeBytes(results);
+    BatchReply.beginResults(connection, leader.getShard(), leader.getTerm(), batchNumber)
+        .writeBytes(results);
     connection.endFrame();
   }
 }

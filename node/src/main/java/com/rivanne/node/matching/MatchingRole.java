@@ -4,11 +4,13 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
+import com.rivanne.node.history.HistoryService;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.replication.CapturedSnapshot;
@@ -19,6 +21,8 @@ import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,8 @@ public final class MatchingRole implements StateMachineFactory {
   private final long hashSeed;
   private final ShardService shardService;
   private final Sealer sealer;
+  private final HistoryService historyService;
+  private final Map<Integer, ShardState> startedShards = new HashMap<>();
 
   public MatchingRole(
       Host host, int loopIndex, ClusterConfig cluster, NodeConfig node, MatchingConfig config) {
@@ -41,12 +47,22 @@ public final class MatchingRole implements StateMachineFactory {
     this.hashSeed = loop.getRandom().nextLong();
     this.shardService = new ShardService(cluster);
     this.sealer = new Sealer(host, loopIndex, cluster, node);
+    this.historyService = new HistoryService(host, loopIndex);
     host.listen(loopIndex, ServiceId.SHARD, shardService);
   }
 
+  /** Returns the open epoch of this node's replica of {@code shard}, or 0 if it is not started. */
+  public long getOpenEpoch(int shard) {
+    ShardState state = startedShards.get(shard);
+    return state == null ? 0 : state.getEpochs().getOpenEpoch();
+  }
+
   @Override
-  public StateMachine restore(Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
-    ShardHistory history = ShardHistory.restore(replica, loop, retainedFiles, config.history(), state);
+  public StateMachine restore(
+      Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
+    HistoryConfig historyConfig =
+        config.history().withHashSeed(cluster.clusterId().getLeastSignificantBits());
+    ShardHistory history = ShardHistory.restore(replica, loop, retainedFiles, historyConfig, state);
     return new Shard(replica, new ShardState(history, state, hashSeed));
   }
 
@@ -64,6 +80,8 @@ public final class MatchingRole implements StateMachineFactory {
     @Override
     public void onStart() {
       state.getHistory().start();
+      startedShards.put(replica.getGroupId(), state);
+      historyService.addShard(replica.getGroupId(), replica, state.getHistory());
       sealer.addShard(this);
       onLeadershipChange();
     }
@@ -81,7 +99,8 @@ public final class MatchingRole implements StateMachineFactory {
           leader == null
               ? state.applyEntry(index, payload, ResultListener.DISCARD)
               : leader.applyEntry(index, term, payload);
-      if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
+      if (getEpochs().getOpenEpoch() != openEpoch
+          || getEpochs().getSettledEpoch() != settledEpoch) {
         sealer.onShardChange(this);
       }
       return applied;
@@ -93,7 +112,8 @@ public final class MatchingRole implements StateMachineFactory {
         stopLeading();
       }
       if (leader == null && replica.isLeader()) {
-        ShardConfig shardConfig = ShardConfig.forShard(cluster, replica.getGroupId(), config.limits());
+        ShardConfig shardConfig =
+            ShardConfig.forShard(cluster, replica.getGroupId(), config.limits());
         leader = new ShardLeader(loop, replica, state, shardConfig, config);
         shardService.addLeader(leader);
       }
@@ -109,6 +129,8 @@ public final class MatchingRole implements StateMachineFactory {
     public void onStop() {
       stopLeading();
       sealer.removeShard(this);
+      historyService.removeShard(replica.getGroupId());
+      startedShards.remove(replica.getGroupId());
       state.getHistory().stop();
     }
 

@@ -11,7 +11,8 @@ import java.util.Arrays;
 
 /**
  * Streams a shard's new reports to each link that selects them. A slow link never slows matching:
- * its frames are dropped, and its gateway fills the gap with pages. Owned by the shard's event loop.
+ * its frames are dropped, and its gateway fills the gap with pages. Owned by the shard's event
+ * loop.
  */
 final class ReportFeeds implements ReportSink {
   private final ShardState state;
@@ -107,7 +108,8 @@ final class ReportFeeds implements ReportSink {
         writer.clear();
       } else {
         long openEpoch = state.getEpochs().getOpenEpoch();
-        writer.sendFeed(connection, shard, filter.getVersion(), afterSequence, throughSequence, openEpoch);
+        writer.sendFeed(
+            connection, shard, filter.getVersion(), afterSequence, throughSequence, openEpoch);
       }
       afterSequence = throughSequence;
     }

@@ -107,7 +107,8 @@ final class RequestPipeline implements ResultListener {
   void onProposalApplied() {
     long index = proposedIndexes.removeFirst();
     if (resultCount != 0) {
-      throw new IllegalStateException("entry " + index + " ended " + resultCount + " results into a batch");
+      throw new IllegalStateException(
+          "entry " + index + " ended " + resultCount + " results into a batch");
     }
     if (!openRecords.isEmpty()) {
       proposeTask.requestRun();
@@ -130,7 +131,8 @@ final class RequestPipeline implements ResultListener {
   }
 
   private byte[] takeOpenEntry() {
-    byte[] payload = ShardEntries.encodeRequests(openRecords, openFillEpoch, replica.isDiskSpaceLow());
+    byte[] payload =
+        ShardEntries.encodeRequests(openRecords, openFillEpoch, replica.isDiskSpaceLow());
     openRecords.clear();
     openFillEpoch = 0;
     return payload;
@@ -140,7 +142,8 @@ final class RequestPipeline implements ResultListener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    if (!openRecords.isEmpty() && proposedIndexes.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
+    if (!openRecords.isEmpty()
+        && proposedIndexes.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
       unproposedEntries.add(takeOpenEntry());
     }
     while (!unproposedEntries.isEmpty()) {

@@ -11,9 +11,9 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 
 /**
- * Everything that a replica keeps only while it leads a shard in one term. None of it is replicated:
- * it is discarded with the leadership, and gateways resend their unanswered batches to the next
- * leader. Owned by the shard's event loop.
+ * Everything that a replica keeps only while it leads a shard in one term. None of it is
+ * replicated: it is discarded with the leadership, and gateways resend their unanswered batches to
+ * the next leader. Owned by the shard's event loop.
  */
 final class ShardLeader {
   private final Replica replica;
@@ -26,7 +26,11 @@ final class ShardLeader {
 
   /** Proposes {@code shardConfig} first, if the shard has no configuration yet. */
   ShardLeader(
-      EventLoop loop, Replica replica, ShardState state, ShardConfig shardConfig, MatchingConfig config) {
+      EventLoop loop,
+      Replica replica,
+      ShardState state,
+      ShardConfig shardConfig,
+      MatchingConfig config) {
     this.replica = replica;
     this.state = state;
     this.shard = replica.getGroupId();

@@ -55,7 +55,10 @@ final class ShardReads {
         });
   }
 
-  /** Sends a page, which is empty if too many are being read; the gateway then asks again. Feeds are flushed after every apply, so a page cannot overtake a feed frame. */
+  /**
+   * Sends a page, which is empty if too many are being read; the gateway then asks again. Feeds are
+   * flushed after every apply, so a page cannot overtake a feed frame.
+   */
   void readPage(Connection connection, PageRequest request) {
     int maxBytes = Math.clamp(request.maxBytes(), 1, config.reportFrameBytes());
     Page page = new Page(request.selection(), maxBytes, new ReportWriter());
@@ -90,7 +93,8 @@ final class ShardReads {
   }
 
   /** Collects one page. Used by one thread at a time. */
-  private record Page(ReportSelection selection, int maxBytes, ReportWriter writer) implements ReportSink {
+  private record Page(ReportSelection selection, int maxBytes, ReportWriter writer)
+      implements ReportSink {
     @Override
     public boolean isSelected(int firm, ReportKind kind) {
       return selection.isSelected(firm, kind);

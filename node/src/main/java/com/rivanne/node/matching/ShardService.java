@@ -22,8 +22,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the gateways on one event loop, which owns it. It keeps one {@link GatewayChannel} for each
- * pair of an open link and a led shard, and routes each message to its channel.
+ * Serves the gateways on one event loop, which owns it. It keeps one {@link GatewayChannel} for
+ * each pair of an open link and a led shard, and routes each message to its channel.
  */
 final class ShardService implements Acceptor {
   // A gateway that sends requests but reads no answers is disconnected at this backlog.
@@ -57,7 +57,8 @@ final class ShardService implements Acceptor {
   private final class Link implements ConnectionHandler {
     private final Connection connection;
     private final FeedFilter filter = new FeedFilter();
-    private final @Nullable GatewayChannel[] channelsByShard = new GatewayChannel[cluster.getShardCount()];
+    private final @Nullable GatewayChannel[] channelsByShard =
+        new GatewayChannel[cluster.getShardCount()];
 
     Link(Connection connection) {
       this.connection = connection;
