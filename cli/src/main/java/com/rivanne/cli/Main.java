@@ -1,8 +1,16 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.local.DownCommand;
+import com.rivanne.cli.local.FormatCommand;
+import com.rivanne.cli.local.InitCommand;
+import com.rivanne.cli.local.NodeCommand;
+import com.rivanne.cli.local.UpCommand;
 import com.rivanne.cli.order.OrderCommand;
 import com.rivanne.cli.order.ReplayCommand;
 import com.rivanne.cli.output.StandardOutput;
+import com.rivanne.cli.security.CredentialCommand;
+import com.rivanne.cli.status.StatusCommand;
+import com.rivanne.cli.status.TrustCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,8 +26,16 @@ import picocli.CommandLine.ScopeType;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:success", "1:failure", "2:bad usage or input"},
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
       OrderCommand.class,
       ReplayCommand.class,
+      InitCommand.class,
+      FormatCommand.class,
+      NodeCommand.class,
+      TrustCommand.class,
+      CredentialCommand.class,
     })
 public final class Main {
   @Mixin ClusterOption cluster = new ClusterOption();

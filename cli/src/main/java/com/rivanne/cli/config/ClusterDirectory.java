@@ -1,13 +1,31 @@
 package com.rivanne.cli.config;
 
 import com.rivanne.cli.InputException;
+import com.rivanne.transport.netty.NodeCredential;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** The layout of the directory that {@code --cluster} names. */
 public record ClusterDirectory(Path root) {
+  /** The base name of the certificate authority's files. */
+  public static final String AUTHORITY_NAME = "ca";
+
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
+  }
+
+  /** Returns {@code name} if it is safe as a file name and in a certificate. */
+  public static String checkName(String name) {
+    if (!name.matches("\\p{Alnum}[\\w.-]{0,62}")) {
+      throw new InputException(
+          "'%s' must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
+              .formatted(name));
+    }
+    return name;
   }
 
   public Path getConfigFile() {
@@ -15,20 +33,28 @@ public record ClusterDirectory(Path root) {
   }
 
   public Path getInstrumentFile() {
-    return root.resolve("instruments.csv");
+    return root.resolve("cluster-instruments.csv");
   }
 
   public Path getCredentialDirectory() {
     return root.resolve("credentials");
   }
 
+  public Path getClientCredentialFile(String clientName) {
+    return getCredentialDirectory().resolve(clientName + ".properties");
+  }
+
   /** Returns the client credential that acts for all firms. */
   public Path getOperatorCredentialFile() {
-    return getCredentialDirectory().resolve("operator.properties");
+    return getClientCredentialFile(NodeCredential.OPERATOR_NAME);
+  }
+
+  public Path getNodesDirectory() {
+    return root.resolve("nodes");
   }
 
   public Path getNodeDirectory(String nodeName) {
-    return root.resolve("nodes").resolve(nodeName);
+    return getNodesDirectory().resolve(nodeName);
   }
 
   public Path getDataDirectory(String nodeName) {
@@ -37,6 +63,19 @@ public record ClusterDirectory(Path root) {
 
   public Path getLogFile(String nodeName) {
     return getNodeDirectory(nodeName).resolve("node.log");
+  }
+
+  public Path getPidFile(String nodeName) {
+    return getNodeDirectory(nodeName).resolve("node.pid");
+  }
+
+  public Path getUnformattedMarkerFile() {
+    return root.resolve("unformatted");
+  }
+
+  /** Returns whether the cluster is new and this machine's data directories are yet to be made. */
+  public boolean isUnformatted() {
+    return Files.exists(getUnformattedMarkerFile());
   }
 
   public boolean hasCluster() {
@@ -50,5 +89,16 @@ public record ClusterDirectory(Path root) {
           "no cluster.toml in " + root + "; create a cluster with 'rivanne up' or pass --cluster");
     }
     return this;
+  }
+
+  /**
+   * Keeps other processes from changing configuration or credentials until the result is closed.
+   */
+  public Closeable lockFiles() throws IOException {
+    Path file = Files.createDirectories(root).resolve(".lock");
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
   }
 }

@@ -1,9 +1,9 @@
 package com.rivanne.cluster.status;
 
+import com.rivanne.cluster.ListCodec;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One replica's view of its Raft group.
@@ -45,7 +45,7 @@ public record GroupStatus(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readEnum(Phase.values()),
-        Stream.generate(reader::readVarInt).limit(reader.readCount()).toList());
+        ListCodec.readList(reader, ByteReader::readVarInt));
   }
 
   void writeTo(ByteWriter writer) {
@@ -57,7 +57,6 @@ public record GroupStatus(
     writer.writeBoolean(current);
     writer.writeBoolean(damaged);
     writer.writeByte(phase.ordinal());
-    writer.writeVarInt(awaitedNodeIds.size());
-    awaitedNodeIds.forEach(writer::writeVarInt);
+    ListCodec.writeList(writer, awaitedNodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }
 }

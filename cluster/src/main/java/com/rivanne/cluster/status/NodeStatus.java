@@ -1,9 +1,9 @@
 package com.rivanne.cluster.status;
 
+import com.rivanne.cluster.ListCodec;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What a node reports about itself.
@@ -18,17 +18,15 @@ public record NodeStatus(
     return new NodeStatus(
         reader.readVarLong(),
         reader.readBoolean(),
-        Stream.generate(() -> GroupStatus.readFrom(reader)).limit(reader.readCount()).toList(),
-        Stream.generate(reader::readVarInt).limit(reader.readCount()).toList());
+        ListCodec.readList(reader, GroupStatus::readFrom),
+        ListCodec.readList(reader, ByteReader::readVarInt));
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(processId);
     writer.writeBoolean(started);
-    writer.writeVarInt(groups.size());
-    groups.forEach(group -> group.writeTo(writer));
-    writer.writeVarInt(unreachableShards.size());
-    unreachableShards.forEach(writer::writeVarInt);
+    ListCodec.writeList(writer, groups, GroupStatus::writeTo);
+    ListCodec.writeList(writer, unreachableShards, (shard, target) -> target.writeVarInt(shard));
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

@@ -1,8 +1,8 @@
 package com.rivanne.cluster.status;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 
 /** An operator's request to a node's status service, answered with one {@link NodeStatus}. */
 public enum StatusRequest {
@@ -13,11 +13,7 @@ public enum StatusRequest {
   private static final int VERSION = 1;
 
   public static StatusRequest readFrom(ByteReader reader) {
-    int version = reader.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "expected status protocol version " + VERSION + ", found " + version);
-    }
+    FormatVersions.checkVersion(reader, VERSION, "status protocol");
     return reader.readEnum(values());
   }
 

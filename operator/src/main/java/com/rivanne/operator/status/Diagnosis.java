@@ -91,8 +91,7 @@ final class Diagnosis {
       return "an election is in progress; if this lasts, check the network between the replicas";
     }
     if (group.findMembers(replica -> !replica.damaged()).size() < majority) {
-      return "fewer than %d replicas with data are running; start %s"
-          .formatted(majority, silentNames);
+      return "no majority of replicas is running with its data; start " + silentNames;
     }
     String restartedNames =
         formatNodes(group.findMembers(replica -> !replica.current() && !replica.damaged()));

@@ -1,0 +1,55 @@
+package com.rivanne.cli.config;
+
+import com.rivanne.cli.InputException;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The content of {@code cluster.toml}.
+ *
+ * @param addresses indexed by node ID
+ */
+public record Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
+  public NodeAddresses getAddresses(NodeConfig node) {
+    return addresses.get(node.id());
+  }
+
+  public List<String> getNodeNames() {
+    return config.nodes().stream().map(NodeConfig::name).toList();
+  }
+
+  public NodeConfig getNode(String name) {
+    int nodeId = getNodeNames().indexOf(name);
+    if (nodeId < 0) {
+      throw new InputException(
+          "no node is named '" + name + "'; the nodes are " + String.join(", ", getNodeNames()));
+    }
+    return config.getNode(nodeId);
+  }
+
+  /** Returns the nodes in {@code names}, which must be local, or all local nodes if it is empty. */
+  public List<NodeConfig> selectLocalNodes(List<String> names) {
+    if (names.isEmpty()) {
+      return config.nodes().stream().filter(node -> getAddresses(node).isLocal()).toList();
+    }
+    List<NodeConfig> nodes = names.stream().distinct().map(this::getNode).toList();
+    for (NodeConfig node : nodes) {
+      if (!getAddresses(node).isLocal()) {
+        throw new InputException(
+            "the address of %s, %s, is not on this machine"
+                .formatted(node.name(), getAddresses(node).nodePort().advertised()));
+      }
+    }
+    return nodes;
+  }
+
+  /** Returns the addresses that clients dial. */
+  public List<Address> getGatewayAddresses() {
+    return addresses.stream()
+        .flatMap(node -> Stream.ofNullable(node.clientPort()))
+        .map(NodeAddresses.Port::advertised)
+        .toList();
+  }
+}

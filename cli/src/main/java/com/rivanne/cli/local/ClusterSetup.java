@@ -1,0 +1,84 @@
+package com.rivanne.cli.local;
+
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.ClusterFileReader;
+import com.rivanne.cli.config.ClusterFileWriter;
+import com.rivanne.cli.config.Deployment;
+import com.rivanne.cli.config.DurableFiles;
+import com.rivanne.cli.security.CertificateAuthority;
+import com.rivanne.cli.security.ClientRegistry;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.node.Node;
+import com.rivanne.node.NodeSettings;
+import com.rivanne.storage.local.LocalDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The steps that precede a cluster's first start. A marker file, and never an empty data directory,
+ * says that the Raft groups have yet to be created.
+ */
+public final class ClusterSetup {
+  private final ClusterDirectory directory;
+
+  public ClusterSetup(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Writes the configuration unless there is one, and issues the credentials that it lacks. */
+  public Deployment initializeFiles(PlanOptions options) throws IOException {
+    // Options are checked before anything is written.
+    ClusterPlan plan = directory.hasCluster() ? null : options.createPlan();
+    try (var _ = directory.lockFiles()) {
+      if (plan != null && !directory.hasCluster()) {
+        writeConfiguration(plan);
+      }
+      Deployment deployment = ClusterFileReader.readDeployment(directory);
+      if (plan == null) {
+        options.checkAgainst(deployment.config());
+      }
+      CertificateAuthority.issueMissingCertificates(directory, deployment);
+      new ClientRegistry(directory, deployment).refreshOperatorCredential();
+      return deployment;
+    }
+  }
+
+  /** Formats the data directories of {@code nodes}; returns false if that was done earlier. */
+  public boolean formatNodes(Deployment deployment, List<NodeConfig> nodes) throws IOException {
+    try (var _ = directory.lockFiles()) {
+      if (!directory.isUnformatted()) {
+        return false;
+      }
+      for (NodeConfig node : nodes) {
+        var data = LocalDirectory.open(directory.getDataDirectory(node.name()));
+        // A directory that an interrupted run left half formatted recovers from its peers.
+        if (node.role() != Role.GATEWAY && data.listFiles().isEmpty()) {
+          Node.format(data, deployment.config(), node.id(), NodeSettings.DEFAULT);
+        }
+      }
+      DurableFiles.deleteFile(directory.getUnformattedMarkerFile());
+      return true;
+    }
+  }
+
+  private void writeConfiguration(ClusterPlan plan) throws IOException {
+    for (Path path :
+        List.of(
+            directory.getNodesDirectory(),
+            directory.getCredentialDirectory(),
+            directory.getInstrumentFile())) {
+      if (Files.exists(path) && !directory.isUnformatted()) {
+        throw new InputException(
+            path + " exists, but cluster.toml does not; restore it or pass another --cluster");
+      }
+    }
+    DurableFiles.writeFile(
+        directory.getUnformattedMarkerFile(),
+        "This cluster is new. 'rivanne up' or 'rivanne format' deletes this file.\n");
+    ClusterFileWriter.writeDeployment(directory, plan.createDeployment(Machine.detectResources()));
+  }
+}

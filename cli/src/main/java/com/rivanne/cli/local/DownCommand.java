@@ -1,0 +1,32 @@
+package com.rivanne.cli.local;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.ClusterFileReader;
+import com.rivanne.cli.config.Deployment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne down}. */
+@Command(name = "down", description = "Stop the local nodes and keep their data.")
+public final class DownCommand extends ClusterCommand {
+  @Parameters(paramLabel = "NODE", description = "Stop only these nodes.")
+  List<String> nodeNames = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = getClusterDirectory();
+    Deployment deployment = ClusterFileReader.readDeployment(directory);
+    long stoppedCount =
+        new NodeProcesses(directory, deployment).stopNodes(deployment.selectLocalNodes(nodeNames));
+    getErr()
+        .printf(
+            "Stopped %d %s; the data is kept in %s%n",
+            stoppedCount, stoppedCount == 1 ? "node" : "nodes", directory.root());
+    return ExitCode.SUCCESS;
+  }
+}

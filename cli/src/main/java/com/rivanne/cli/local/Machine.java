@@ -1,0 +1,54 @@
+package com.rivanne.cli.local;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * Divides a machine among the nodes of a local cluster. The rest is left for workers, the page
+ * cache and clients.
+ */
+public record Machine(int coreCount, long memoryBytes) {
+  private static final int MAX_EVENT_LOOP_COUNT = 8;
+  private static final int MIN_HEAP_MIB = 256;
+  private static final int ELECTION_TIMEOUT_MS = 500;
+  private static final int OVERSUBSCRIBED_ELECTION_TIMEOUT_MS = 1000;
+
+  /** Returns the resources of this process, within its CPU affinity and container limits. */
+  public static Machine detectResources() {
+    return new Machine(
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+  }
+
+  int getEventLoopCount(Role role, int roleNodeCount) {
+    int roleCoreCount =
+        switch (role) {
+          case MATCHING -> coreCount * 3 / 8;
+          case GATEWAY -> coreCount * 3 / 16;
+          case LEDGER -> roleNodeCount;
+        };
+    return Math.clamp(roleCoreCount / roleNodeCount, 1, MAX_EVENT_LOOP_COUNT);
+  }
+
+  /** A leader that is only waiting for a core must not be deposed. */
+  int getElectionTimeoutMs(int nodeCount) {
+    return coreCount >= nodeCount ? ELECTION_TIMEOUT_MS : OVERSUBSCRIBED_ELECTION_TIMEOUT_MS;
+  }
+
+  List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes) {
+    long roleNodeCount = localNodes.stream().filter(other -> other.role() == node.role()).count();
+    long shareMib = (memoryBytes >> 20) / roleNodeCount;
+    int heapMib =
+        switch (node.role()) {
+          case MATCHING -> Math.clamp(shareMib * 35 / 100, MIN_HEAP_MIB, 12 << 10);
+          case LEDGER -> Math.clamp(shareMib * 20 / 100, MIN_HEAP_MIB, 3 << 10);
+          case GATEWAY -> Math.clamp(shareMib * 10 / 100, MIN_HEAP_MIB, 3 << 10);
+        };
+    // Each JVM would otherwise size its collector and compiler threads for the whole machine.
+    int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
+    return List.of("-Xmx" + heapMib + "m", "-XX:ActiveProcessorCount=" + processorCount);
+  }
+}

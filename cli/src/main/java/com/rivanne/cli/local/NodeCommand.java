@@ -1,0 +1,80 @@
+package com.rivanne.cli.local;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.CommandException;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.FatalErrors;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.ClusterFileResolver;
+import com.rivanne.cli.config.Deployment;
+import com.rivanne.cli.config.NodeAddresses;
+import com.rivanne.cli.security.CertificateFiles;
+import com.rivanne.cli.security.ClientRegistry;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.node.Node;
+import com.rivanne.node.NodeSettings;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.netty.HostSettings;
+import com.rivanne.transport.netty.NettyHost;
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne node}. There is no shutdown procedure: every stop is handled as a crash. */
+@Command(name = "node", description = "Run one node of cluster.toml in the foreground.")
+public final class NodeCommand extends ClusterCommand {
+  @Parameters(paramLabel = "NAME", description = "The node's name.")
+  String nodeName = "";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = getClusterDirectory();
+    ClusterFileResolver resolver = new ClusterFileResolver(directory);
+    NodeConfig node = resolver.getDeployment().getNode(nodeName);
+    if (directory.isUnformatted()) {
+      throw new CommandException(
+          "run 'rivanne format' first if the cluster is new; to join a running one, delete "
+              + directory.getUnformattedMarkerFile());
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
+    try (var _ = PidFile.acquireOwnership(directory, nodeName);
+        var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .info(
+              "{} listens on {} as process {}",
+              nodeName,
+              host.getNodeAddress(),
+              host.getProcessId());
+      startRole(host, resolver.getDeployment(), node);
+      Thread.currentThread().join();
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private HostSettings createSettings(ClusterFileResolver resolver, NodeConfig node)
+      throws IOException {
+    NodeAddresses addresses = resolver.getDeployment().getAddresses(node);
+    return new HostSettings(
+        node.id(),
+        node.eventLoopCount(),
+        addresses.nodePort().listen().toSocketAddress(),
+        addresses.clientPort() == null ? null : addresses.clientPort().listen().toSocketAddress(),
+        new CertificateFiles(getClusterDirectory()).readCredential(nodeName),
+        resolver);
+  }
+
+  private void startRole(Host host, Deployment deployment, NodeConfig node) throws IOException {
+    ClusterDirectory directory = getClusterDirectory();
+    if (node.role() == Role.GATEWAY) {
+      var credentials = new ClientRegistry(directory, deployment).readCredentials();
+      Node.startGateway(host, deployment.config(), credentials, NodeSettings.DEFAULT);
+    } else {
+      Directory data = LocalDirectory.open(directory.getDataDirectory(nodeName));
+      Node.startReplicas(host, deployment.config(), node.id(), data, NodeSettings.DEFAULT);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package com.rivanne.cli.local;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.SecondsConverter;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.Deployment;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne up}. */
+@Command(
+    name = "up",
+    description = {
+      "Create a local cluster, or start the stopped nodes of an existing one.",
+      "Returns once orders are accepted and epochs settle. The nodes keep running."
+    })
+public final class UpCommand extends ClusterCommand {
+  @Mixin PlanOptions planOptions = new PlanOptions();
+
+  @Parameters(
+      paramLabel = "NODE",
+      description = "Start only these nodes, and return once they listen.")
+  List<String> nodeNames = new ArrayList<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "How long to wait (default: 300).")
+  Duration timeout = Duration.ofMinutes(5);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = getClusterDirectory();
+    ClusterSetup setup =
+        new ClusterSetup(nodeNames.isEmpty() ? directory : directory.requireCluster());
+    Deployment deployment = setup.initializeFiles(planOptions);
+    List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
+    getErr().println("Starting the nodes in " + directory.root());
+    setup.formatNodes(deployment, deployment.selectLocalNodes(List.of()));
+
+    try (OperatorConnection connection = OperatorConnection.open(directory)) {
+      ClusterStarter starter = new ClusterStarter(directory, connection, nodes, getErr());
+      if (nodeNames.isEmpty()) {
+        starter.startUntilReady(timeout);
+        printSummary(deployment.config());
+      } else {
+        starter.startUntilListening(timeout);
+        getErr().println("Listening: " + String.join(", ", nodeNames));
+      }
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private void printSummary(ClusterConfig config) {
+    getErr()
+        .printf(
+            "Ready: %d nodes, %d shards, %d instruments, %d firms%n",
+            config.nodes().size(),
+            config.getShardCount(),
+            config.instruments().size(),
+            config.firmCount());
+  }
+}

@@ -1,0 +1,82 @@
+package com.rivanne.cli.security;
+
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.DurableFiles;
+import com.rivanne.transport.netty.NodeCredential;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+
+/** The PEM files {@code NAME.crt} and {@code NAME.key} in a cluster's credential directory. */
+public final class CertificateFiles {
+  static final String KEY_ALGORITHM = "EC";
+
+  private static final int PEM_LINE_LENGTH = 64;
+
+  private final Path directory;
+
+  public CertificateFiles(ClusterDirectory cluster) {
+    directory = cluster.getCredentialDirectory();
+  }
+
+  public NodeCredential readCredential(String name) throws IOException {
+    return new NodeCredential(
+        readCertificate(ClusterDirectory.AUTHORITY_NAME), readCertificate(name), readKey(name));
+  }
+
+  boolean hasCertificate(String name) {
+    return Files.exists(getCertificateFile(name));
+  }
+
+  boolean hasKey(String name) {
+    return Files.exists(getKeyFile(name));
+  }
+
+  X509Certificate readCertificate(String name) throws IOException {
+    Path file = getCertificateFile(name);
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    } catch (GeneralSecurityException exception) {
+      throw new InputException(file + " is not an X.509 certificate", exception);
+    }
+  }
+
+  PrivateKey readKey(String name) throws IOException {
+    Path file = getKeyFile(name);
+    String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+    try {
+      return KeyFactory.getInstance(KEY_ALGORITHM)
+          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+    } catch (GeneralSecurityException | IllegalArgumentException exception) {
+      throw new InputException(file + " is not a PKCS #8 elliptic-curve key", exception);
+    }
+  }
+
+  /** Writes the key first, so that a certificate never exists without it. */
+  void writeKeyAndCertificate(String name, PrivateKey key, byte[] certificate) throws IOException {
+    DurableFiles.writePrivateFile(getKeyFile(name), encodePem("PRIVATE KEY", key.getEncoded()));
+    DurableFiles.writePrivateFile(getCertificateFile(name), encodePem("CERTIFICATE", certificate));
+  }
+
+  private Path getCertificateFile(String name) {
+    return directory.resolve(name + ".crt");
+  }
+
+  private Path getKeyFile(String name) {
+    return directory.resolve(name + ".key");
+  }
+
+  private static String encodePem(String label, byte[] der) {
+    String body = Base64.getMimeEncoder(PEM_LINE_LENGTH, new byte[] {'\n'}).encodeToString(der);
+    return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+  }
+}

@@ -1,0 +1,85 @@
+package com.rivanne.cli.status;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.SecondsConverter;
+import com.rivanne.cli.output.FormatOption;
+import com.rivanne.cli.output.JsonOutput;
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.StatusCollector;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rivanne status}. */
+@Command(name = "status", description = "Show nodes, leaders, epochs and any problems.")
+public final class StatusCommand extends ClusterCommand {
+  @Mixin FormatOption format = new FormatOption();
+
+  @Option(names = "--shards", description = "List shards instead of nodes. JSON always has both.")
+  boolean listsShards;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "A node that takes longer to answer is down (default: 3).")
+  Duration timeout = Duration.ofSeconds(3);
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterStatus status;
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      status = new StatusCollector(connection.getSession(), timeout).collectStatus().join();
+    }
+    StatusDocument document = StatusDocument.fromStatus(status, getClusterDirectory());
+    switch (format.getFormat()) {
+      case JSON -> JsonOutput.printDocument(getOut(), document);
+      case CSV, SPREADSHEET -> printRows(document);
+      case TABLE -> {
+        printRows(document);
+        printSummary(document);
+      }
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private void printRows(StatusDocument document) {
+    if (listsShards) {
+      try (RowWriter rows = openRows("shard", "leader", "replicas", "open_epoch", "term")) {
+        for (StatusDocument.Shard shard : document.shards()) {
+          rows.writeRow(
+              shard.shard(), shard.leader(), shard.replicas(), shard.openEpoch(), shard.term());
+        }
+      }
+    } else {
+      try (RowWriter rows =
+          openRows("name", "role", "state", "pid", "led_groups", "data_directory")) {
+        for (StatusDocument.Node node : document.nodes()) {
+          long ledCount = document.countLedGroups(node);
+          rows.writeRow(
+              node.name(), node.role(), node.state(), node.pid(), ledCount, node.dataDirectory());
+        }
+      }
+    }
+  }
+
+  private RowWriter openRows(String... columnNames) {
+    return format.getFormat().openRowWriter(getOut(), columnNames);
+  }
+
+  private void printSummary(StatusDocument document) {
+    getOut()
+        .printf(
+            "%nShards with a leader: %d of %d%nSettled epoch: %d (%d behind matching)%n",
+            document.shards().stream().filter(shard -> shard.leader() != null).count(),
+            document.shards().size(),
+            document.settledEpoch(),
+            document.lagEpochs());
+    document.problems().forEach(problem -> getOut().println("Problem: " + problem));
+  }
+}

@@ -1,0 +1,80 @@
+package com.rivanne.cli.status;
+
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.local.PidFile;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
+import com.rivanne.operator.status.NodeReport;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@code rivanne status}. The JSON keys are the component names in snake case. */
+record StatusDocument(
+    long settledEpoch,
+    long lagEpochs,
+    List<Integer> blockingShards,
+    List<String> problems,
+    List<Node> nodes,
+    List<Shard> shards,
+    Ledger ledger) {
+
+  record Node(String name, String role, String state, @Nullable Long pid, String dataDirectory) {}
+
+  record Shard(
+      int shard, @Nullable String leader, List<String> replicas, long openEpoch, long term) {}
+
+  record Ledger(@Nullable String leader, List<String> replicas, long term) {}
+
+  static StatusDocument fromStatus(ClusterStatus status, ClusterDirectory directory) {
+    GroupView ledger = status.getLedger();
+    return new StatusDocument(
+        status.getSettledEpoch(),
+        status.getLagEpochs(),
+        status.getBlockingShards(),
+        status.describeProblems(),
+        status.getNodes().stream().map(report -> describeNode(report, directory)).toList(),
+        status.getShards().stream().map(StatusDocument::describeShard).toList(),
+        new Ledger(findLeaderName(ledger), getMemberNames(ledger), ledger.getTerm()));
+  }
+
+  /** Returns the number of Raft groups that {@code node} leads. */
+  long countLedGroups(Node node) {
+    return shards.stream().filter(shard -> node.name().equals(shard.leader())).count()
+        + (node.name().equals(ledger.leader()) ? 1 : 0);
+  }
+
+  private static Node describeNode(NodeReport report, ClusterDirectory directory) {
+    String name = report.node().name();
+    // A local process that does not answer, such as a paused one, still has a process ID.
+    OptionalLong processId =
+        report.status() == null
+            ? PidFile.findProcessId(directory, name)
+            : OptionalLong.of(report.status().processId());
+    return new Node(
+        name,
+        report.node().role().name().toLowerCase(Locale.ROOT),
+        report.getState().name().toLowerCase(Locale.ROOT),
+        processId.isPresent() ? Long.valueOf(processId.getAsLong()) : null,
+        directory.getDataDirectory(name).toString());
+  }
+
+  private static Shard describeShard(GroupView shard) {
+    return new Shard(
+        shard.groupId(),
+        findLeaderName(shard),
+        getMemberNames(shard),
+        shard.getEpoch(),
+        shard.getTerm());
+  }
+
+  private static @Nullable String findLeaderName(GroupView group) {
+    return group.findLeader().map(NodeConfig::name).orElse(null);
+  }
+
+  private static List<String> getMemberNames(GroupView group) {
+    return group.members().stream().map(NodeConfig::name).toList();
+  }
+}

@@ -1,0 +1,75 @@
+package com.rivanne.cli.status;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.CommandException;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.operator.status.NodeReport;
+import com.rivanne.operator.status.StatusCollector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne trust}. */
+@Command(
+    name = "trust",
+    description = {
+      "Assert that the disks of restarted nodes are current, so that they vote at once.",
+      "Acknowledged orders can be lost if a disk was in fact restored from a backup."
+    })
+public final class TrustCommand extends ClusterCommand {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  @Parameters(paramLabel = "NODE", arity = "1..*", description = "Running nodes.")
+  List<String> nodeNames = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<String> failures = new ArrayList<>();
+    for (NodeReport report : sendAssertions()) {
+      String name = report.node().name();
+      if (report.status() == null) {
+        failures.add(report.failure());
+      } else if (isStarting(report)) {
+        failures.add(name + " is still reading its disk");
+      } else if (report.getGroups().stream().anyMatch(GroupStatus::damaged)) {
+        failures.add(name + " has lost data, which it must copy from its peers");
+      } else {
+        getErr().println("Trusted the disk of " + name);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new CommandException(String.join("; ", failures));
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  /** A node listens before it has read its disk, and takes the assertion only afterwards. */
+  private List<NodeReport> sendAssertions() throws IOException, InterruptedException {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      List<NodeConfig> nodes = nodeNames.stream().map(connection.getDeployment()::getNode).toList();
+      StatusCollector collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
+      long startNs = System.nanoTime();
+      while (true) {
+        List<NodeReport> reports = collector.sendRequests(nodes, StatusRequest.TRUST_DISK).join();
+        if (reports.stream().noneMatch(TrustCommand::isStarting)
+            || System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+          return reports;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private static boolean isStarting(NodeReport report) {
+    return report.status() != null && !report.status().started();
+  }
+}

@@ -1,0 +1,161 @@
+package com.rivanne.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.ClusterFileReader;
+import com.rivanne.cli.config.ClusterFileResolver;
+import com.rivanne.cli.security.ClientRegistry;
+import com.rivanne.client.ClientCredential;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.gateway.Credential;
+import com.rivanne.protocol.FirmSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands that write and check a cluster's files. No node is started. */
+class ClusterConfigurationTest {
+  @TempDir private Path temporaryDirectory;
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void selectDirectory() {
+    directory = new ClusterDirectory(temporaryDirectory.resolve("my cluster"));
+  }
+
+  @Test
+  void shouldCreateDefaultVenueWithPrivateCredentials() throws IOException {
+    runCommand("init").assertSuccess();
+
+    ClusterConfig config = ClusterFileReader.readDeployment(directory).config();
+    assertThat(config.getShardCount()).isEqualTo(64);
+    assertThat(config.nodes()).hasSize(10);
+    assertThat(config.firmCount()).isEqualTo(40_000);
+    assertThat(config.instruments().getLast())
+        .isEqualTo(new InstrumentConfig(2399, "RV2400", 100, 2399 % 64));
+    try (var files = Files.newDirectoryStream(directory.getCredentialDirectory())) {
+      for (Path file : files) {
+        assertThat(Files.getPosixFilePermissions(file))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      }
+    }
+  }
+
+  @Test
+  void shouldReadInstrumentFileAsSpreadsheetsSaveIt() throws IOException {
+    Path file =
+        writeInstruments("\uFEFFListing\r\n\r\nTick Size;Symbol\r\n0,05;BRK.B\r\n1;A,B\r\n");
+    runCommand("init", "--instruments", file.toString()).assertSuccess();
+    assertThat(ClusterFileReader.readDeployment(directory).config().instruments())
+        .containsExactly(
+            new InstrumentConfig(0, "BRK.B", 500, 0), new InstrumentConfig(1, "A,B", 10_000, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "A,0.01 | is listed twice",
+        "B,0 | is not a multiple of 0.0001",
+        "B,0.00001 | is not a multiple of 0.0001",
+        "cash,1 | is reserved",
+        "B,1,64 | is not a shard number",
+      })
+  void shouldRefuseBadInstrumentWithoutCreatingFiles(String row, String message)
+      throws IOException {
+    Path file = writeInstruments("symbol,tick_size,shard\nA,0.01\n" + row);
+    runCommand("init", "--instruments", file.toString()).assertBadInput("line 3", message);
+    assertThat(directory.root()).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "version = 1 | version = 2 | expected version 1, found 2",
+        "version = 1 | version 1 | line 2",
+        "firm_count | firms | unknown key 'firms'",
+        "40000 | 0 | firm_count must be an integer from 1",
+        "shard = 1, | shard = 0, | shard 0 appears twice",
+        "\"matching-1\" | \"ledger-1\" | replica 'ledger-1' is not a matching node",
+        "name = \"ledger-1\" | name = \"../ledger\" | nodes entry 4: invalid name",
+        "name = \"ledger-1\" | name = \"operator\" | name 'operator' is already in use",
+        "role = \"ledger\" | role = \"leger\" | is not matching, ledger or gateway",
+        "127.0.0.1: | localhost | is not HOST:PORT",
+      })
+  void shouldExplainMistakeInClusterFile(String original, String replacement, String message)
+      throws IOException {
+    runCommand("init").assertSuccess();
+    editClusterFile(original, replacement);
+    runCommand("init").assertBadInput("cluster.toml", message);
+  }
+
+  @Test
+  void shouldRefuseOptionThatContradictsExistingCluster() {
+    runCommand("init", "--shards", "4").assertSuccess();
+    runCommand("init", "--shards", "4").assertSuccess();
+    runCommand("init", "--shards", "8").assertBadInput("--shards 8 conflicts");
+  }
+
+  @Test
+  void shouldNotCreateNewClusterOverRemainsOfAnother() throws IOException {
+    Files.createDirectories(directory.getDataDirectory("matching-1"));
+    runCommand("init").assertBadInput("exists, but cluster.toml does not");
+  }
+
+  @Test
+  void shouldReportBadUsage() {
+    runCommand("status").assertBadInput("no cluster.toml", "rivanne up");
+    runCommand("status", "--format", "xml").assertBadInput("--format", "rivanne status --help");
+    runCommand("status", "--timeout", "0").assertBadInput("--timeout");
+    runCommand("init", "--matching-nodes", "2").assertBadInput("must be from 3 to 192");
+  }
+
+  @Test
+  void shouldFollowAddressChangeAndIgnoreBrokenEdit() throws IOException {
+    runCommand("init").assertSuccess();
+    ClusterFileResolver resolver = new ClusterFileResolver(directory);
+
+    editClusterFile("127.0.0.1", "127.0.0.2");
+    assertThat(resolver.findAddress(0).getHostString()).isEqualTo("127.0.0.2");
+    editClusterFile("version = 1", "version");
+    assertThat(resolver.findAddress(0).getHostString()).isEqualTo("127.0.0.2");
+  }
+
+  @Test
+  void shouldIssueCredentialForGivenFirms() throws IOException {
+    runCommand("init").assertSuccess();
+    String fileName = runCommand("credential", "acme", "--firms", "7, 1-2").assertSuccess().strip();
+
+    String token = ClientCredential.load(Path.of(fileName)).token();
+    var registry = new ClientRegistry(directory, ClusterFileReader.readDeployment(directory));
+    assertThat(registry.readCredentials())
+        .contains(Credential.forToken("acme", token, FirmSet.of(1, 2, 7)));
+    runCommand("credential", "acme", "--firms", "3").assertBadInput("already");
+    runCommand("credential", "other", "--firms", "40001").assertBadInput("1-40000");
+  }
+
+  private CommandResult runCommand(String... arguments) {
+    return CommandResult.runCommand(directory, arguments);
+  }
+
+  private Path writeInstruments(String content) throws IOException {
+    return Files.writeString(temporaryDirectory.resolve("instruments.csv"), content);
+  }
+
+  private void editClusterFile(String pattern, String replacement) throws IOException {
+    Path file = directory.getConfigFile();
+    FileTime laterTime = FileTime.from(Files.getLastModifiedTime(file).toInstant().plusSeconds(1));
+    Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
+    Files.setLastModifiedTime(file, laterTime);
+  }
+}

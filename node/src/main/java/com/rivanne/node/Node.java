@@ -1,0 +1,79 @@
+package com.rivanne.node;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.gateway.Credential;
+import com.rivanne.gateway.Gateway;
+import com.rivanne.node.ledger.LedgerRole;
+import com.rivanne.node.status.ReplicaStatusSource;
+import com.rivanne.node.status.StatusService;
+import com.rivanne.node.status.StatusSource;
+import com.rivanne.replication.DataDirectory;
+import com.rivanne.replication.RecoveredNode;
+import com.rivanne.replication.ReplicaHost;
+import com.rivanne.storage.Directory;
+import com.rivanne.transport.Host;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Assembles a node on a real or simulated {@link Host}. The node runs until its host stops. */
+public final class Node {
+  private Node() {}
+
+  /** Creates the Raft groups of a new cluster's matching or ledger node. Blocks. */
+  public static void format(
+      Directory dataDirectory, ClusterConfig cluster, int nodeId, NodeSettings settings) {
+    DataDirectory.format(dataDirectory, cluster, nodeId, settings.replication().wal());
+  }
+
+  /** Starts a matching or ledger node. Blocks while it reads {@code dataDirectory}. */
+  public static void startReplicas(
+      Host host,
+      ClusterConfig cluster,
+      int nodeId,
+      Directory dataDirectory,
+      NodeSettings settings) {
+    NodeConfig node = cluster.getNode(nodeId);
+    StatusService status = new StatusService(host);
+    var recovered = new RecoveredNode(host, dataDirectory, cluster, nodeId, settings.replication());
+    startLoops(
+        host,
+        status,
+        loopIndex ->
+            switch (node.role()) {
+              case LEDGER -> {
+                var role = new LedgerRole(host, loopIndex, cluster, node, settings.ledger());
+                var replicas = new ReplicaHost(host, loopIndex, recovered, role);
+                yield new ReplicaStatusSource(replicas, _ -> role.getSettledEpoch());
+              }
+              case MATCHING, GATEWAY ->
+                  throw new IllegalArgumentException(node.name() + " has no replicas");
+            });
+  }
+
+  public static void startGateway(
+      Host host, ClusterConfig cluster, List<Credential> credentials, NodeSettings settings) {
+    Gateway gateway = Gateway.start(host, cluster, credentials, settings.gateway());
+    startLoops(
+        host,
+        new StatusService(host),
+        loopIndex ->
+            new StatusSource() {
+              @Override
+              public List<Integer> getUnreachableShards() {
+                return gateway.getUnreachableShards(loopIndex);
+              }
+            });
+  }
+
+  /** Calls {@code loopStarter} on each event loop, with that loop's index. */
+  private static void startLoops(
+      Host host, StatusService status, IntFunction<StatusSource> loopStarter) {
+    for (int index = 0; index < host.getEventLoops().size(); index++) {
+      int loopIndex = index;
+      host.getEventLoops()
+          .get(loopIndex)
+          .execute(() -> status.setSource(loopIndex, loopStarter.apply(loopIndex)));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package com.rivanne.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OperatorSessionTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Endpoint.Service ECHO_SERVICE = new Endpoint.Service(0, 0, 1);
+  private static final ClusterConfig CONFIG =
+      new ClusterConfig(
+          new UUID(0, 0),
+          List.of(new NodeConfig(0, "ledger-1", Role.LEDGER, 1)),
+          List.of(),
+          List.of(),
+          1,
+          500);
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedHost node = startEchoNode();
+  private final OperatorSession session =
+      new OperatorSession(CONFIG, simulator.startClient(1).getEventLoop(0));
+  private int connectionCount;
+
+  @Test
+  void shouldMatchConcurrentResponsesAndReuseConnections() {
+    CompletableFuture<Integer> first = sendNumber(1);
+    CompletableFuture<Integer> second = sendNumber(2);
+    assertThat(awaitCompletion(second)).isCompletedWithValue(2);
+    assertThat(awaitCompletion(first)).isCompletedWithValue(1);
+    assertThat(awaitCompletion(sendNumber(3))).isCompletedWithValue(3);
+    assertThat(connectionCount).isEqualTo(2);
+  }
+
+  @Test
+  void shouldNotGiveLateResponseToNextRequest() {
+    awaitCompletion(sendNumber(1)).join();
+    node.pause();
+    assertThat(awaitCompletion(sendNumber(2)).exceptionNow())
+        .hasMessage("ledger-1: no response within 1000 ms");
+    node.resume();
+    assertThat(awaitCompletion(sendNumber(3))).isCompletedWithValue(3);
+  }
+
+  @Test
+  void shouldReconnectAfterNodeRestarts() {
+    awaitCompletion(sendNumber(1)).join();
+    node.kill();
+    assertThat(awaitCompletion(sendNumber(2)).exceptionNow()).isInstanceOf(OperatorException.class);
+    startEchoNode();
+    assertThat(awaitCompletion(sendNumber(3))).isCompletedWithValue(3);
+  }
+
+  private SimulatedHost startEchoNode() {
+    SimulatedHost host = simulator.startNode(0, 1);
+    host.listen(
+        0,
+        ECHO_SERVICE.serviceId(),
+        _ -> {
+          connectionCount++;
+          return (connection, frame) -> {
+            connection.beginFrame().writeInt(frame.readInt());
+            connection.endFrame();
+          };
+        });
+    return host;
+  }
+
+  private CompletableFuture<Integer> sendNumber(int number) {
+    return session.sendRequest(
+        ECHO_SERVICE, writer -> writer.writeInt(number), ByteReader::readInt, TIMEOUT);
+  }
+
+  private CompletableFuture<Integer> awaitCompletion(CompletableFuture<Integer> response) {
+    simulator.runUntil(response::isDone, TIMEOUT.multipliedBy(2));
+    return response;
+  }
+}

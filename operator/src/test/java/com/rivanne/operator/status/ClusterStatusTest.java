@@ -1,0 +1,112 @@
+package com.rivanne.operator.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.GroupStatus.Phase;
+import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+  private static final long SETTLED_EPOCH = 50;
+  private static final long OPEN_EPOCH = 51;
+  private static final ClusterConfig CONFIG =
+      new ClusterConfig(
+          new UUID(0, 0),
+          List.of(
+              new NodeConfig(0, "a", Role.MATCHING, 1),
+              new NodeConfig(1, "b", Role.MATCHING, 1),
+              new NodeConfig(2, "c", Role.MATCHING, 1),
+              new NodeConfig(3, "d", Role.MATCHING, 1),
+              new NodeConfig(4, "ledger", Role.LEDGER, 1)),
+          List.of(List.of(0, 1, 2), List.of(3), List.of(3)),
+          List.of(),
+          1,
+          500);
+
+  private final Map<Integer, NodeStatus> answersByNodeId = new HashMap<>();
+
+  @BeforeEach
+  void setHealthyAnswers() {
+    setAnswer(0, createServing(0, true, 1, OPEN_EPOCH));
+    setAnswer(1, createServing(0, false, 1, OPEN_EPOCH));
+    setAnswer(2, createServing(0, false, 1, OPEN_EPOCH));
+    setAnswer(3, createServing(1, true, 1, OPEN_EPOCH), createServing(2, true, 1, OPEN_EPOCH));
+    setAnswer(4, createServing(ClusterConfig.LEDGER_GROUP_ID, true, 1, SETTLED_EPOCH));
+  }
+
+  @Test
+  void shouldReportNoProblemInHealthyCluster() {
+    assertThat(createStatus().describeProblems()).isEmpty();
+    assertThat(createStatus().getSettledEpoch()).isEqualTo(SETTLED_EPOCH);
+  }
+
+  @Test
+  void shouldIgnoreLeaderOfEarlierTerm() {
+    setAnswer(1, createServing(0, true, 2, OPEN_EPOCH));
+    assertThat(createStatus().getShards().getFirst().findLeader()).contains(CONFIG.getNode(1));
+  }
+
+  @Test
+  void shouldNameShardsThatBlockSettlement() {
+    answersByNodeId.remove(3);
+    setAnswer(0, createServing(0, true, 1, SETTLED_EPOCH + 40));
+    assertThat(createStatus().describeProblems())
+        .containsExactly(
+            "no status from d: refused",
+            "no leader for shards 1-2: no majority of replicas is running with its data; start d",
+            "settlement trails matching by 40 epochs and waits for shards 1-2");
+  }
+
+  @Test
+  void shouldSuggestTrustForRestartedReplica() {
+    answersByNodeId.remove(0);
+    setAnswer(1, createRestarted(false));
+    assertThat(createStatus().describeProblems())
+        .anyMatch(line -> line.startsWith("b is recovering") && line.endsWith("hear from a"))
+        .anyMatch(line -> line.contains("start a, or run 'rivanne trust b'"));
+  }
+
+  @Test
+  void shouldNotSuggestTrustForEmptyDisk() {
+    answersByNodeId.remove(0);
+    setAnswer(1, createRestarted(true));
+    assertThat(createStatus().describeProblems())
+        .anyMatch(line -> line.endsWith("start a"))
+        .noneMatch(line -> line.contains("trust"));
+  }
+
+  private void setAnswer(int nodeId, GroupStatus... groups) {
+    ByteWriter frame = new ByteWriter();
+    new NodeStatus(1, true, List.of(groups), List.of()).writeTo(frame);
+    answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
+  }
+
+  private ClusterStatus createStatus() {
+    return new ClusterStatus(
+        CONFIG,
+        CONFIG.nodes().stream()
+            .map(
+                node ->
+                    new NodeReport(node, answersByNodeId.get(node.id()), node.name() + ": refused"))
+            .toList());
+  }
+
+  private static GroupStatus createServing(int groupId, boolean leading, long term, long epoch) {
+    return new GroupStatus(groupId, leading, term, 1, epoch, true, false, Phase.SERVING, List.of());
+  }
+
+  private static GroupStatus createRestarted(boolean damaged) {
+    return new GroupStatus(0, false, 1, 0, 1, false, damaged, Phase.HANDSHAKE, List.of(0));
+  }
+}
