@@ -5,6 +5,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.gateway.Credential;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.node.ledger.LedgerRole;
+import com.rivanne.node.matching.MatchingRole;
 import com.rivanne.node.status.ReplicaStatusSource;
 import com.rivanne.node.status.StatusService;
 import com.rivanne.node.status.StatusSource;
@@ -41,13 +42,17 @@ public final class Node {
         status,
         loopIndex ->
             switch (node.role()) {
+              case MATCHING -> {
+                var role = new MatchingRole(host, loopIndex, cluster, node, settings.matching());
+                var replicas = new ReplicaHost(host, loopIndex, recovered, role);
+                yield new ReplicaStatusSource(replicas, role::getOpenEpoch);
+              }
               case LEDGER -> {
                 var role = new LedgerRole(host, loopIndex, cluster, node, settings.ledger());
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(replicas, _ -> role.getSettledEpoch());
               }
-              case MATCHING, GATEWAY ->
-                  throw new IllegalArgumentException(node.name() + " has no replicas");
+              case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });
   }
 

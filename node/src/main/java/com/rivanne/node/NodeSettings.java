@@ -1,21 +1,29 @@
 package com.rivanne.node;
 
 import com.rivanne.gateway.GatewayLimits;
+import com.rivanne.node.matching.MatchingConfig;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.storage.wal.WalConfig;
 
 /** The sizes and limits of every part of a node. */
 public record NodeSettings(
-    ReplicationConfig replication, LedgerConfig ledger, GatewayLimits gateway) {
-
+    ReplicationConfig replication,
+    MatchingConfig matching,
+    LedgerConfig ledger,
+    GatewayLimits gateway) {
   public static final NodeSettings DEFAULT =
-      new NodeSettings(ReplicationConfig.DEFAULT, LedgerConfig.DEFAULT, GatewayLimits.DEFAULT);
+      new NodeSettings(
+          ReplicationConfig.DEFAULT,
+          MatchingConfig.DEFAULT,
+          LedgerConfig.DEFAULT,
+          GatewayLimits.DEFAULT);
 
   /** Makes snapshots, file rollovers and full queues frequent, for simulations. */
   public static final NodeSettings SMALL =
       new NodeSettings(
           new ReplicationConfig(new WalConfig(16 << 10, 128 << 10), 4096, 1024, 64 << 10, false),
+          MatchingConfig.SMALL,
           LedgerConfig.SMALL,
           GatewayLimits.SMALL);
 }
