@@ -1,5 +1,6 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.load.LoadCommand;
 import com.rivanne.cli.local.DownCommand;
 import com.rivanne.cli.local.FormatCommand;
 import com.rivanne.cli.local.InitCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       TrustCommand.class,
       CredentialCommand.class,
+      LoadCommand.class,
     })
 public final class Main {
   @Mixin ClusterOption cluster = new ClusterOption();

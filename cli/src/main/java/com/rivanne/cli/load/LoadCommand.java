@@ -1,0 +1,163 @@
+package com.rivanne.cli.load;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.output.FormatOption;
+import com.rivanne.cli.output.JsonOutput;
+import com.rivanne.cli.output.OutputFormat;
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.client.ClientCredential;
+import com.rivanne.load.LoadOptions;
+import com.rivanne.load.LoadReport;
+import com.rivanne.load.workload.InvalidWorkloadException;
+import com.rivanne.load.workload.Settings;
+import com.rivanne.load.workload.Workload;
+import com.rivanne.load.workload.WorkloadLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code load} command. */
+@Command(
+    name = "load",
+    description = "Run a workload against the cluster, and measure and verify the answers.")
+public final class LoadCommand extends ClusterCommand {
+  @Parameters(paramLabel = "WORKLOAD", description = "open, quoting, news, normal or a TOML file.")
+  String workloadName = "";
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Requests per second in the burst (default: the workload's).")
+  @Nullable Double rate;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Seed of the traffic (default: a new one).")
+  long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description =
+          "Length of the burst; the other phases scale with it (default: the workload's).")
+  @Nullable Double durationS;
+
+  @Option(
+      names = "--resting-orders",
+      paramLabel = "N",
+      description = "Orders that fill the books before the first phase (default: the workload's).")
+  @Nullable Integer restingOrders;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Connections to gateways (default: ${DEFAULT-VALUE}).")
+  int connectionCount = LoadOptions.DEFAULT.connectionCount();
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Event loops (default: by rate, at most a quarter of the cores).")
+  @Nullable Integer threadCount;
+
+  @Option(
+      names = "--send-interval",
+      paramLabel = "MICROSECONDS",
+      description =
+          "How often due requests are sent; the wait counts as latency (default: ${DEFAULT-VALUE}).")
+  int sendIntervalUs = (int) TimeUnit.MICROSECONDS.convert(LoadOptions.DEFAULT.sendInterval());
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description =
+          "How long to wait for the cluster before and after the phases (default: ${DEFAULT-VALUE}).")
+  int timeoutS = (int) LoadOptions.DEFAULT.timeout().toSeconds();
+
+  @Mixin FormatOption format = new FormatOption(OutputFormat.JSON);
+
+  @Override
+  public Integer call() {
+    Workload workload;
+    LoadOptions options;
+    int loopCount;
+    try {
+      workload = loadWorkload();
+      Duration sendInterval = Duration.of(sendIntervalUs, ChronoUnit.MICROS);
+      options = new LoadOptions(seed, connectionCount, sendInterval, Duration.ofSeconds(timeoutS));
+      loopCount = threadCount == null ? LoadRunner.chooseThreadCount(workload) : threadCount;
+      Settings.checkRange("--threads", loopCount, 1, 256);
+    } catch (InvalidWorkloadException | IllegalArgumentException exception) {
+      throw new InputException(String.valueOf(exception.getMessage()), exception);
+    }
+    LoadRunner runner = new LoadRunner(loadCredential(), loopCount);
+    getErr()
+        .println("Running " + workloadName + " with --seed " + seed + " --threads " + loopCount);
+    LoadReport report =
+        runner.runWorkload(workload, options, progress -> getErr().println(progress.formatLine()));
+
+    printReport(report);
+    report.violations().forEach(violation -> getErr().println("verification failed: " + violation));
+    if (!report.scheduleCompleted()) {
+      getErr().println("the rate was too high: requests were still unsent at the timeout");
+    }
+    return report.verified() && report.scheduleCompleted() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+  }
+
+  private Workload loadWorkload() {
+    Workload workload = WorkloadLoader.loadWorkload(workloadName);
+    if (rate != null) {
+      workload = workload.withRate(rate);
+    }
+    if (restingOrders != null) {
+      workload = workload.withRestingOrders(restingOrders);
+    }
+    if (durationS != null) {
+      Settings.checkRange("--duration", durationS, 0.001, 86_400);
+      workload = workload.withBurstDuration(durationS);
+    }
+    return workload;
+  }
+
+  private ClientCredential loadCredential() {
+    Path file = getClusterDirectory().requireCluster().getOperatorCredentialFile();
+    try {
+      return ClientCredential.load(file);
+    } catch (IOException exception) {
+      throw new InputException("cannot read " + file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private void printReport(LoadReport report) {
+    if (format.getFormat() == OutputFormat.JSON) {
+      JsonOutput.printDocument(getOut(), report);
+      return;
+    }
+    List<Map<String, Object>> rows =
+        JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build()
+            .convertValue(report.phases(), new TypeReference<List<Map<String, Object>>>() {});
+    rows.forEach(row -> row.put("verified", report.verified()));
+    String[] columnNames = rows.getFirst().keySet().toArray(String[]::new);
+    try (RowWriter writer = format.getFormat().openRowWriter(getOut(), columnNames)) {
+      rows.forEach(row -> writer.writeRow(row.values().toArray()));
+    }
+  }
+}

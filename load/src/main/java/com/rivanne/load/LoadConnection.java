@@ -1,0 +1,131 @@
+package com.rivanne.load;
+
+import com.rivanne.client.ClientSession;
+import com.rivanne.client.ReportCursor;
+import com.rivanne.client.SessionListener;
+import com.rivanne.load.traffic.TrackedRequest;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.SessionError;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/** One client session, which sends for a set of firms and receives their fills and nets. */
+final class LoadConnection implements SessionListener {
+  private final WorkerContext context;
+  private final FirmSet firms;
+  private final UnsettledFills unsettledFills = new UnsettledFills();
+  private final long[] openEpochByShard;
+  private final ClientSession session;
+  private boolean hasLoggedOn;
+  private boolean isSubscribed;
+  private long settledEpoch;
+
+  LoadConnection(
+      WorkerContext context,
+      FirmSet firms,
+      int shardCount,
+      Function<SessionListener, ClientSession> sessionFactory) {
+    this.context = context;
+    this.firms = firms;
+    openEpochByShard = new long[shardCount];
+    session = sessionFactory.apply(this);
+  }
+
+  ClientSession getSession() {
+    return session;
+  }
+
+  boolean isSubscribed() {
+    return isSubscribed;
+  }
+
+  /** Returns the highest epoch that is known to have been opened. */
+  long getHighestOpenEpoch() {
+    return Math.max(settledEpoch + 1, Arrays.stream(openEpochByShard).max().orElseThrow());
+  }
+
+  /** Returns the epoch through which all fills and nets have arrived. */
+  long getCompleteEpoch() {
+    return Math.min(settledEpoch, Arrays.stream(openEpochByShard).min().orElseThrow() - 1);
+  }
+
+  void submitRequest(OrderRequest request, long correlationId) {
+    Reason refusal = session.submitRequest(request, correlationId);
+    if (refusal != null) {
+      context.violations().addViolation("the client refused " + request + ": " + refusal);
+    }
+  }
+
+  @Override
+  public void onLogon(LogonAccepted logon) {
+    if (!hasLoggedOn) {
+      hasLoggedOn = true;
+      int topicMask = ReportTopic.FILLS.getMask() | ReportTopic.NETS.getMask();
+      session.subscribe(firms, topicMask, ReportCursor.NOW);
+    }
+  }
+
+  @Override
+  public void onSubscribed() {
+    isSubscribed = true;
+  }
+
+  @Override
+  public void onFailure(SessionError error) {
+    context.violations().addViolation("a gateway ended a session: " + error.message());
+  }
+
+  @Override
+  public void onResult(long correlationId, OrderRequest message, Reason reason, long orderId) {
+    // A closing session abandons its requests, which must stay counted as pending.
+    if (session.isClosed()) {
+      return;
+    }
+    TrackedRequest request = context.tracker().getRequest(correlationId);
+    if (context.tracker().recordResult(request, reason, orderId)) {
+      context.measurements().recordResult(request, reason, context.loop().getTimeNs());
+    }
+  }
+
+  @Override
+  public void onRetry(long correlationId, Reason reason) {
+    context.measurements().recordFailedAttempt(context.tracker().getRequest(correlationId), reason);
+  }
+
+  @Override
+  public void onReport(ExecutionReport fill) {
+    onProgress(OrderIds.getShard(fill.getOrderId()), fill.getEpoch());
+    context.verifier().addFill(fill);
+    TrackedRequest order = context.tracker().recordFill(fill);
+    if (order != null && fill.isAggressor()) {
+      context.measurements().recordFill(order, fill.getEpoch() - settledEpoch);
+      unsettledFills.addFill(fill.getEpoch(), order);
+      if (fill.getEpoch() <= settledEpoch) {
+        onEpochSettled(settledEpoch);
+      }
+    }
+  }
+
+  @Override
+  public void onProgress(int shard, long openEpoch) {
+    openEpochByShard[shard] = Math.max(openEpochByShard[shard], openEpoch);
+  }
+
+  @Override
+  public void onNet(NetChange net) {
+    context.verifier().addNet(net);
+  }
+
+  @Override
+  public void onEpochSettled(long epoch) {
+    settledEpoch = epoch;
+    unsettledFills.settleFills(epoch, context.loop().getTimeNs(), context.measurements());
+  }
+}

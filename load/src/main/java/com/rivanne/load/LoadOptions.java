@@ -1,0 +1,31 @@
+package com.rivanne.load;
+
+import static com.rivanne.load.workload.Settings.checkRange;
+
+import java.time.Duration;
+
+/**
+ * How a workload is sent.
+ *
+ * @param connectionCount connections to gateways; at most one for each firm is opened
+ * @param sendInterval how often an event loop sends its due requests; the wait counts as latency
+ * @param timeout how long the run waits for the cluster before and after the phases
+ */
+public record LoadOptions(long seed, int connectionCount, Duration sendInterval, Duration timeout) {
+  public static final LoadOptions DEFAULT =
+      new LoadOptions(0, 256, Duration.ofNanos(500_000), Duration.ofMinutes(1));
+
+  public LoadOptions {
+    checkRange("the number of connections", connectionCount, 1, 1_000_000);
+    checkRange("the send interval in microseconds", sendInterval.toNanos() / 1e3, 1, 100_000);
+    checkRange("the timeout in seconds", timeout.toMillis() / 1e3, 1, 86_400);
+  }
+
+  public LoadOptions withSeed(long newSeed) {
+    return new LoadOptions(newSeed, connectionCount, sendInterval, timeout);
+  }
+
+  public LoadOptions withConnectionCount(int count) {
+    return new LoadOptions(seed, count, sendInterval, timeout);
+  }
+}

@@ -1,0 +1,139 @@
+package com.rivanne.load;
+
+import com.rivanne.client.SessionGroup;
+import com.rivanne.load.traffic.ReportPositions;
+import com.rivanne.load.traffic.RequestGenerator;
+import com.rivanne.load.traffic.RequestTracker;
+import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.load.verification.EpochVerifier;
+import com.rivanne.load.verification.Violations;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One event loop's part of a run: its own firms, connections, schedule and checks. */
+final class LoadWorker implements ReportPositions {
+  // Limits the work of one tick, so that an overdue schedule cannot starve the reading of answers.
+  private static final int MIN_REQUESTS_PER_TICK = 2048;
+  private static final long MIN_NS_PER_REQUEST = 125;
+
+  private final WorkerContext context;
+  private final TrafficPlan plan;
+  private final List<FirmSet> firmsByConnection;
+  private final RequestGenerator generator;
+  private final List<LoadConnection> connections = new ArrayList<>();
+  private final LoadConnection[] connectionByFirm;
+  private final long sendIntervalNs;
+  private final int maxRequestsPerTick;
+  private int maxPendingCount;
+
+  /** Callable on any thread, as is {@link #getLoop}. All other methods belong to {@code loop}. */
+  LoadWorker(
+      EventLoop loop,
+      TrafficPlan plan,
+      List<FirmSet> firmsByConnection,
+      long sendIntervalNs,
+      SplittableRandom random) {
+    this.plan = plan;
+    this.firmsByConnection = firmsByConnection;
+    this.sendIntervalNs = sendIntervalNs;
+    maxRequestsPerTick = (int) Math.max(MIN_REQUESTS_PER_TICK, sendIntervalNs / MIN_NS_PER_REQUEST);
+    FirmSet firms =
+        FirmSet.of(firmsByConnection.stream().flatMapToInt(FirmSet::streamFirms).toArray());
+    Violations violations = new Violations();
+    RequestTracker tracker = new RequestTracker(plan, firms, violations);
+    EpochVerifier verifier = new EpochVerifier(plan.getReferenceData());
+    context = new WorkerContext(loop, tracker, verifier, new Measurements(plan), violations);
+    connectionByFirm = new LoadConnection[plan.getHighestFirm() + 1];
+    generator = new RequestGenerator(plan, firms, tracker, random, this::submitRequest);
+  }
+
+  EventLoop getLoop() {
+    return context.loop();
+  }
+
+  void openConnections(ClusterAccess cluster) {
+    SessionGroup group = new SessionGroup(context.loop());
+    int shardCount = plan.getReferenceData().getShardCount();
+    for (FirmSet firms : firmsByConnection) {
+      LoadConnection connection =
+          new LoadConnection(
+              context, firms, shardCount, listener -> cluster.openSession(group, listener));
+      connections.add(connection);
+      firms.streamFirms().forEach(firm -> connectionByFirm[firm] = connection);
+    }
+  }
+
+  void setFirstEpoch(long epoch) {
+    context.verifier().setFirstEpoch(epoch);
+    context.tracker().setFirstEpoch(epoch);
+  }
+
+  void setLastEpoch(long epoch) {
+    context.verifier().setLastEpoch(epoch);
+  }
+
+  /** Sends these phases, and postpones due requests while {@code maxPending} have no result. */
+  void startPhases(int startIndex, int endIndex, long startNs, int maxPending) {
+    maxPendingCount = maxPending;
+    context.measurements().startPhases(startIndex, endIndex, startNs);
+    generator.startPhases(startIndex, endIndex, startNs);
+    runTick();
+  }
+
+  void stopPhases() {
+    generator.stopPhases();
+  }
+
+  WorkerStatus takeStatus() {
+    // Visiting every shard of every connection would delay requests, so only an idle worker does.
+    boolean isSending = generator.isRunning();
+    List<LoadConnection> visited = isSending ? List.of() : connections;
+    return new WorkerStatus(
+        visited.stream().allMatch(LoadConnection::isSubscribed),
+        isSending,
+        !isSending && context.tracker().haveReportsCaughtUp(this),
+        visited.stream().mapToLong(LoadConnection::getHighestOpenEpoch).max().orElse(0),
+        visited.stream().mapToLong(LoadConnection::getCompleteEpoch).min().orElse(0),
+        context.tracker().getPendingCount(),
+        context.measurements().getClockPhaseIndex(),
+        context.measurements().takeInterval());
+  }
+
+  /** Closes the connections and returns the worker's state, which no longer changes. Idempotent. */
+  WorkerContext closeConnections() {
+    generator.stopPhases();
+    connections.forEach(connection -> connection.getSession().close());
+    return context;
+  }
+
+  @Override
+  public boolean hasReceivedThrough(int shard, long reportSequence) {
+    for (LoadConnection connection : connections) {
+      if (!connection.isSubscribed()
+          || connection.getSession().getReportSequence(shard) < reportSequence) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void runTick() {
+    long nowNs = context.loop().getTimeNs();
+    int freeCount = maxPendingCount - context.tracker().getPendingCount();
+    generator.sendDueRequests(nowNs, Math.min(maxRequestsPerTick, freeCount));
+    context.tracker().removeEndedOrders(this, nowNs, maxRequestsPerTick);
+    context.measurements().advanceClock(nowNs);
+    if (generator.isRunning()) {
+      long delayNs = Math.max(1, nowNs + sendIntervalNs - context.loop().getTimeNs());
+      context.loop().schedule(delayNs, this::runTick);
+    }
+  }
+
+  private void submitRequest(OrderRequest request, long correlationId) {
+    connectionByFirm[request.getFirm()].submitRequest(request, correlationId);
+  }
+}

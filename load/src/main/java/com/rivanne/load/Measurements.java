@@ -1,0 +1,94 @@
+package com.rivanne.load;
+
+import com.rivanne.load.traffic.TrackedRequest;
+import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.util.Arrays;
+
+/** The latencies and counts of one event loop, which owns them. */
+final class Measurements {
+  private final TrafficPlan plan;
+  private final PhaseStatistics[] phases;
+  private LatencyHistogram intervalAckLatency = new LatencyHistogram();
+  private long intervalLagEpochs;
+  // The phase that the clock is in, which is ahead of the generator's under overload.
+  private int clockPhaseIndex;
+  private int endPhaseIndex;
+  private long clockPhaseEndNs;
+
+  Measurements(TrafficPlan plan) {
+    this.plan = plan;
+    phases = new PhaseStatistics[plan.getPhases().size()];
+    Arrays.setAll(phases, _ -> new PhaseStatistics(plan.getReferenceData().getShardCount()));
+  }
+
+  PhaseStatistics getPhase(int phaseIndex) {
+    return phases[phaseIndex];
+  }
+
+  int getClockPhaseIndex() {
+    return Math.min(clockPhaseIndex, phases.length - 1);
+  }
+
+  void startPhases(int startIndex, int endIndex, long startNs) {
+    clockPhaseIndex = startIndex;
+    endPhaseIndex = endIndex;
+    clockPhaseEndNs = startNs + getClockPhaseDurationNs();
+  }
+
+  void advanceClock(long nowNs) {
+    while (clockPhaseIndex < endPhaseIndex && nowNs - clockPhaseEndNs >= 0) {
+      clockPhaseIndex++;
+      clockPhaseEndNs += getClockPhaseDurationNs();
+    }
+  }
+
+  void recordResult(TrackedRequest request, Reason reason, long nowNs) {
+    PhaseStatistics phase = phases[request.getPhaseIndex()];
+    int shard = plan.getReferenceData().getShard(request.getInstrumentId());
+    long latencyNs = nowNs - request.getScheduledNs();
+    phase.ackLatencyByShard[shard].recordLatency(latencyNs);
+    intervalAckLatency.recordLatency(latencyNs);
+    if (reason != Reason.NONE) {
+      phase.rejectedCount++;
+    }
+    advanceClock(nowNs);
+    if (clockPhaseIndex < endPhaseIndex) {
+      phases[clockPhaseIndex].arrivedResultCount++;
+    }
+  }
+
+  void recordFailedAttempt(TrackedRequest request, Reason reason) {
+    PhaseStatistics phase = phases[request.getPhaseIndex()];
+    if (reason.getStatus() == ResultStatus.UNKNOWN) {
+      phase.unknownCount += request.markUnknown() ? 1 : 0;
+    } else {
+      phase.refusedCount += request.markRefused() ? 1 : 0;
+    }
+  }
+
+  void recordFill(TrackedRequest aggressor, long lagEpochs) {
+    PhaseStatistics phase = phases[aggressor.getPhaseIndex()];
+    phase.fillCount++;
+    phase.maxLagEpochs = Math.max(phase.maxLagEpochs, lagEpochs);
+    intervalLagEpochs = Math.max(intervalLagEpochs, lagEpochs);
+  }
+
+  /** Returns the measurements since the previous call. */
+  Interval takeInterval() {
+    long retriedCount =
+        Arrays.stream(phases).mapToLong(phase -> phase.refusedCount + phase.unknownCount).sum();
+    Interval interval = new Interval(intervalAckLatency, intervalLagEpochs, retriedCount);
+    intervalAckLatency = new LatencyHistogram();
+    intervalLagEpochs = 0;
+    return interval;
+  }
+
+  private long getClockPhaseDurationNs() {
+    return plan.getPhases().get(getClockPhaseIndex()).getPhase().getDurationNs();
+  }
+
+  /** {@code retriedCount} is cumulative. */
+  record Interval(LatencyHistogram ackLatency, long lagEpochs, long retriedCount) {}
+}

@@ -1,0 +1,20 @@
+package com.rivanne.load;
+
+/** The figures of one phase. docs/load.md defines each. */
+public record PhaseReport(
+    String phase,
+    double durationS,
+    long offeredRate,
+    long achievedRate,
+    long requestCount,
+    double fillsPerRequest,
+    long rejectedCount,
+    long refusedCount,
+    long unknownCount,
+    double ackP50Ms,
+    double ackP99Ms,
+    double ackP999Ms,
+    double ackMaxMs,
+    double worstShardAckP99Ms,
+    double settleP99Ms,
+    long maxLagEpochs) {}

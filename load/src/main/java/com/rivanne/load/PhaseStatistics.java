@@ -1,0 +1,67 @@
+package com.rivanne.load;
+
+import com.rivanne.load.traffic.PhasePlan;
+import java.util.Arrays;
+
+/** One event loop's measurements of the requests that were scheduled in one phase. */
+final class PhaseStatistics {
+  final LatencyHistogram[] ackLatencyByShard;
+  final LatencyHistogram settleLatency = new LatencyHistogram();
+  // Results that arrived during the phase, whichever phase scheduled their requests.
+  long arrivedResultCount;
+  long fillCount;
+  long rejectedCount;
+  long refusedCount;
+  long unknownCount;
+  long maxLagEpochs;
+
+  PhaseStatistics(int shardCount) {
+    ackLatencyByShard = new LatencyHistogram[shardCount];
+    Arrays.setAll(ackLatencyByShard, _ -> new LatencyHistogram());
+  }
+
+  void mergeFrom(PhaseStatistics other) {
+    for (int shard = 0; shard < ackLatencyByShard.length; shard++) {
+      ackLatencyByShard[shard].mergeFrom(other.ackLatencyByShard[shard]);
+    }
+    settleLatency.mergeFrom(other.settleLatency);
+    arrivedResultCount += other.arrivedResultCount;
+    fillCount += other.fillCount;
+    rejectedCount += other.rejectedCount;
+    refusedCount += other.refusedCount;
+    unknownCount += other.unknownCount;
+    maxLagEpochs = Math.max(maxLagEpochs, other.maxLagEpochs);
+  }
+
+  PhaseReport createReport(PhasePlan plan) {
+    LatencyHistogram ackLatency = new LatencyHistogram();
+    double worstShardP99Ms = 0;
+    for (LatencyHistogram shardLatency : ackLatencyByShard) {
+      ackLatency.mergeFrom(shardLatency);
+      worstShardP99Ms = Math.max(worstShardP99Ms, shardLatency.getPercentileMs(99));
+    }
+    double durationS = plan.getPhase().durationS();
+    return new PhaseReport(
+        plan.getPhase().name(),
+        roundRatio(durationS, 1),
+        Math.round(plan.getRate()),
+        Math.round(roundRatio((double) arrivedResultCount, durationS)),
+        ackLatency.getCount(),
+        roundRatio((double) fillCount, (double) ackLatency.getCount()),
+        rejectedCount,
+        refusedCount,
+        unknownCount,
+        ackLatency.getPercentileMs(50),
+        ackLatency.getPercentileMs(99),
+        ackLatency.getPercentileMs(99.9),
+        ackLatency.getPercentileMs(100),
+        worstShardP99Ms,
+        settleLatency.getPercentileMs(99),
+        maxLagEpochs);
+  }
+
+  /** Rounds to four decimals; returns 0 if {@code divisor} is 0. */
+  private static double roundRatio(double dividend, double divisor) {
+    return divisor == 0 ? 0 : Math.round(dividend / divisor * 1e4) / 1e4;
+  }
+}

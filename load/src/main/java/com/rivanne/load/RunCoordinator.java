@@ -1,0 +1,184 @@
+package com.rivanne.load;
+
+import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.transport.EventLoop;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Polls the workers and moves them through the stages of a run. Owned by the first worker's loop.
+ */
+final class RunCoordinator {
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  // Exceeds the age of a polled epoch, so that every worker learns a bound before it is reached.
+  private static final int EPOCH_MARGIN = 3;
+  // Filling is not measured, so a small window adapts it to a slow cluster.
+  private static final int MAX_PENDING_WHILE_FILLING = 4096;
+  private static final int MAX_PENDING = 4_000_000;
+
+  private final List<LoadWorker> workers;
+  private final TrafficPlan plan;
+  private final LoadOptions options;
+  private final EventLoop loop;
+  private final ProgressReporter progress;
+  private final ReportAssembler report;
+  private final CompletableFuture<LoadReport> result = new CompletableFuture<>();
+  private Stage stage = Stage.CONNECTING;
+  private long deadlineNs;
+  private long awaitedEpoch;
+
+  private enum Stage {
+    CONNECTING("every connection to subscribe"),
+    ALIGNING("epochs to settle"),
+    FILLING("the books to be filled"),
+    SENDING("all scheduled requests to be sent"),
+    DRAINING("every request's final result and fills"),
+    SETTLING("the last epochs to settle");
+
+    private final String awaitedCondition;
+
+    Stage(String awaitedCondition) {
+      this.awaitedCondition = awaitedCondition;
+    }
+  }
+
+  RunCoordinator(
+      List<LoadWorker> workers,
+      TrafficPlan plan,
+      LoadOptions options,
+      Consumer<LoadProgress> progressListener) {
+    this.workers = workers;
+    this.plan = plan;
+    this.options = options;
+    loop = workers.getFirst().getLoop();
+    progress = new ProgressReporter(progressListener, loop.getTimeNs());
+    report = new ReportAssembler(plan, options.seed());
+  }
+
+  CompletableFuture<LoadReport> start() {
+    enterStage(Stage.CONNECTING);
+    pollWorkers();
+    return result;
+  }
+
+  private void pollWorkers() {
+    queryWorkers(LoadWorker::takeStatus, this::onStatuses);
+  }
+
+  private void onStatuses(List<WorkerStatus> statuses) {
+    String activity =
+        stage == Stage.SENDING
+            ? plan.getPhases().get(statuses.getFirst().phaseIndex()).getPhase().name()
+            : stage.name().toLowerCase(Locale.ROOT);
+    progress.addStatuses(statuses, activity, loop.getTimeNs());
+    boolean shouldContinue =
+        statuses.stream().allMatch(this::hasCompletedStage)
+            ? advanceStage(statuses)
+            : loop.getTimeNs() - deadlineNs < 0 || handleTimeout();
+    if (shouldContinue) {
+      loop.schedule(POLL_INTERVAL_NS, this::pollWorkers);
+    } else {
+      queryWorkers(
+          LoadWorker::closeConnections, states -> result.complete(report.createReport(states)));
+    }
+  }
+
+  private boolean hasCompletedStage(WorkerStatus status) {
+    return switch (stage) {
+      case CONNECTING -> status.isSubscribed();
+      case ALIGNING, SETTLING -> status.completeEpoch() >= awaitedEpoch;
+      case FILLING, DRAINING -> status.isDrained();
+      case SENDING -> !status.isSending();
+    };
+  }
+
+  /** Returns whether the run continues. */
+  private boolean advanceStage(List<WorkerStatus> statuses) {
+    long futureEpoch =
+        statuses.stream().mapToLong(WorkerStatus::highestOpenEpoch).max().orElseThrow()
+            + EPOCH_MARGIN;
+    switch (stage) {
+      case CONNECTING -> {
+        awaitedEpoch = futureEpoch - 1;
+        runOnWorkers(worker -> worker.setFirstEpoch(futureEpoch));
+        enterStage(Stage.ALIGNING);
+      }
+      case ALIGNING -> startPhases(Stage.FILLING, 0, 1, MAX_PENDING_WHILE_FILLING);
+      case FILLING -> startPhases(Stage.SENDING, 1, plan.getPhases().size(), MAX_PENDING);
+      case SENDING -> enterStage(Stage.DRAINING);
+      case DRAINING -> {
+        awaitedEpoch = futureEpoch;
+        runOnWorkers(worker -> worker.setLastEpoch(futureEpoch));
+        enterStage(Stage.SETTLING);
+      }
+      case SETTLING -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the run continues. */
+  private boolean handleTimeout() {
+    String message =
+        "timed out after "
+            + options.timeout().toSeconds()
+            + " s waiting for "
+            + stage.awaitedCondition;
+    switch (stage) {
+      case CONNECTING, ALIGNING, FILLING -> throw new LoadException(message);
+      case SENDING -> {
+        report.markScheduleIncomplete();
+        runOnWorkers(LoadWorker::stopPhases);
+        enterStage(Stage.DRAINING);
+        return true;
+      }
+      case DRAINING, SETTLING -> report.addViolation(message);
+    }
+    return false;
+  }
+
+  private void startPhases(Stage newStage, int startIndex, int endIndex, int maxPending) {
+    long startNs = loop.getTimeNs();
+    int workerMaxPending = Math.ceilDiv(maxPending, workers.size());
+    runOnWorkers(worker -> worker.startPhases(startIndex, endIndex, startNs, workerMaxPending));
+    enterStage(newStage);
+    for (int index = startIndex; index < endIndex; index++) {
+      deadlineNs += plan.getPhases().get(index).getPhase().getDurationNs();
+    }
+  }
+
+  private void enterStage(Stage newStage) {
+    stage = newStage;
+    deadlineNs = loop.getTimeNs() + options.timeout().toNanos();
+  }
+
+  private void runOnWorkers(Consumer<LoadWorker> action) {
+    workers.forEach(worker -> worker.getLoop().execute(() -> action.accept(worker)));
+  }
+
+  /** Runs {@code query} on each worker's loop. An exception from it or the handler ends the run. */
+  private <T> void queryWorkers(Function<LoadWorker, T> query, Consumer<List<T>> handler) {
+    List<CompletableFuture<T>> answers =
+        workers.stream()
+            .map(
+                worker ->
+                    CompletableFuture.supplyAsync(() -> query.apply(worker), worker.getLoop()))
+            .toList();
+    var _ =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+            .thenRunAsync(
+                () -> handler.accept(answers.stream().map(CompletableFuture::join).toList()), loop)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    runOnWorkers(LoadWorker::closeConnections);
+                    result.completeExceptionally(failure);
+                  }
+                });
+  }
+}

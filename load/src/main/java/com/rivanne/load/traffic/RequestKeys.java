@@ -1,0 +1,136 @@
+package com.rivanne.load.traffic;
+
+import com.rivanne.load.workload.Flow.IdScheme;
+import com.rivanne.protocol.ClientOrderId;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/**
+ * Issues request keys, and converts them to and from client order IDs. Owned by one event loop.
+ *
+ * <p>A key packs an ID scheme (3 bits), a firm (20) and the firm's counter (40). Every scheme is
+ * invertible, so a fill can be attributed to this run without a table of all its IDs.
+ */
+final class RequestKeys {
+  static final long NONE = 0;
+
+  private static final IdScheme[] SCHEMES = IdScheme.values();
+  private static final int FIRM_SHIFT = 40;
+  private static final int SCHEME_SHIFT = 60;
+  private static final int MAX_FIRM = (1 << (SCHEME_SHIFT - FIRM_SHIFT)) - 1;
+  private static final long COUNTER_MASK = (1L << FIRM_SHIFT) - 1;
+  // More than a firm can send in an epoch, so that IDs keep rising from one run to the next.
+  private static final long IDS_PER_EPOCH = 1_000_000;
+  private static final long TIMESTAMP_ORIGIN_NS = 1_800_000_000_000_000_000L;
+  private static final long TIMESTAMP_STEP_NS = 1000;
+  private static final long SCRAMBLE_FACTOR = 0x5851_F42D_4C95_7F2DL;
+  private static final long UNSCRAMBLE_FACTOR =
+      BigInteger.valueOf(SCRAMBLE_FACTOR).modInverse(BigInteger.TWO.pow(63)).longValueExact();
+  private static final HexFormat HEX = HexFormat.of();
+  private static final int HEX_DIGIT_COUNT = 16;
+
+  private final long[] lastCounterByFirm;
+  private final byte[] prefixedId = "ORD-0000000000000000".getBytes(StandardCharsets.US_ASCII);
+  private final byte[] textId = new byte[2 * HEX_DIGIT_COUNT];
+
+  private long baseSerial;
+
+  RequestKeys(int highestFirm) {
+    if (highestFirm > MAX_FIRM) {
+      throw new IllegalArgumentException("highestFirm " + highestFirm + " exceeds " + MAX_FIRM);
+    }
+
+    lastCounterByFirm = new long[highestFirm + 1];
+  }
+
+  void setFirstEpoch(long epoch) {
+    baseSerial = epoch * IDS_PER_EPOCH;
+  }
+
+  static int getFirm(long key) {
+    return (int) (key >>> FIRM_SHIFT) & MAX_FIRM;
+  }
+
+  /** Returns a new key for a request that is sent {@code elapsedNs} into the run. */
+  long issueKey(int firm, IdScheme scheme, long elapsedNs) {
+    long minCounter = scheme == IdScheme.TIMESTAMP ? elapsedNs / TIMESTAMP_STEP_NS : 0;
+    lastCounterByFirm[firm] = Math.max(lastCounterByFirm[firm] + 1, minCounter);
+    return packKey(scheme, firm, lastCounterByFirm[firm]);
+  }
+
+  void formatId(long key, ClientOrderId id) {
+    long serial = baseSerial + (key & COUNTER_MASK);
+    switch (SCHEMES[(int) (key >>> SCHEME_SHIFT)]) {
+      case SEQUENTIAL -> id.setNumber(serial);
+      case RANDOM -> id.setNumber(scrambleSerial(serial, getFirm(key)));
+      case TIMESTAMP -> id.setNumber(TIMESTAMP_ORIGIN_NS + serial * TIMESTAMP_STEP_NS);
+      case PREFIXED -> {
+        writeHexDigits(serial, prefixedId, prefixedId.length - HEX_DIGIT_COUNT);
+        id.setText(prefixedId, 0, prefixedId.length);
+      }
+      case TEXT -> {
+        writeHexDigits(ClientOrderId.hashNumber(key), textId, 0);
+        writeHexDigits(scrambleSerial(serial, getFirm(key)), textId, HEX_DIGIT_COUNT);
+        id.setText(textId, 0, textId.length);
+      }
+    }
+  }
+
+  /** Returns the key of {@code id}, or {@link #NONE} if this run has not issued it. */
+  long parseId(int firm, ClientOrderId id) {
+    if (!id.isNumber()) {
+      if (id.getTextLength() == prefixedId.length) {
+        return findIssuedKey(IdScheme.PREFIXED, firm, parseHexSuffix(id));
+      }
+      return id.getTextLength() == textId.length
+          ? findIssuedKey(IdScheme.TEXT, firm, unscrambleSerial(parseHexSuffix(id), firm))
+          : NONE;
+    }
+    long number = id.getNumber();
+    long key = findIssuedKey(IdScheme.SEQUENTIAL, firm, number);
+    if (key == NONE) {
+      key = findIssuedKey(IdScheme.RANDOM, firm, unscrambleSerial(number, firm));
+    }
+    if (key == NONE && number % TIMESTAMP_STEP_NS == 0) {
+      long serial = (number - TIMESTAMP_ORIGIN_NS) / TIMESTAMP_STEP_NS;
+      key = findIssuedKey(IdScheme.TIMESTAMP, firm, serial);
+    }
+    return key;
+  }
+
+  private long findIssuedKey(IdScheme scheme, int firm, long serial) {
+    long counter = serial - baseSerial;
+    return counter > 0 && counter <= lastCounterByFirm[firm]
+        ? packKey(scheme, firm, counter)
+        : NONE;
+  }
+
+  private static long packKey(IdScheme scheme, int firm, long counter) {
+    return ((long) scheme.ordinal() << SCHEME_SHIFT) | ((long) firm << FIRM_SHIFT) | counter;
+  }
+
+  /** A bijection on 63-bit values that differs between firms. */
+  private static long scrambleSerial(long serial, int firm) {
+    return ((serial * SCRAMBLE_FACTOR) ^ ClientOrderId.hashNumber(firm)) & Long.MAX_VALUE;
+  }
+
+  private static long unscrambleSerial(long scrambled, int firm) {
+    return ((scrambled ^ ClientOrderId.hashNumber(firm)) * UNSCRAMBLE_FACTOR) & Long.MAX_VALUE;
+  }
+
+  private static void writeHexDigits(long value, byte[] target, int offset) {
+    for (int index = 0; index < HEX_DIGIT_COUNT; index++) {
+      target[offset + index] =
+          (byte) HEX.toLowHexDigit((int) Long.rotateLeft(value, 4 * index + 4));
+    }
+  }
+
+  private static long parseHexSuffix(ClientOrderId id) {
+    long value = 0;
+    for (int index = id.getTextLength() - HEX_DIGIT_COUNT; index < id.getTextLength(); index++) {
+      value = (value << 4) | Character.digit(id.getTextBytes()[index], 16);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,58 @@
+package com.rivanne.load.traffic;
+
+import com.rivanne.load.workload.Flow.Retries;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Repeats requests as a flow's {@link Retries} prescribe. Owned by one event loop. */
+final class RetryInjector {
+  private static final int ANY_AGE_SAMPLE_SIZE = 65_536;
+
+  private final SplittableRandom random;
+  private final Consumer<TrackedRequest> sender;
+  private final RequestSample anyAgeRequests;
+  private final RequestSample recentRequests;
+  private long lastStormNs;
+
+  RetryInjector(
+      List<PhaseSampler> phases,
+      RequestTracker tracker,
+      SplittableRandom random,
+      Consumer<TrackedRequest> sender) {
+    this.random = random;
+    this.sender = sender;
+    boolean retriesAnyAge =
+        phases.stream().anyMatch(phase -> phase.getFlow().retries().anyAgeShare() > 0);
+    anyAgeRequests = tracker.createSample(retriesAnyAge ? ANY_AGE_SAMPLE_SIZE : 0);
+    recentRequests =
+        tracker.createSample(phases.stream().mapToInt(PhaseSampler::getStormSize).max().orElse(0));
+  }
+
+  void onPhaseStart(long startNs) {
+    lastStormNs = startNs;
+  }
+
+  void onRequestSent(TrackedRequest request, PhaseSampler phase) {
+    Retries retries = phase.getFlow().retries();
+    anyAgeRequests.addToReservoir(request, random);
+    recentRequests.addAsMostRecent(request);
+    if (drawBoolean(retries.inFlightShare())) {
+      sender.accept(request);
+    }
+    TrackedRequest oldRequest =
+        drawBoolean(retries.anyAgeShare()) ? anyAgeRequests.drawRequest(random) : null;
+    if (oldRequest != null) {
+      sender.accept(oldRequest);
+    }
+    if (retries.stormSize() > 0
+        && request.scheduledNs - lastStormNs >= retries.stormPeriodS() * 1e9) {
+      lastStormNs = request.scheduledNs;
+      recentRequests.forEachMostRecent(phase.getStormSize(), sender);
+    }
+  }
+
+  private boolean drawBoolean(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+}

@@ -1,0 +1,51 @@
+package com.rivanne.load.workload;
+
+import static com.rivanne.load.workload.Settings.checkRange;
+
+import java.util.List;
+
+/**
+ * A load run's traffic: the books are filled, and then the phases follow without a pause.
+ *
+ * @param rate requests per second in a phase whose rate factor is 1
+ */
+public record Workload(int version, double rate, int restingOrders, List<Phase> phases) {
+  private static final int FORMAT_VERSION = 1;
+
+  public Workload {
+    checkRange("version", version, FORMAT_VERSION, FORMAT_VERSION);
+    checkRange("rate", rate, 1, 100_000_000);
+    checkRange("resting_orders", restingOrders, 0, 50_000_000);
+    checkRange("the number of phases", phases.size(), 1, 100);
+    phases = List.copyOf(phases);
+  }
+
+  public Workload withRate(double newRate) {
+    return new Workload(version, newRate, restingOrders, phases);
+  }
+
+  public Workload withRestingOrders(int orderCount) {
+    return new Workload(version, rate, orderCount, phases);
+  }
+
+  /** Scales all phases in proportion, so that the burst phase lasts {@code durationS}. */
+  public Workload withBurstDuration(double durationS) {
+    double factor = durationS / phases.get(findBurstIndex()).durationS();
+    List<Phase> scaledPhases = phases.stream().map(phase -> phase.scaleDuration(factor)).toList();
+    return new Workload(version, rate, restingOrders, scaledPhases);
+  }
+
+  /** Returns the index of the phase named "burst", or else of the first with the highest rate. */
+  public int findBurstIndex() {
+    int burstIndex = 0;
+    for (int index = 0; index < phases.size(); index++) {
+      if (phases.get(index).name().equals("burst")) {
+        return index;
+      }
+      if (phases.get(index).rateFactor() > phases.get(burstIndex).rateFactor()) {
+        burstIndex = index;
+      }
+    }
+    return burstIndex;
+  }
+}
