@@ -68,6 +68,9 @@ final class Sockets {
       return describeFailure(cause);
     }
     String message = failure.getMessage();
-    return message == null ? failure.getClass().getSimpleName() : message;
+    // The native transport prefixes the name of the system call and the error number.
+    return message == null
+        ? failure.getClass().getSimpleName()
+        : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
   }
 }
