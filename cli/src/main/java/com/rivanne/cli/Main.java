@@ -1,5 +1,8 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.history.AuditCommand;
+import com.rivanne.cli.history.FillsCommand;
+import com.rivanne.cli.history.NetsCommand;
 import com.rivanne.cli.load.LoadCommand;
 import com.rivanne.cli.local.DownCommand;
 import com.rivanne.cli.local.FormatCommand;
@@ -32,6 +35,9 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       OrderCommand.class,
       ReplayCommand.class,
+      FillsCommand.class,
+      NetsCommand.class,
+      AuditCommand.class,
       InitCommand.class,
       FormatCommand.class,
       NodeCommand.class,

@@ -1,0 +1,78 @@
+package com.rivanne.cli.history;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.output.FormatOption;
+import com.rivanne.cli.output.JsonOutput;
+import com.rivanne.cli.output.OutputFormat;
+import com.rivanne.cli.output.RowWriter;
+import com.rivanne.operator.audit.Audit;
+import com.rivanne.operator.audit.AuditReport;
+import com.rivanne.operator.audit.Finding;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code rivanne audit}. */
+@Command(
+    name = "audit",
+    description = "Recompute every settled epoch from the fills, and compare all replicas.")
+public final class AuditCommand extends ClusterCommand {
+  // Each thread holds one batch of fills with its sums, and more threads would wait for the
+  // network.
+  private static final int MAX_THREAD_COUNT = 12;
+
+  @Mixin FormatOption format = new FormatOption();
+  @Mixin ReadTimeoutOption timeoutOption = new ReadTimeoutOption();
+
+  @Override
+  public Integer call() throws IOException {
+    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    AuditReport report;
+    try (ExecutorService pool = Executors.newFixedThreadPool(threadCount);
+        OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      report =
+          new Audit(connection.getSession(), timeoutOption.timeout, pool, threadCount)
+              .runChecks()
+              .join();
+    }
+    printReport(report);
+    for (Finding finding : report.findings()) {
+      getErr().println(formatFinding(finding));
+    }
+    return report.isPassed() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+  }
+
+  private void printReport(AuditReport report) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("passed", report.isPassed());
+    fields.put("settled_epoch", report.settledEpoch());
+    fields.put("settled_fills", report.settledFillCount());
+    fields.put("unsettled_fills", report.unsettledFillCount());
+    fields.put("ledger_rows", report.rowCount());
+    fields.put("replicas", report.replicaCount());
+    fields.put("differences", report.differenceCount());
+    fields.put("unchecked", report.uncheckedCount());
+    if (format.getFormat() == OutputFormat.JSON) {
+      fields.put("findings", report.findings().stream().map(AuditCommand::formatFinding).toList());
+      JsonOutput.printDocument(getOut(), fields);
+      return;
+    }
+    try (RowWriter rows =
+        format.getFormat().openRowWriter(getOut(), fields.keySet().toArray(String[]::new))) {
+      rows.writeRow(fields.values().toArray());
+    }
+  }
+
+  private static String formatFinding(Finding finding) {
+    return switch (finding.kind()) {
+      case DIFFERENCE -> "Difference: " + finding.description();
+      case UNCHECKED -> "Not checked: " + finding.description();
+    };
+  }
+}

@@ -1,0 +1,15 @@
+package com.rivanne.cli.history;
+
+import com.rivanne.cli.SecondsConverter;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The {@code --timeout} mixin of commands that read from shards or the ledger. */
+final class ReadTimeoutOption {
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "How long to retry a shard or the ledger that does not answer (default: 15).")
+  Duration timeout = Duration.ofSeconds(15);
+}

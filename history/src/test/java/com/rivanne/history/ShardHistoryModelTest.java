@@ -1,0 +1,188 @@
+package com.rivanne.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.history.Fill;
+import com.rivanne.cluster.history.FillCodec;
+import com.rivanne.cluster.history.FillSelection;
+import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.history.HistoryModel.RequestKey;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+
+/** Compares a history with {@link HistoryModel} under random task orders, snapshots and crashes. */
+@PropertyDefaults(tries = 15, shrinking = ShrinkingMode.OFF)
+class ShardHistoryModelTest {
+  private static final int STEP_COUNT = 1200;
+
+  @Property(seed = "1")
+  void shouldAnswerQueriesOfAnyAge(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica replica = applyWithFaults(model, seed);
+
+    model.results.forEach(
+        (key, expected) -> assertThat(queryRequest(replica, key)).isEqualTo(expected));
+    assertThat(queryRequest(replica, new RequestKey(1, 0, "unused"))).isNull();
+    for (long sequence = 0; sequence <= model.lastSequence + 1; sequence++) {
+      long orderId = OrderIds.createOrderId(TestReplica.SHARD, sequence);
+      if (!model.isLive(orderId)) {
+        EndedOrder order =
+            replica.awaitCallback(callback -> replica.history.queryEndedOrder(orderId, callback));
+        assertThat(order).isEqualTo(model.endedOrders.get(orderId));
+      }
+    }
+  }
+
+  @Property(seed = "2")
+  void shouldWriteTheSameStateAndFilesWhateverTheTiming(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica first = applyWithFaults(model, seed);
+    TestReplica second = applyWithFaults(model, ~seed);
+
+    assertThat(first.saveSnapshot()).isEqualTo(second.saveSnapshot());
+    for (TestReplica replica : List.of(first, second)) {
+      replica.runAllTasks();
+      replica.saveSnapshot();
+      replica.history.stop();
+      replica.history.closeFiles();
+      assertThat(replica.disk.getOpenFileCount()).isZero();
+      assertThat(replica.suspensionCount).isPositive();
+    }
+    assertThat(first.readFilesAsHex())
+        .isEqualTo(second.readFilesAsHex())
+        .containsKey("ids-000000000000-4.runs");
+  }
+
+  @Property(seed = "3")
+  void shouldFeedEveryReportLive(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed);
+    CollectingSink feed = new CollectingSink(0, Integer.MAX_VALUE);
+    replica.history.setLiveSink(feed);
+
+    model.steps.forEach(step -> step.applyTo(replica));
+
+    assertThat(feed.reports()).isEqualTo(model.reports.stream().map(Object::toString).toList());
+  }
+
+  @Property(seed = "4")
+  void shouldPageReportsFromAnySequence(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica replica = applyWithFaults(model, seed);
+    RandomGenerator random = new SplittableRandom(seed);
+
+    for (long sequence = 0; sequence < model.lastSequence; sequence += random.nextInt(1, 6)) {
+      long after = sequence;
+      CollectingSink page = new CollectingSink(random.nextInt(3), random.nextInt(1, 30));
+      long through =
+          replica.<Long>awaitCallback(
+              callback -> replica.history.readReports(after, page, callback::accept));
+
+      assertThat(through).isBetween(after + 1, model.lastSequence);
+      assertThat(page.reports())
+          .isEqualTo(
+              model.reports.stream()
+                  .filter(report -> report.getSequence() > after && report.getSequence() <= through)
+                  .filter(report -> page.isSelected(report.getFirm(), report.getKind()))
+                  .map(Object::toString)
+                  .toList());
+    }
+  }
+
+  @Property(seed = "5")
+  void shouldPageTwoSidedFills(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica replica = applyWithFaults(model, seed);
+    RandomGenerator random = new SplittableRandom(seed);
+    FillSelection selection = new FillSelection(FillSelection.ANY, FillSelection.ANY, true);
+
+    List<String> fills = new ArrayList<>();
+    for (long after = 0; after < model.lastSequence; ) {
+      FillsRequest request =
+          new FillsRequest(
+              TestReplica.SHARD, after, model.lastSequence, selection, random.nextInt(1, 2000));
+      FillsPage page =
+          replica.awaitCallback(callback -> replica.history.readFills(request, callback));
+      FillCodec codec = new FillCodec(true);
+      for (ByteReader rows = new ByteReader(page.rows()); rows.hasRemaining(); ) {
+        Fill fill = new Fill();
+        codec.readFill(rows, fill);
+        fills.add(formatFill(fill));
+      }
+      assertThat(page.throughSequence()).isGreaterThan(after);
+      after = page.throughSequence();
+    }
+
+    assertThat(fills).isNotEmpty().isEqualTo(model.fills);
+  }
+
+  private static TestReplica applyWithFaults(HistoryModel model, long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed);
+    int[] snapshotIndex = {0};
+    int taskRate = random.nextInt(1, 6);
+    int index = 0;
+    while (index < model.steps.size()) {
+      int laterIndex = Math.min(index + random.nextInt(40), model.steps.size() - 1);
+      OrderRequest laterRequest = model.steps.get(laterIndex).request();
+      replica.history.prefetchResult(laterIndex, laterRequest);
+      if (laterRequest.getAction() != Action.NEW) {
+        replica.history.prefetchOriginal(laterIndex, laterRequest);
+      }
+      model.steps.get(index).applyTo(replica);
+      replica.history.releaseLookups(index);
+      int nextIndex = ++index;
+      IntStream.range(0, random.nextInt(taskRate)).forEach(_ -> replica.runOneTask());
+      if (random.nextInt(60) == 0) {
+        replica.startSnapshot(() -> snapshotIndex[0] = nextIndex);
+      } else if (random.nextInt(200) == 0) {
+        replica.losePower();
+        index = snapshotIndex[0];
+      }
+    }
+    assertThat(replica.corruptFileNames).isEmpty();
+    assertThat(replica.history.getLastSequence()).isEqualTo(model.lastSequence);
+    assertThat(replica.history.getFillCount()).isEqualTo(model.fills.size());
+    return replica;
+  }
+
+  private static DecidedRequest queryRequest(TestReplica replica, RequestKey key) {
+    return replica.awaitCallback(
+        callback ->
+            replica.history.queryRequest(
+                key.firm(), key.instrumentId(), ClientOrderId.of(key.id()), callback));
+  }
+
+  private static String formatFill(Fill fill) {
+    Function<Side, RequestKey> party =
+        side ->
+            new RequestKey(
+                fill.getFirm(side), fill.getInstrumentId(), fill.getClientOrderId(side).toString());
+    Side side = fill.getAggressorSide();
+    return List.of(
+            fill.getFillNumber(),
+            fill.getEpoch(),
+            fill.getFillSequence(),
+            fill.getPrice(),
+            fill.getQuantity(),
+            side,
+            party.apply(side),
+            party.apply(side.getOpposite()))
+        .toString();
+  }
+}

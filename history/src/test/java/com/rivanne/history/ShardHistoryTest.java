@@ -1,0 +1,187 @@
+package com.rivanne.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.cluster.history.DigestPage;
+import com.rivanne.cluster.history.DigestRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.storage.CorruptDataException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ShardHistoryTest {
+  private final TestReplica replica = new TestReplica(HistoryConfig.SMALL, 1);
+
+  @Test
+  void shouldNotSuspendForAnOldRetryThatWasPrefetched() {
+    long orderId = acceptOrder(replica, createOrder(1));
+    acceptOrders(replica, 2, 500);
+    assertThat(replica.history.findResult(createOrder(2))).isEqualTo(Lookup.PENDING);
+
+    replica.history.prefetchResult(7, createOrder(1));
+    replica.runAllTasks();
+
+    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.FOUND);
+    assertThat(replica.history.getFoundOrderId()).isEqualTo(orderId);
+  }
+
+  @Test
+  void shouldTellApartIdsWithTheSameHashAndDiscardAnOutdatedPrefetch() {
+    long[] ids = {599_949, 662_633};
+    assertThat(hashId(ids[0])).isEqualTo(hashId(ids[1]));
+    long higherOrderId = acceptOrder(replica, createOrder(ids[1]));
+    acceptOrders(replica, 1, 200);
+    replica.history.prefetchResult(7, createOrder(ids[0]));
+    replica.runAllTasks();
+
+    long lowerOrderId = acceptOrder(replica, createOrder(ids[0]));
+    acceptOrders(replica, 201, 400);
+
+    assertThat(findOrderId(ids[0])).isEqualTo(lowerOrderId);
+    assertThat(findOrderId(ids[1])).isEqualTo(higherOrderId);
+  }
+
+  @Test
+  void shouldSuspendWhileTheWriterIsBehind() {
+    long id = 1;
+    for (; id < 1000 && replica.history.findResult(createOrder(id)) == Lookup.ABSENT; id++) {
+      acceptOrder(replica, createOrder(id));
+    }
+    assertThat(HistoryConfig.SMALL.layout().getBlockNumber(id))
+        .isEqualTo(HistoryConfig.SMALL.maxUnwrittenBlockCount());
+
+    OrderRequest waitingOrder = createOrder(id);
+    assertThat(replica.awaitLookup(() -> replica.history.findResult(waitingOrder)))
+        .isEqualTo(Lookup.ABSENT);
+  }
+
+  @Test
+  void shouldFindTheEndOfASweepAcrossManyBlocks() {
+    long orderId = replica.history.beginOrder(createOrder(1).setQuantity(1000));
+    for (int fill = 1; fill <= 300; fill++) {
+      replica.history.appendFill(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0);
+    }
+    replica.history.finishOrder(false);
+    acceptOrders(replica, 2, 200);
+
+    EndedOrder order =
+        replica.awaitCallback(callback -> replica.history.queryEndedOrder(orderId, callback));
+
+    assertThat(order.status()).isEqualTo(OrderStatus.CANCELLED);
+    assertThat(order.filledQuantity()).isEqualTo(300);
+  }
+
+  @Test
+  void shouldReportACorruptIndexInsteadOfMissingADuplicate() {
+    assertLookupFindsCorruption(".runs");
+  }
+
+  @Test
+  void shouldReportACorruptBlockInsteadOfMissingADuplicate() {
+    assertLookupFindsCorruption(".blocks");
+  }
+
+  @Test
+  void shouldRefuseToRestoreACorruptIndex() {
+    acceptOrders(replica, 1, 300);
+    replica.saveSnapshot();
+    replica.disk.flipRandomBit(path -> path.endsWith(".runs"));
+
+    assertThatThrownBy(replica::losePower).isInstanceOf(CorruptDataException.class);
+    assertThat(replica.disk.getOpenFileCount()).isZero();
+  }
+
+  @Test
+  void shouldRefuseASnapshotWithAnotherLayout() {
+    ByteReader state = new ByteReader(replica.saveSnapshot());
+    HistoryConfig config = HistoryConfig.SMALL.withHashSeed(9);
+
+    assertThatThrownBy(
+            () ->
+                ShardHistory.restore(replica, Runnable::run, replica.getDirectory(), config, state))
+        .hasMessageContaining("hashSeed=9");
+  }
+
+  @Test
+  void shouldGiveEqualDigestsExactlyForEqualPrefixes() {
+    TestReplica diverged = new TestReplica(HistoryConfig.SMALL, 2);
+    acceptOrders(replica, 1, 500);
+    acceptOrders(diverged, 1, 299);
+    acceptOrder(diverged, createOrder(300).setQuantity(11));
+    acceptOrders(diverged, 301, 340);
+
+    for (long sequence = 1; sequence <= 340; sequence++) {
+      assertThat(computeDigest(replica, sequence) == computeDigest(diverged, sequence))
+          .as("sequence %d", sequence)
+          .isEqualTo(sequence < 300);
+    }
+  }
+
+  private void assertLookupFindsCorruption(String fileSuffix) {
+    acceptOrders(replica, 1, 300);
+    replica.saveSnapshot();
+    String path =
+        replica.disk.listPaths().stream()
+            .filter(name -> name.endsWith(fileSuffix))
+            .sorted()
+            .findFirst()
+            .orElseThrow();
+    String fileName = path.substring(path.lastIndexOf('/') + 1);
+    int byteCount = replica.readFilesAsHex().get(fileName).length() / 2;
+    IntStream.range(0, byteCount).forEach(position -> replica.disk.flipBit(path, position));
+
+    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.PENDING);
+    replica.runAllTasks();
+
+    assertThat(replica.corruptFileNames).containsExactly(fileName);
+    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.PENDING);
+  }
+
+  private long findOrderId(long id) {
+    assertThat(replica.awaitLookup(() -> replica.history.findResult(createOrder(id))))
+        .isEqualTo(Lookup.FOUND);
+    return replica.history.getFoundOrderId();
+  }
+
+  private static long hashId(long id) {
+    return new KeyHasher(HistoryConfig.SMALL.layout().hashSeed())
+        .hashRequestKey(1, 0, ClientOrderId.of(id));
+  }
+
+  private static long computeDigest(TestReplica source, long throughSequence) {
+    long digest = 0;
+    for (long after = 0; after < throughSequence; ) {
+      DigestRequest request = new DigestRequest(TestReplica.SHARD, after, throughSequence);
+      DigestPage page =
+          source.awaitCallback(callback -> source.history.computeDigest(request, callback));
+      assertThat(page.throughSequence()).isGreaterThan(after);
+      after = page.throughSequence();
+      digest += page.digest();
+    }
+    return digest;
+  }
+
+  private static void acceptOrders(TestReplica target, long firstId, long lastId) {
+    LongStream.rangeClosed(firstId, lastId).forEach(id -> acceptOrder(target, createOrder(id)));
+    target.runAllTasks();
+  }
+
+  private static long acceptOrder(TestReplica target, OrderRequest order) {
+    assertThat(target.awaitLookup(() -> target.history.findResult(order))).isEqualTo(Lookup.ABSENT);
+    long orderId = target.history.beginOrder(order);
+    target.history.finishOrder(true);
+    return orderId;
+  }
+
+  private static OrderRequest createOrder(long id) {
+    OrderRequest order = new OrderRequest().setFirm(1).setPrice(100).setQuantity(10);
+    order.getClientOrderId().setNumber(id);
+    return order;
+  }
+}

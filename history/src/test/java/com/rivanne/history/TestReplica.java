@@ -1,0 +1,173 @@
+package com.rivanne.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.RetainedFile;
+import com.rivanne.storage.SnapshotStore;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Hosts one history on a memory disk. The test decides when each worker and the loop run a task.
+ */
+final class TestReplica extends FollowerReplica {
+  static final int SHARD = 5;
+
+  final MemoryDisk disk;
+  final List<String> corruptFileNames = new ArrayList<>();
+  ShardHistory history;
+  int suspensionCount;
+
+  private final HistoryConfig config;
+  private final RandomGenerator random;
+  // The loop's queue, the writer's queue, and one for each other worker.
+  private final List<Queue<Runnable>> queues = new ArrayList<>();
+  private byte[] snapshotState;
+  private List<RetainedFile> manifest = List.of();
+  private boolean resumed;
+
+  TestReplica(HistoryConfig config, long seed) {
+    this.config = config;
+    disk = new MemoryDisk(seed);
+    random = new SplittableRandom(seed);
+    restoreSnapshot();
+  }
+
+  Directory getDirectory() {
+    return new SnapshotStore(disk.getRoot()).getFilesDirectory();
+  }
+
+  /** Runs the next task of a random queue, or returns false if all are empty. */
+  boolean runOneTask() {
+    List<Queue<Runnable>> busyQueues = queues.stream().filter(queue -> !queue.isEmpty()).toList();
+    if (busyQueues.isEmpty()) {
+      return false;
+    }
+    try {
+      busyQueues.get(random.nextInt(busyQueues.size())).remove().run();
+    } catch (CorruptDataException e) {
+      reportCorruption(e.getFileName());
+    }
+    return true;
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(runOneTask()).as("a task is left while the condition is false").isTrue();
+    }
+  }
+
+  void runAllTasks() {
+    runUntil(() -> queues.stream().allMatch(Queue::isEmpty));
+  }
+
+  /** Runs tasks until {@code operation} has passed a value to its callback. */
+  <T> T awaitCallback(Consumer<Consumer<T>> operation) {
+    List<T> values = new ArrayList<>();
+    operation.accept(values::add);
+    runUntil(() -> !values.isEmpty());
+    return values.getFirst();
+  }
+
+  /** Repeats {@code lookup} as a state machine would: only after it has been resumed. */
+  Lookup awaitLookup(Supplier<Lookup> lookup) {
+    Lookup result = lookup.get();
+    while (result == Lookup.PENDING) {
+      suspensionCount++;
+      resumed = false;
+      runUntil(() -> resumed);
+      result = lookup.get();
+    }
+    return result;
+  }
+
+  /** Captures a snapshot, and runs {@code onSaved} when the writer has saved it. */
+  void startSnapshot(Runnable onSaved) {
+    CapturedSnapshot snapshot = history.captureSnapshot();
+    getWriter()
+        .execute(
+            () -> {
+              ByteWriter state = new ByteWriter();
+              CapturedSnapshot.Files files = snapshot.writeTo(state);
+              getDirectory().sync();
+              snapshotState = state.toByteArray();
+              manifest = files.retained();
+              files.obsolete().forEach(getDirectory()::deleteFile);
+              onSaved.run();
+            });
+  }
+
+  /** Saves a snapshot and returns its state. */
+  byte[] saveSnapshot() {
+    return awaitCallback(callback -> startSnapshot(() -> callback.accept(snapshotState)));
+  }
+
+  void losePower() {
+    disk.losePower();
+    restoreSnapshot();
+  }
+
+  Map<String, String> readFilesAsHex() {
+    Map<String, String> contents = new TreeMap<>();
+    for (String name : getDirectory().listFiles()) {
+      try (StorageFile file = getDirectory().openFile(name)) {
+        contents.put(name, HexFormat.of().formatHex(file.readBytes(0, (int) file.getLength())));
+      }
+    }
+    return contents;
+  }
+
+  private void restoreSnapshot() {
+    queues.clear();
+    queues.addAll(List.of(new ArrayDeque<>(), new ArrayDeque<>()));
+    new SnapshotStore(disk.getRoot()).restoreFiles(manifest);
+    ByteReader state = snapshotState == null ? null : new ByteReader(snapshotState);
+    history = ShardHistory.restore(this, queues.getFirst()::add, getDirectory(), config, state);
+    history.start();
+  }
+
+  @Override
+  public int getGroupId() {
+    return SHARD;
+  }
+
+  @Override
+  public void resumeApply() {
+    resumed = true;
+  }
+
+  @Override
+  public void reportCorruption(String fileName) {
+    corruptFileNames.add(fileName);
+  }
+
+  @Override
+  public Executor getWriter() {
+    return queues.get(1)::add;
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    queues.add(new ArrayDeque<>());
+    return queues.getLast()::add;
+  }
+}

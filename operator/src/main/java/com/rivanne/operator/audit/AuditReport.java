@@ -1,0 +1,27 @@
+package com.rivanne.operator.audit;
+
+import java.util.List;
+
+/**
+ * The outcome of an audit.
+ *
+ * @param settledEpoch the last epoch covered
+ * @param settledFillCount fills from which epochs were recomputed
+ * @param unsettledFillCount later fills, which were checked only for gaps
+ * @param rowCount ledger rows that were compared
+ * @param replicaCount replicas that were read in full
+ * @param findings the first findings of each kind, differences first
+ */
+public record AuditReport(
+    long settledEpoch,
+    long settledFillCount,
+    long unsettledFillCount,
+    long rowCount,
+    int replicaCount,
+    long differenceCount,
+    long uncheckedCount,
+    List<Finding> findings) {
+  public boolean isPassed() {
+    return findings.isEmpty();
+  }
+}

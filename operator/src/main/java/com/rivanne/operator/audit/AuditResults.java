@@ -1,0 +1,66 @@
+package com.rivanne.operator.audit;
+
+import com.rivanne.operator.audit.Finding.Kind;
+import com.rivanne.operator.read.ReadFailures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Collects the counts and findings of a running audit in bounded memory. Thread-safe. */
+final class AuditResults {
+  private static final int MAX_FINDINGS_PER_KIND = 50;
+
+  private final List<Finding> findings = new ArrayList<>();
+  private final long[] countByKind = new long[Kind.values().length];
+  private long settledEpoch;
+  private long settledFillCount;
+  private long unsettledFillCount;
+  private long rowCount;
+  private int replicaCount;
+
+  void addDifference(String description) {
+    addFinding(Kind.DIFFERENCE, description);
+  }
+
+  /** Turns a failure of {@code check} to read from the cluster into a finding. */
+  CompletableFuture<Void> reportIfUnreadable(String checkName, CompletableFuture<Void> check) {
+    return check.exceptionally(
+        ReadFailures.handleWith(cause -> addFinding(Kind.UNCHECKED, checkName + ": " + cause)));
+  }
+
+  synchronized void setSettledEpoch(long epoch) {
+    settledEpoch = epoch;
+  }
+
+  synchronized void countEpoch(long epochFillCount, long epochRowCount) {
+    settledFillCount += epochFillCount;
+    rowCount += epochRowCount;
+  }
+
+  synchronized void countUnsettledFills(long fillCount) {
+    unsettledFillCount += fillCount;
+  }
+
+  synchronized void countReplica() {
+    replicaCount++;
+  }
+
+  synchronized AuditReport createReport() {
+    return new AuditReport(
+        settledEpoch,
+        settledFillCount,
+        unsettledFillCount,
+        rowCount,
+        replicaCount,
+        countByKind[Kind.DIFFERENCE.ordinal()],
+        countByKind[Kind.UNCHECKED.ordinal()],
+        findings.stream().sorted(Comparator.comparing(Finding::kind)).toList());
+  }
+
+  private synchronized void addFinding(Kind kind, String description) {
+    if (countByKind[kind.ordinal()]++ < MAX_FINDINGS_PER_KIND) {
+      findings.add(new Finding(kind, description));
+    }
+  }
+}

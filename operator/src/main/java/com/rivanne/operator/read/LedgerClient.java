@@ -1,0 +1,116 @@
+package com.rivanne.operator.read;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.ledger.LedgerMessage;
+import com.rivanne.cluster.ledger.NetsPage;
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.cluster.ledger.SettledEpochRequest;
+import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.protocol.FirmSet;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** Reads settled epochs. A failure is an {@link OperatorException}. Thread-safe. */
+public final class LedgerClient {
+  private static final int PAGE_ROW_BYTES = 2 << 20;
+  private static final int CATCH_UP_WAIT_MS = 50;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  // A connection carries one request at a time, so responses need no correlation.
+  private static final long REQUEST_ID = 0;
+
+  private final GroupCaller caller;
+
+  /** Creates a client that fails over between all replicas. */
+  public LedgerClient(OperatorSession session, Duration timeout) {
+    this(session, session.getConfig().getReplicaNodeIds(ClusterConfig.LEDGER_GROUP_ID), timeout);
+  }
+
+  /** Creates a client that asks only {@code nodeIds}, for up to {@code timeout} in each request. */
+  public LedgerClient(OperatorSession session, List<Integer> nodeIds, Duration timeout) {
+    caller =
+        new GroupCaller(session, ClusterConfig.LEDGER_GROUP_ID, ServiceId.LEDGER, nodeIds, timeout);
+  }
+
+  /** Returns the last settled epoch, linearizably. */
+  public CompletableFuture<SettledEpochResponse> readSettledEpoch() {
+    return readSettledEpochOrAtLeast(Long.MAX_VALUE);
+  }
+
+  /**
+   * Completes once {@code epoch} is settled, however long that takes while the ledger has a leader.
+   *
+   * @param onWait gets the last settled epoch, once, if {@code epoch} is not settled yet
+   */
+  public CompletableFuture<Void> waitUntilSettled(
+      long epoch, Executor executor, LongConsumer onWait) {
+    return readSettledEpochOrAtLeast(epoch)
+        .thenComposeAsync(
+            first -> {
+              if (first.settledEpoch() >= epoch) {
+                return CompletableFuture.completedFuture(null);
+              }
+              onWait.accept(first.settledEpoch());
+              return AsyncLoop.repeatStep(executor, () -> pollIsUnsettled(epoch));
+            },
+            executor);
+  }
+
+  /** Returns a page that advances toward {@code throughEpoch}, which is settled. */
+  CompletableFuture<NetsPage> readPage(
+      NetsPosition from, long throughEpoch, FirmSet firms, boolean includeSummaries) {
+    return sendRequest(
+        new NetsRequest(
+            REQUEST_ID,
+            from,
+            throughEpoch,
+            firms,
+            PAGE_ROW_BYTES,
+            CATCH_UP_WAIT_MS,
+            includeSummaries),
+        NetsPage.class,
+        page -> page.next().compareTo(from) > 0,
+        "the replica has not caught up");
+  }
+
+  private CompletableFuture<Boolean> pollIsUnsettled(long epoch) {
+    return caller
+        .waitFor(POLL_INTERVAL)
+        .thenCompose(_ -> readSettledEpochOrAtLeast(epoch))
+        .thenApply(response -> response.settledEpoch() < epoch);
+  }
+
+  private CompletableFuture<SettledEpochResponse> readSettledEpochOrAtLeast(long sufficientEpoch) {
+    return sendRequest(
+        new SettledEpochRequest(REQUEST_ID),
+        SettledEpochResponse.class,
+        response -> response.confirmed() || response.settledEpoch() >= sufficientEpoch,
+        "not the leader");
+  }
+
+  private <T> CompletableFuture<T> sendRequest(
+      LedgerMessage request,
+      Class<T> responseType,
+      Predicate<T> isUsable,
+      String reasonIfUnusable) {
+    return caller.sendRequest(
+        frame -> {
+          frame.writeByte(LedgerMessage.VERSION);
+          request.writeTo(frame);
+        },
+        frame -> {
+          T response =
+              UnusableResponseException.requireType(LedgerMessage.readFrom(frame), responseType);
+          if (!isUsable.test(response)) {
+            throw new UnusableResponseException(reasonIfUnusable);
+          }
+          return response;
+        });
+  }
+}

@@ -1,0 +1,96 @@
+package com.rivanne.operator.read;
+
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.history.DigestPage;
+import com.rivanne.cluster.history.DigestRequest;
+import com.rivanne.cluster.history.FillSelection;
+import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.cluster.history.HeadRequest;
+import com.rivanne.cluster.history.HistoryRequest;
+import com.rivanne.cluster.history.HistoryResponse;
+import com.rivanne.cluster.history.Refusal;
+import com.rivanne.cluster.history.ShardHead;
+import com.rivanne.operator.OperatorSession;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Reads the history of one shard. A failure is an {@link OperatorException}. Thread-safe. */
+public final class ShardClient {
+  private static final int PAGE_ROW_BYTES = 256 << 10;
+
+  private final int shard;
+  private final GroupCaller caller;
+
+  /** Creates a client that fails over between all replicas. */
+  public ShardClient(OperatorSession session, int shard, Duration timeout) {
+    this(session, shard, session.getConfig().getReplicaNodeIds(shard), timeout);
+  }
+
+  /** Creates a client that asks only {@code nodeIds}, for up to {@code timeout} in each call. */
+  public ShardClient(OperatorSession session, int shard, List<Integer> nodeIds, Duration timeout) {
+    this.shard = shard;
+    caller = new GroupCaller(session, shard, ServiceId.HISTORY, nodeIds, timeout);
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns a position that includes every request acknowledged before this call. */
+  public CompletableFuture<ShardHead> readHead() {
+    return sendRequest(new HeadRequest(shard), ShardHead.class, _ -> true);
+  }
+
+  /** Returns the digest of all events through {@code throughSequence}, which is committed. */
+  public CompletableFuture<Long> computeDigest(long throughSequence) {
+    return continueDigest(new DigestPage(0, 0), throughSequence);
+  }
+
+  /** Returns a page that advances toward {@code throughSequence}, which is committed. */
+  CompletableFuture<FillsPage> readFills(
+      long afterSequence, long throughSequence, FillSelection selection) {
+    return sendRequest(
+        new FillsRequest(shard, afterSequence, throughSequence, selection, PAGE_ROW_BYTES),
+        FillsPage.class,
+        page -> page.throughSequence() > afterSequence);
+  }
+
+  CompletableFuture<Void> waitFor(Duration delay) {
+    return caller.waitFor(delay);
+  }
+
+  private CompletableFuture<Long> continueDigest(DigestPage total, long throughSequence) {
+    if (total.throughSequence() >= throughSequence) {
+      return CompletableFuture.completedFuture(total.digest());
+    }
+    return sendRequest(
+            new DigestRequest(shard, total.throughSequence(), throughSequence),
+            DigestPage.class,
+            page -> page.throughSequence() > total.throughSequence())
+        .thenCompose(
+            page ->
+                continueDigest(
+                    new DigestPage(page.throughSequence(), total.digest() + page.digest()),
+                    throughSequence));
+  }
+
+  private <T> CompletableFuture<T> sendRequest(
+      HistoryRequest request, Class<T> responseType, Predicate<T> makesProgress) {
+    return caller.sendRequest(
+        request::writeTo,
+        frame -> {
+          HistoryResponse response = HistoryResponse.readFrom(frame);
+          if (response instanceof Refusal refusal) {
+            throw new UnusableResponseException(refusal.reason());
+          }
+          T typedResponse = UnusableResponseException.requireType(response, responseType);
+          if (!makesProgress.test(typedResponse)) {
+            throw new UnusableResponseException("the replica has not caught up");
+          }
+          return typedResponse;
+        });
+  }
+}
