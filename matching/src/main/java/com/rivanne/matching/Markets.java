@@ -60,8 +60,11 @@ final class Markets {
 
   /** Returns whether the limits allow one more resting order of {@code firm}. */
   boolean hasCapacity(int firm) {
-    return orders.getOrderCount() < config.limits().maxOrders()
-        && orders.getOrderCount(firm) < config.limits().maxOrdersPerFirm();
+    ShardLimits limits = config.limits();
+    int orderCount = orders.getOrderCount();
+    // The shard's count bounds the firm's, which is more expensive to read.
+    return orderCount < limits.maxOrders()
+        && (orderCount < limits.maxOrdersPerFirm() || orders.getOrderCount(firm) < limits.maxOrdersPerFirm());
   }
 
   /** Returns the live order that a cancel or a replace names, or {@link OrderStore#NONE}. */

@@ -58,7 +58,8 @@ public final class OrderBook {
     levels.addQuantity(toRank(side, terms.getPrice()), remainingQuantity);
     long queue = levels.getSelectedQueue();
     int tail = getTail(queue);
-    orders.setLinks(order, tail, NONE);
+    orders.setPrevious(order, tail);
+    orders.setNext(order, NONE);
     if (tail == NONE) {
       levels.setSelectedQueue(toQueue(order, order));
     } else {

@@ -5,7 +5,6 @@ import com.rivanne.matching.table.RecordPool;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -20,16 +19,17 @@ import java.util.stream.IntStream;
 public final class OrderStore {
   public static final int NONE = RecordPool.NONE;
 
-  private static final int LINKS = 0;
+  // Each link has its own word, so that relinking a neighbor is a store that waits for no load.
+  private static final int PREVIOUS = 0;
+  private static final int NEXT = 1;
   // Zero in a free record.
-  private static final int REMAINING_QUANTITY = 1;
-  private static final int QUANTITY = 2;
+  private static final int REMAINING_QUANTITY = 2;
+  private static final int ORDER_ID = 3;
+  private static final int FIRM_AND_INSTRUMENT = 4;
+  private static final int CLIENT_ORDER_ID = 5;
   // Negated for a sell order.
-  private static final int SIGNED_PRICE = 3;
-  private static final int ORDER_ID = 4;
-  private static final int FIRM_AND_INSTRUMENT = 5;
-  private static final int CLIENT_ORDER_ID = 6;
-  private static final int KEY_HASH = 7;
+  private static final int SIGNED_PRICE = 6;
+  private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
 
   private final long hashSeed;
@@ -38,7 +38,8 @@ public final class OrderStore {
   private final HashIndex orderIdIndex = new HashIndex();
   private final HashIndex keyIndex = new HashIndex();
   private final KeyMatcher keyMatcher = new KeyMatcher();
-  private int[] orderCountsByFirm = new int[1];
+  private final FirmOrderCounts firmOrderCounts = new FirmOrderCounts();
+  private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
 
   /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
@@ -61,7 +62,7 @@ public final class OrderStore {
 
   /** Returns the live order with {@code orderId}, or {@link #NONE}. */
   public int findOrder(long orderId) {
-    return orderIdIndex.findEntry(hashOrderId(orderId), order -> getOrderId(order) == orderId);
+    return orderIdIndex.findEntry(hashOrderId(orderId), order -> isLive(order) && getOrderId(order) == orderId);
   }
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
@@ -74,7 +75,7 @@ public final class OrderStore {
   }
 
   public int getOrderCount(int firm) {
-    return firm < orderCountsByFirm.length ? orderCountsByFirm[firm] : 0;
+    return firmOrderCounts.getCount(firm);
   }
 
   public long getOrderId(int order) {
@@ -131,7 +132,7 @@ public final class OrderStore {
    */
   public void visitOrders(IntConsumer visitor) {
     IntStream.range(0, records.getIndexLimit())
-        .filter(order -> getRemainingQuantity(order) > 0 && getPrevious(order) == NONE)
+        .filter(order -> isLive(order) && getPrevious(order) == NONE)
         .boxed()
         .sorted(
             Comparator.comparingInt(this::getInstrumentId)
@@ -155,11 +156,7 @@ public final class OrderStore {
         order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
     addKey(order, request.getClientOrderId());
     orderIdIndex.addEntry(hashOrderId(orderId), order);
-    if (request.getFirm() >= orderCountsByFirm.length) {
-      orderCountsByFirm =
-          Arrays.copyOf(orderCountsByFirm, 2 * Integer.highestOneBit(request.getFirm()));
-    }
-    orderCountsByFirm[request.getFirm()]++;
+    firmOrderCounts.incrementCount(request.getFirm());
     orderCount++;
     return order;
   }
@@ -174,43 +171,43 @@ public final class OrderStore {
   }
 
   int getPrevious(int order) {
-    return (int) (records.getWord(order, LINKS) >> Integer.SIZE);
+    return (int) records.getWord(order, PREVIOUS);
   }
 
   int getNext(int order) {
-    return (int) records.getWord(order, LINKS);
-  }
-
-  void setLinks(int order, int previous, int next) {
-    records.setWord(order, LINKS, packInts(previous, next));
+    return (int) records.getWord(order, NEXT);
   }
 
   void setPrevious(int order, int previous) {
-    setLinks(order, previous, getNext(order));
+    records.setWord(order, PREVIOUS, previous);
   }
 
   void setNext(int order, int next) {
-    setLinks(order, getPrevious(order), next);
+    records.setWord(order, NEXT, next);
   }
 
   void deleteOrder(int order) {
     removeKey(order);
     orderIdIndex.removeEntry(hashOrderId(getOrderId(order)), order);
     setRemainingQuantity(order, 0);
-    orderCountsByFirm[getFirm(order)]--;
+    firmOrderCounts.decrementCount(getFirm(order));
     orderCount--;
     records.releaseRecord(order);
+  }
+
+  private boolean isLive(int order) {
+    return getRemainingQuantity(order) > 0;
   }
 
   private void addKey(int order, ClientOrderId clientOrderId) {
     int hash = hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), clientOrderId);
     records.setWord(order, CLIENT_ORDER_ID, clientOrderIds.storeId(clientOrderId));
-    records.setWord(order, KEY_HASH, hash);
     keyIndex.addEntry(hash, order);
   }
 
   private void removeKey(int order) {
-    keyIndex.removeEntry((int) records.getWord(order, KEY_HASH), order);
+    loadClientOrderId(order, storedId);
+    keyIndex.removeEntry(hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), storedId), order);
     clientOrderIds.releaseId(records.getWord(order, CLIENT_ORDER_ID));
   }
 
@@ -230,13 +227,12 @@ public final class OrderStore {
   /** The key of the current lookup, held in fields so that a lookup does not allocate. */
   private final class KeyMatcher implements IntPredicate {
     final ClientOrderId expectedId = new ClientOrderId();
-    final ClientOrderId actualId = new ClientOrderId();
     long firmAndInstrument;
 
     @Override
     public boolean test(int order) {
-      return records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
-          && loadClientOrderId(order, actualId).equals(expectedId);
+      return isLive(order) && records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
+          && loadClientOrderId(order, storedId).equals(expectedId);
     }
   }
 }

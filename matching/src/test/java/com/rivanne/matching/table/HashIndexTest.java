@@ -21,19 +21,34 @@ class HashIndexTest {
     BitSet indexed = new BitSet();
     for (int step = 0; step < 3000; step++) {
       int record = random.nextInt(RECORD_COUNT);
-      assertThat(index.findEntry(hashes[record], candidate -> candidate == record))
-          .isEqualTo(indexed.get(record) ? record : RecordPool.NONE);
       if (indexed.get(record)) {
+        assertThat(index.findEntry(hashes[record], candidate -> candidate == record)).isEqualTo(record);
         index.removeEntry(hashes[record], record);
       } else {
         index.addEntry(hashes[record], record);
       }
       indexed.flip(record);
     }
+    flushUpdates(index);
+    for (int record = 0; record < RECORD_COUNT; record++) {
+      int expected = record;
+      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected))
+          .isEqualTo(indexed.get(record) ? record : RecordPool.NONE);
+    }
   }
 
   @Example
   void shouldFailToRemoveAnAbsentEntry() {
-    assertThatIllegalStateException().isThrownBy(() -> new HashIndex().removeEntry(5, 0));
+    HashIndex index = new HashIndex();
+    index.removeEntry(5, 0);
+
+    assertThatIllegalStateException().isThrownBy(() -> flushUpdates(index));
+  }
+
+  /** Adds enough unrelated entries to overflow the update buffer. */
+  private static void flushUpdates(HashIndex index) {
+    for (int record = RECORD_COUNT; record < 2 * RECORD_COUNT; record++) {
+      index.addEntry(record, record);
+    }
   }
 }
