@@ -64,7 +64,8 @@ final class Markets {
     int orderCount = orders.getOrderCount();
     // The shard's count bounds the firm's, which is more expensive to read.
     return orderCount < limits.maxOrders()
-        && (orderCount < limits.maxOrdersPerFirm() || orders.getOrderCount(firm) < limits.maxOrdersPerFirm());
+        && (orderCount < limits.maxOrdersPerFirm()
+            || orders.getOrderCount(firm) < limits.maxOrdersPerFirm());
   }
 
   /** Returns the live order that a cancel or a replace names, or {@link OrderStore#NONE}. */

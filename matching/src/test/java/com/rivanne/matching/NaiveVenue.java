@@ -83,7 +83,8 @@ final class NaiveVenue {
         decisions.putIfAbsent(
             originalKey, new Decision(null, Reason.CANCELLED_BEFORE_ARRIVAL, null));
       }
-    } else if (request.getAction() == Action.REPLACE && request.getSide() != order.terms.getSide()) {
+    } else if (request.getAction() == Action.REPLACE
+        && request.getSide() != order.terms.getSide()) {
       reason = Reason.SIDE_MISMATCH;
     } else if (request.getAction() == Action.CANCEL
         || request.getQuantity() <= order.filledQuantity) {

@@ -62,7 +62,8 @@ public final class OrderStore {
 
   /** Returns the live order with {@code orderId}, or {@link #NONE}. */
   public int findOrder(long orderId) {
-    return orderIdIndex.findEntry(hashOrderId(orderId), order -> isLive(order) && getOrderId(order) == orderId);
+    return orderIdIndex.findEntry(
+        hashOrderId(orderId), order -> isLive(order) && getOrderId(order) == orderId);
   }
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
@@ -231,7 +232,8 @@ public final class OrderStore {
 
     @Override
     public boolean test(int order) {
-      return isLive(order) && records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
+      return isLive(order)
+          && records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
           && loadClientOrderId(order, storedId).equals(expectedId);
     }
   }

@@ -8,8 +8,8 @@ import java.util.function.IntPredicate;
  * <p>The top bits of the hash select one of many linear-probing segments, which grow separately.
  * One insertion therefore rehashes only a small fraction of the entries.
  *
- * <p>Almost every update misses the CPU cache. Updates are therefore buffered and applied in groups,
- * whose slots are first read in a tight loop so that the misses overlap.
+ * <p>Almost every update misses the CPU cache. Updates are therefore buffered and applied in
+ * groups, whose slots are first read in a tight loop so that the misses overlap.
  */
 public final class HashIndex {
   private static final int SEGMENT_BITS = 5;
@@ -43,7 +43,9 @@ public final class HashIndex {
     }
     for (int index = 0; index < updateCount; index++) {
       long update = updates[index];
-      if (getHash(update) == hash && (update & REMOVAL_FLAG) == 0 && matcher.test(getRecordIndex(update))) {
+      if (getHash(update) == hash
+          && (update & REMOVAL_FLAG) == 0
+          && matcher.test(getRecordIndex(update))) {
         return getRecordIndex(update);
       }
     }

@@ -22,7 +22,8 @@ class HashIndexTest {
     for (int step = 0; step < 3000; step++) {
       int record = random.nextInt(RECORD_COUNT);
       if (indexed.get(record)) {
-        assertThat(index.findEntry(hashes[record], candidate -> candidate == record)).isEqualTo(record);
+        assertThat(index.findEntry(hashes[record], candidate -> candidate == record))
+            .isEqualTo(record);
         index.removeEntry(hashes[record], record);
       } else {
         index.addEntry(hashes[record], record);

@@ -1,0 +1,311 @@
+package com.rivanne.node.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.node.matching.RecordingGateway.Reply;
+import com.rivanne.node.matching.RecordingGateway.Reports;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.transport.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MatchingRoleTest {
+  private static final ClusterConfig CLUSTER =
+      new ClusterConfig(
+          new UUID(1, 2),
+          List.of(
+              new NodeConfig(0, "matching", Role.MATCHING, 1),
+              new NodeConfig(1, "gateway", Role.GATEWAY, 1),
+              new NodeConfig(2, "ledger", Role.LEDGER, 1)),
+          List.of(List.of(0)),
+          List.of(new InstrumentConfig(0, "A", 1, 0)),
+          2,
+          1000);
+  private static final ReportSelection FIRM_1 = new ReportSelection(FirmSet.of(1), FirmSet.of(1));
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedHost matchingHost = simulator.startNode(0, 1);
+  private final SimulatedHost gatewayHost = simulator.startNode(1, 1);
+  private final ScriptedReplica replica = new ScriptedReplica(matchingHost);
+  private StateMachine machine;
+  private RecordingGateway gateway;
+
+  @BeforeEach
+  void startLeader() {
+    runOnHost(
+        matchingHost,
+        () -> {
+          MatchingRole role =
+              new MatchingRole(matchingHost, 0, CLUSTER, CLUSTER.getNode(0), MatchingConfig.SMALL);
+          machine = role.restore(replica, new MemoryDisk(1).getRoot(), null);
+          machine.onStart();
+        });
+    gateway = openLink(gatewayHost);
+  }
+
+  @Test
+  void shouldJoinWaitingBatchesIntoOneEntryAndAnswerEachLinkAfterCommit() {
+    RecordingGateway other = openLink(gatewayHost);
+    sendBatch(gateway, 1, 1, 1, 10);
+    sendBatch(other, 1, 1, 3, 11, 12);
+    sendBatch(gateway, 1, 2, 1, 13);
+    assertThat(gateway.replies).isEmpty();
+    assertThat(replica.unappliedEntries).as("configuration and first batch").hasSize(2);
+
+    runOnHost(matchingHost, () -> replica.applyEntries(machine));
+    assertThat(replica.unappliedEntries).hasSize(1);
+    commitEntries();
+
+    assertThat(gateway.replies).containsExactly(createAcceptance(1, 1), createAcceptance(1, 2));
+    assertThat(other.replies)
+        .containsExactly(new Reply(1, 1, List.of(Reason.UNKNOWN_FIRM, Reason.UNKNOWN_FIRM)));
+  }
+
+  @Test
+  void shouldRefuseBatchWithOtherTermOrNumber() {
+    sendBatch(gateway, 2, 1, 1, 10);
+    sendBatch(gateway, 1, 2, 1, 10);
+    commitEntries();
+
+    assertThat(gateway.replies)
+        .containsExactly(new Reply(2, 1, List.of()), new Reply(1, 2, List.of()));
+  }
+
+  @Test
+  void shouldNotAnswerBatchWhoseIndexAnotherLeaderOverwrote() {
+    commitEntries();
+    sendBatch(gateway, 1, 1, 1, 10);
+    changeLeadership(2, false);
+    replica.unappliedEntries.clear();
+    replica.unappliedEntries.add(
+        new ScriptedReplica.Entry(2, ShardEntries.encodeRequests(encodeOrders(2, 5), 0, false)));
+    commitEntries();
+    changeLeadership(3, true);
+    sendBatch(gateway, 3, 1, 1, 10);
+    commitEntries();
+
+    assertThat(gateway.replies).containsExactly(createAcceptance(3, 1));
+    assertThat(gateway.notices)
+        .containsExactly(
+            new LeadershipNotice(0, 1, true),
+            new LeadershipNotice(0, 1, false),
+            new LeadershipNotice(0, 3, true));
+  }
+
+  @Test
+  void shouldProposeLostConfigurationAndHeldBatchAfterFailedTransfer() {
+    replica.unappliedEntries.clear();
+    replica.transferring = true;
+    changeLeadership(3, true);
+    sendBatch(gateway, 3, 1, 1, 10);
+    runOnHost(matchingHost, () -> replica.transferring = false);
+    commitEntries();
+
+    assertThat(gateway.replies).containsExactly(createAcceptance(3, 1));
+  }
+
+  @Test
+  void shouldCloseLinkAndProposeNothingForTruncatedRecord() {
+    commitEntries();
+    ByteWriter records = encodeOrders(1, 10, 11);
+    records.truncate(records.getLength() - 1);
+    runOnHost(gatewayHost, () -> RequestBatch.send(gateway.connection, 0, 1, 1, 0, 2, records));
+
+    assertThat(gateway.closed).isTrue();
+    assertThat(replica.unappliedEntries).isEmpty();
+  }
+
+  @Test
+  void shouldServeOnlyGateways() {
+    RecordingGateway ledger = openLink(simulator.startNode(2, 1));
+
+    assertThat(ledger.closed).isTrue();
+    assertThat(ledger.notices).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseOrdersWhileDiskSpaceIsLow() {
+    replica.diskSpaceLow = true;
+    sendBatch(gateway, 1, 1, 1, 10);
+    commitEntries();
+
+    assertThat(gateway.replies).containsExactly(new Reply(1, 1, List.of(Reason.DISK_FULL)));
+  }
+
+  @Test
+  void shouldFeedSelectedFirmsInAdjacentRangesAndAnnounceSeals() {
+    selectFirm1();
+    sendBatch(gateway, 1, 1, 1, LongStream.rangeClosed(1, 100).toArray());
+    sendBatch(gateway, 1, 2, 2, 101);
+    commitEntries();
+    replica.unappliedEntries.add(new ScriptedReplica.Entry(1, ShardEntries.encodeSealEpoch(4, 0)));
+    commitEntries();
+
+    assertCoversOrders(gateway.feedFrames, 100);
+    assertThat(gateway.feedFrames.getLast()).isEqualTo(new Reports(100, 101, 5, List.of()));
+  }
+
+  @Test
+  void shouldRevealFramesDroppedOnCongestedLinkAndServeThemAsPages() {
+    int batchCount = 100;
+    int batchSize = 200;
+    int orderCount = batchCount * batchSize;
+    selectFirm1();
+    for (long index = 0; index < batchCount; index++) {
+      long[] ids = LongStream.rangeClosed(index * batchSize + 1, (index + 1) * batchSize).toArray();
+      sendBatch(gateway, 1, index + 1, 1, ids);
+    }
+    gatewayHost.pause();
+    commitEntries();
+    gatewayHost.resume();
+    simulator.runFor(Duration.ofSeconds(1));
+    runOnHost(gatewayHost, () -> Ping.send(gateway.connection));
+
+    assertThat(gateway.replies).hasSize(batchCount);
+    assertThat(gateway.feedFrames).flatMap(Reports::clientOrderIds).hasSizeLessThan(orderCount);
+    assertThat(gateway.feedFrames.getLast().throughSequence()).isEqualTo(orderCount);
+    for (long cursor = 0; cursor < orderCount; cursor = gateway.pages.getLast().throughSequence()) {
+      PageRequest request = new PageRequest(0, 1, cursor, Integer.MAX_VALUE, FIRM_1);
+      runOnHost(gatewayHost, () -> request.send(gateway.connection));
+      assertThat(gateway.pages.getLast().throughSequence()).isGreaterThan(cursor);
+    }
+    assertCoversOrders(gateway.pages, orderCount);
+  }
+
+  @Test
+  void shouldAnswerQueryOnlyAfterLeadershipIsConfirmed() {
+    sendBatch(gateway, 1, 1, 1, 10);
+    sendQueries(2);
+    commitEntries();
+    assertThat(gateway.queryResults).isEmpty();
+    runOnHost(matchingHost, () -> replica.pendingReads.remove().onRead(true));
+    runOnHost(matchingHost, () -> replica.pendingReads.remove().onRead(false));
+
+    assertThat(gateway.queryResults)
+        .map(QueryResult::reason)
+        .containsExactly(Reason.NONE, Reason.NO_LEADER);
+    assertThat(gateway.queryResults.getFirst().matches()).hasSize(1);
+  }
+
+  @Test
+  void shouldRefuseQueriesBeyondLimit() {
+    sendQueries(ShardReads.MAX_PENDING_QUERIES + 1);
+
+    assertThat(gateway.queryResults)
+        .map(QueryResult::reason)
+        .containsExactly(Reason.SHARD_QUEUE_FULL);
+  }
+
+  private static void assertCoversOrders(List<Reports> frames, int orderCount) {
+    long cursor = 0;
+    for (Reports frame : frames) {
+      assertThat(frame.afterSequence()).isEqualTo(cursor);
+      assertThat(frame.clientOrderIds()).hasSizeLessThan(orderCount);
+      cursor = frame.throughSequence();
+    }
+    assertThat(frames)
+        .flatMap(Reports::clientOrderIds)
+        .isEqualTo(LongStream.rangeClosed(1, orderCount).boxed().toList());
+  }
+
+  private static Reply createAcceptance(long term, long batchNumber) {
+    return new Reply(term, batchNumber, List.of(Reason.NONE));
+  }
+
+  /** Encodes resting orders whose client order IDs are also their stream sequences. */
+  private static ByteWriter encodeOrders(int firm, long... ids) {
+    ByteWriter records = new ByteWriter();
+    RequestRecord record = new RequestRecord();
+    for (long id : ids) {
+      record
+          .getRequest()
+          .setFirm(firm)
+          .setPrice(100)
+          .setQuantity(1)
+          .getClientOrderId()
+          .setNumber(id);
+      record.setStreamPosition(firm, id, false).writeTo(records);
+    }
+    return records;
+  }
+
+  private void sendBatch(
+      RecordingGateway sender, long term, long batchNumber, int firm, long... ids) {
+    ByteWriter records = encodeOrders(firm, ids);
+    runOnHost(
+        gatewayHost,
+        () -> RequestBatch.send(sender.connection, 0, term, batchNumber, 0, ids.length, records));
+  }
+
+  private void sendQueries(int queryCount) {
+    QueryRequest request =
+        new QueryRequest(0, new Query(1, 1, 0, OrderIds.NONE, ClientOrderId.of(10)));
+    runOnHost(
+        gatewayHost,
+        () -> {
+          for (int index = 0; index < queryCount; index++) {
+            request.send(gateway.connection);
+          }
+        });
+  }
+
+  private void selectFirm1() {
+    runOnHost(
+        gatewayHost,
+        () -> new FeedUpdate(1, FIRM_1, ReportSelection.EMPTY).send(gateway.connection));
+  }
+
+  private RecordingGateway openLink(SimulatedHost host) {
+    RecordingGateway link = new RecordingGateway();
+    Endpoint endpoint = CLUSTER.getEndpoint(0, 0, ServiceId.SHARD);
+    runOnHost(host, () -> link.connection = host.getEventLoop(0).connect(endpoint, link));
+    return link;
+  }
+
+  private void changeLeadership(long term, boolean leading) {
+    replica.term = term;
+    replica.leading = leading;
+    runOnHost(matchingHost, machine::onLeadershipChange);
+  }
+
+  private void commitEntries() {
+    for (int attempt = 0; attempt < 10_000 && !replica.unappliedEntries.isEmpty(); attempt++) {
+      runOnHost(matchingHost, () -> replica.applyEntries(machine));
+    }
+    assertThat(replica.unappliedEntries).isEmpty();
+  }
+
+  /** Runs {@code action} on the host's loop, and then delivers everything that it causes. */
+  private void runOnHost(SimulatedHost host, Runnable action) {
+    host.getEventLoop(0).execute(action);
+    simulator.runFor(Duration.ofMillis(200));
+  }
+}

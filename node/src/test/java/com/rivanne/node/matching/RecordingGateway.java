@@ -1,0 +1,72 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.cluster.shard.ReportReader;
+import com.rivanne.cluster.shard.ShardMessageType;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The gateway's end of a link, which decodes and keeps every message. */
+final class RecordingGateway implements ConnectionHandler {
+  final List<LeadershipNotice> notices = new ArrayList<>();
+  final List<Reply> replies = new ArrayList<>();
+  final List<Reports> feedFrames = new ArrayList<>();
+  final List<Reports> pages = new ArrayList<>();
+  final List<QueryResult> queryResults = new ArrayList<>();
+  Connection connection;
+  boolean closed;
+
+  /** A refusal has no {@code reasons}. */
+  record Reply(long term, long batchNumber, List<Reason> reasons) {}
+
+  record Reports(
+      long afterSequence, long throughSequence, long openEpoch, List<Long> clientOrderIds) {}
+
+  @Override
+  public void onFrame(Connection source, ByteReader frame) {
+    ShardMessageType type = ShardMessageType.readFrom(frame);
+    switch (type) {
+      case PING -> Ping.checkVersion(frame);
+      case LEADERSHIP -> notices.add(LeadershipNotice.readFrom(frame));
+      case RESULTS, REFUSAL -> replies.add(readReply(frame));
+      case FEED -> feedFrames.add(readReports(new ReportReader().wrapFeed(frame)));
+      case PAGE -> pages.add(readReports(new ReportReader().wrapPage(frame)));
+      case QUERY_RESPONSE -> queryResults.add(QueryResponse.readFrom(frame).result());
+      default -> throw new AssertionError("unexpected " + type);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source, String reason) {
+    closed = true;
+  }
+
+  private static Reply readReply(ByteReader frame) {
+    BatchReply reply = new BatchReply().readFrom(frame);
+    List<Reason> reasons = new ArrayList<>();
+    while (frame.hasRemaining()) {
+      reasons.add(reply.readResult(frame));
+    }
+    return new Reply(reply.getTerm(), reply.getBatchNumber(), reasons);
+  }
+
+  private static Reports readReports(ReportReader reader) {
+    List<Long> clientOrderIds = new ArrayList<>();
+    while (reader.hasNextReport()) {
+      clientOrderIds.add(reader.readReport().getClientOrderId().getNumber());
+    }
+    return new Reports(
+        reader.getAfterSequence(),
+        reader.getThroughSequence(),
+        reader.getOpenEpoch(),
+        clientOrderIds);
+  }
+}

@@ -1,0 +1,104 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.replication.Replica;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/** A replica whose elections, commits and read confirmations the test performs. */
+final class ScriptedReplica implements Replica {
+  private static final byte SEAL_ENTRY_TYPE = ShardEntries.encodeSealEpoch(0, 0)[0];
+
+  final Queue<Entry> unappliedEntries = new ArrayDeque<>();
+  final Queue<ReadCallback> pendingReads = new ArrayDeque<>();
+  long term = 1;
+  boolean leading = true;
+  boolean transferring;
+  boolean diskSpaceLow;
+
+  private final Host host;
+  private final Executor writer;
+  private long appliedIndex;
+
+  record Entry(long term, byte[] payload) {}
+
+  ScriptedReplica(Host host) {
+    this.host = host;
+    this.writer = host.createWorker("writer", WorkerKind.BACKGROUND);
+  }
+
+  /** Applies entries until none is left or one is suspended. */
+  void applyEntries(StateMachine machine) {
+    for (Entry entry = unappliedEntries.peek();
+        entry != null && machine.apply(appliedIndex + 1, entry.term(), entry.payload());
+        entry = unappliedEntries.peek()) {
+      unappliedEntries.remove();
+      appliedIndex++;
+    }
+  }
+
+  @Override
+  public int getGroupId() {
+    return 0;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leading;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leading ? 0 : NO_LEADER;
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    // Without a ledger the shard would seal by its own clock, so only the test appends seals.
+    if (!leading || transferring || payload[0] == SEAL_ENTRY_TYPE) {
+      return NOT_PROPOSED;
+    }
+    unappliedEntries.add(new Entry(term, payload));
+    return appliedIndex + unappliedEntries.size();
+  }
+
+  @Override
+  public void confirmRead(ReadCallback callback) {
+    pendingReads.add(callback);
+  }
+
+  @Override
+  public void resumeApply() {}
+
+  @Override
+  public void transferLeadership() {}
+
+  @Override
+  public boolean isDiskSpaceLow() {
+    return diskSpaceLow;
+  }
+
+  @Override
+  public void reportCorruption(String fileName) {
+    throw new AssertionError("unexpected corruption of " + fileName);
+  }
+
+  @Override
+  public Executor getWriter() {
+    return writer;
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    return host.createWorker(name, kind);
+  }
+}
