@@ -33,5 +33,7 @@ Each of these cases has a test in `SettlementFaultTest`.
 
 A plain leadership transfer looked sufficient for a ledger leader that cannot reach a shard. In the
 simulator, with two of five ledger nodes cut off from one shard, settlement still stalled more than
-8 s later: nothing stopped leadership from returning to a cut-off replica. A replica that gives up
-leadership has to stay ineligible for a while.
+8 s later: the transfer picked the best follower, and nothing stopped two cut-off replicas from
+picking each other. Handovers now go in ring order, which passes the same test. Making the old
+leader ineligible for a while was the other option, but a dead shard would then make all five
+ineligible and slow down a real failover.

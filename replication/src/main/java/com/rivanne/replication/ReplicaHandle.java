@@ -2,6 +2,7 @@ package com.rivanne.replication;
 
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.transport.WorkerKind;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -106,8 +107,14 @@ final class ReplicaHandle implements Replica {
 
   @Override
   public void transferLeadership() {
-    if (isLeader() && raft.transferLeadership()) {
-      requestFlush.run();
+    // Ring order lets repeated handovers reach every replica, instead of alternating between two.
+    List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
+    int ownIndex = memberIds.indexOf(raft.getLeaderId());
+    for (int offset = 1; offset < memberIds.size() && isLeader(); offset++) {
+      if (raft.transferLeadership(memberIds.get((ownIndex + offset) % memberIds.size()))) {
+        requestFlush.run();
+        return;
+      }
     }
   }
 

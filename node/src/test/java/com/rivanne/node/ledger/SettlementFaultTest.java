@@ -106,6 +106,21 @@ class SettlementFaultTest {
   }
 
   @Test
+  void shouldHandOverUntilLedgerLeaderReachesEveryShard() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    for (int ledgerId : LEDGER_NODES.subList(0, 2)) {
+      FIRST_SHARD_NODES.forEach(id -> cluster.simulator.getNetwork().partition(ledgerId, id));
+    }
+
+    cluster.runForMillis(8000);
+
+    for (int second = 0; second < 5; second++) {
+      cluster.assertNormalPace();
+    }
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
   void shouldFetchFromAnotherReplicaWhenExportStalls() {
     SettlementCluster cluster = new SettlementCluster(1);
     cluster.getHost(cluster.awaitLeader(FIRST_SHARD_NODES)).stallWorkers(WorkerKind.DEDICATED);
