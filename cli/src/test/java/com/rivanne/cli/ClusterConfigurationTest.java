@@ -144,6 +144,31 @@ class ClusterConfigurationTest {
     runCommand("credential", "other", "--firms", "40001").assertBadInput("1-40000");
   }
 
+  @Test
+  void shouldFormatOnlyOnceAndBeforeFirstStart() {
+    runCommand("init").assertSuccess();
+    runCommand("node", "ledger-1").assertFailure("rivanne format");
+    runCommand("format", "ledger-1").assertSuccess();
+    runCommand("format", "ledger-2").assertFailure("already formatted");
+  }
+
+  @Test
+  void shouldRefuseToMoveReplicaOfFormattedCluster() throws IOException {
+    runCommand("init", "--matching-nodes", "4").assertSuccess();
+    runCommand("format", "gateway-1").assertSuccess();
+    editClusterFile("matching-1", "matching-4");
+    runCommand("up").assertBadInput("shard 0 is on matching-1, matching-2, matching-3");
+  }
+
+  @Test
+  void shouldRefuseToRenumberInstrumentsOfFormattedCluster() throws IOException {
+    runCommand("init").assertSuccess();
+    runCommand("format", "gateway-1").assertSuccess();
+    Path file = directory.getInstrumentFile();
+    Files.writeString(file, Files.readString(file).replaceFirst("RV0002.*\n", ""));
+    runCommand("node", "gateway-1").assertBadInput("instrument 1 is RV0002");
+  }
+
   private CommandResult runCommand(String... arguments) {
     return CommandResult.runCommand(directory, arguments);
   }

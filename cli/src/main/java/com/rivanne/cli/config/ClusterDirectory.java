@@ -8,6 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The layout of the directory that {@code --cluster} names. */
 public record ClusterDirectory(Path root) {
@@ -67,6 +69,20 @@ public record ClusterDirectory(Path root) {
 
   public Path getPidFile(String nodeName) {
     return getNodeDirectory(nodeName).resolve("node.pid");
+  }
+
+  public Path getLayoutFile() {
+    return root.resolve(".layout");
+  }
+
+  /** Returns the names of the nodes that have a directory here. */
+  public List<String> listNodeNames() throws IOException {
+    if (Files.notExists(getNodesDirectory())) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(getNodesDirectory())) {
+      return entries.filter(Files::isDirectory).map(path -> path.getFileName().toString()).toList();
+    }
   }
 
   public Path getUnformattedMarkerFile() {

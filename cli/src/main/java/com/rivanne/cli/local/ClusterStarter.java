@@ -29,6 +29,7 @@ public final class ClusterStarter {
 
   private final ClusterDirectory directory;
   private final List<NodeConfig> nodes;
+  private final List<NodeConfig> localNodes;
   private final PrintWriter progress;
   private final NodeProcesses processes;
   private final StatusCollector collector;
@@ -43,7 +44,8 @@ public final class ClusterStarter {
     this.directory = directory;
     this.nodes = nodes;
     this.progress = progress;
-    processes = new NodeProcesses(directory, connection.getDeployment());
+    processes = new NodeProcesses(directory);
+    localNodes = connection.getDeployment().selectLocalNodes(List.of());
     collector = new StatusCollector(connection.getSession(), STATUS_TIMEOUT);
   }
 
@@ -105,7 +107,7 @@ public final class ClusterStarter {
 
   private void superviseNode(NodeConfig node) throws IOException {
     StartedNode started = startedNodes.get(node);
-    if ((started != null && started.process().isAlive()) || processes.isRunning(node)) {
+    if ((started != null && started.process().isAlive()) || processes.isRunning(node.name())) {
       return;
     }
     Path logFile = directory.getLogFile(node.name());
@@ -119,7 +121,7 @@ public final class ClusterStarter {
                   readLogExcerpt(logFile, started.logOffset())));
     }
     long logOffset = logFile.toFile().length();
-    startedNodes.put(node, new StartedNode(processes.startNode(node), logOffset));
+    startedNodes.put(node, new StartedNode(processes.startNode(node, localNodes), logOffset));
   }
 
   private static String readLogExcerpt(Path logFile, long minOffset) throws IOException {

@@ -4,7 +4,7 @@ import com.rivanne.cli.ClusterCommand;
 import com.rivanne.cli.ExitCode;
 import com.rivanne.cli.config.ClusterDirectory;
 import com.rivanne.cli.config.ClusterFileReader;
-import com.rivanne.cli.config.Deployment;
+import com.rivanne.cluster.NodeConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +19,21 @@ public final class DownCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterDirectory directory = getClusterDirectory();
-    Deployment deployment = ClusterFileReader.readDeployment(directory);
-    long stoppedCount =
-        new NodeProcesses(directory, deployment).stopNodes(deployment.selectLocalNodes(nodeNames));
+    ClusterDirectory directory = getClusterDirectory().requireCluster();
+    long stoppedCount = new NodeProcesses(directory).stopNodes(selectNodeNames(directory));
     getErr()
         .printf(
             "Stopped %d %s; the data is kept in %s%n",
             stoppedCount, stoppedCount == 1 ? "node" : "nodes", directory.root());
     return ExitCode.SUCCESS;
+  }
+
+  /** Stopping all nodes works even while {@code cluster.toml} has a mistake. */
+  private List<String> selectNodeNames(ClusterDirectory directory) throws IOException {
+    return nodeNames.isEmpty()
+        ? directory.listNodeNames()
+        : ClusterFileReader.readDeployment(directory).selectLocalNodes(nodeNames).stream()
+            .map(NodeConfig::name)
+            .toList();
   }
 }

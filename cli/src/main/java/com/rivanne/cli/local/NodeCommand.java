@@ -40,6 +40,7 @@ public final class NodeCommand extends ClusterCommand {
           "run 'rivanne format' first if the cluster is new; to join a running one, delete "
               + directory.getUnformattedMarkerFile());
     }
+    LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {

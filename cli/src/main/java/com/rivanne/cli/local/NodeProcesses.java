@@ -2,7 +2,6 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cli.CommandException;
 import com.rivanne.cli.config.ClusterDirectory;
-import com.rivanne.cli.config.Deployment;
 import com.rivanne.cluster.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -27,26 +26,26 @@ public final class NodeProcesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ClusterDirectory directory;
-  private final List<NodeConfig> localNodes;
-  private final Machine machine = Machine.detectResources();
 
-  public NodeProcesses(ClusterDirectory directory, Deployment deployment) {
+  public NodeProcesses(ClusterDirectory directory) {
     this.directory = directory;
-    localNodes = deployment.selectLocalNodes(List.of());
   }
 
-  public boolean isRunning(NodeConfig node) {
-    return PidFile.findProcessId(directory, node.name()).isPresent();
+  public boolean isRunning(String nodeName) {
+    return PidFile.findProcessId(directory, nodeName).isPresent();
   }
 
-  /** Starts a process that outlives this one and appends its output to the node's log file. */
-  public Process startNode(NodeConfig node) throws IOException {
+  /**
+   * Starts a process that outlives this one and appends its output to the node's log file. Its heap
+   * is a share of the machine, which it divides with {@code localNodes}.
+   */
+  public Process startNode(NodeConfig node, List<NodeConfig> localNodes) throws IOException {
     List<String> command = new ArrayList<>();
     // A new session keeps the terminal's signals from the node. Both programs exec their argument.
     command.add(isInstalled("setsid") ? "setsid" : "nohup");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readCommonJvmOptions());
-    command.addAll(machine.getJvmOptions(node, localNodes));
+    command.addAll(Machine.detectResources().getJvmOptions(node, localNodes));
     Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node.name()));
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));
     splitVariable("RIVANNE_NODE_JAVA_OPTIONS", "\\s+").forEach(command::add);
@@ -63,28 +62,28 @@ public final class NodeProcesses {
   }
 
   /**
-   * Ends the processes of {@code nodes} and returns how many were running. A node has nothing to
-   * save at exit, so one that ignores SIGTERM, as a paused one does, is killed.
+   * Ends the processes of {@code nodeNames} and returns how many were running. A node has nothing
+   * to save at exit, so one that ignores SIGTERM, as a paused one does, is killed.
    */
-  public long stopNodes(List<NodeConfig> nodes) throws InterruptedException {
-    long runningCount = nodes.stream().filter(this::isRunning).count();
-    if (!signalAndWait(nodes, ProcessHandle::destroy, TERMINATE_TIMEOUT)
-        && !signalAndWait(nodes, ProcessHandle::destroyForcibly, KILL_TIMEOUT)) {
-      List<String> names = nodes.stream().filter(this::isRunning).map(NodeConfig::name).toList();
+  public long stopNodes(List<String> nodeNames) throws InterruptedException {
+    long runningCount = nodeNames.stream().filter(this::isRunning).count();
+    if (!signalAndWait(nodeNames, ProcessHandle::destroy, TERMINATE_TIMEOUT)
+        && !signalAndWait(nodeNames, ProcessHandle::destroyForcibly, KILL_TIMEOUT)) {
+      List<String> names = nodeNames.stream().filter(this::isRunning).toList();
       throw new CommandException("cannot stop " + String.join(", ", names));
     }
     return runningCount;
   }
 
   private boolean signalAndWait(
-      List<NodeConfig> nodes, Consumer<ProcessHandle> signal, Duration timeout)
+      List<String> nodeNames, Consumer<ProcessHandle> signal, Duration timeout)
       throws InterruptedException {
-    for (NodeConfig node : nodes) {
-      PidFile.findProcessId(directory, node.name())
+    for (String nodeName : nodeNames) {
+      PidFile.findProcessId(directory, nodeName)
           .ifPresent(processId -> ProcessHandle.of(processId).ifPresent(signal));
     }
     long startNs = System.nanoTime();
-    while (nodes.stream().anyMatch(this::isRunning)) {
+    while (nodeNames.stream().anyMatch(this::isRunning)) {
       if (System.nanoTime() - startNs > timeout.toNanos()) {
         return false;
       }

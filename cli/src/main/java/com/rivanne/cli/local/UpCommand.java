@@ -48,6 +48,7 @@ public final class UpCommand extends ClusterCommand {
     List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
     getErr().println("Starting the nodes in " + directory.root());
     setup.formatNodes(deployment, deployment.selectLocalNodes(List.of()));
+    LayoutGuard.checkLayout(directory, deployment.config());
 
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
       ClusterStarter starter = new ClusterStarter(directory, connection, nodes, getErr());

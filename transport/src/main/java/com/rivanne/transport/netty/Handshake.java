@@ -74,7 +74,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     receivedBytes += byteCount;
     completeIfReceived(context);
     if (received.isReadable()) {
-      context.pipeline().firstContext().fireChannelRead(received);
+      context.fireChannelRead(received);
     } else {
       received.release();
     }

@@ -4,10 +4,12 @@ import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -66,7 +68,7 @@ public final class NettyHost implements Host, AutoCloseable {
           settings.clientAddress() == null
               ? null
               : new PortListener(
-                      PeerKind.CLIENT, MAX_CLIENT_CONNECTION_COUNT, clientPort::acceptChannel)
+                      PeerKind.CLIENT, getClientConnectionLimit(), clientPort::acceptChannel)
                   .bind(listenerThread, settings.clientAddress());
     } catch (IOException exception) {
       close();
@@ -120,6 +122,13 @@ public final class NettyHost implements Host, AutoCloseable {
     listenerThread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     loops.close();
     pools.forEach(ExecutorService::shutdown);
+  }
+
+  /** Clients must leave the gateway file descriptors for its connections to other nodes. */
+  private static int getClientConnectionLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? (int) Math.min(MAX_CLIENT_CONNECTION_COUNT, unix.getMaxFileDescriptorCount() / 4 * 3)
+        : MAX_CLIENT_CONNECTION_COUNT;
   }
 
   private Executor createPool(String name, int threadCount) {
