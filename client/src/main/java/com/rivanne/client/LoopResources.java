@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects that all sessions of one event loop share. Owned by that loop. */
 final class LoopResources {
-  private static final int MAX_POOLED_REQUESTS = 1 << 17;
+  private static final int MAX_POOL_SIZE = 1 << 17;
 
   final EventLoop loop;
   final MessageEncoder encoder = new MessageEncoder();
@@ -22,20 +22,28 @@ final class LoopResources {
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 
-  // A stack, so that the request reused next is the one most likely to be in the CPU cache.
+  // Stacks, so that the object reused next is the one most likely to be in the CPU cache.
   private final ArrayDeque<PendingRequest> requestPool = new ArrayDeque<>();
+private final ArrayDeque<ShardSender> senderPool = new ArrayDeque<>();
 
   LoopResources(EventLoop loop) {
     this.loop = loop;
   }
 
-  PendingRequest acquireRequest() {
+  ShardSender acquireSender(RequestRouter router, long nextSequence) {
+ ShardSender pooled = senderPool.pollLast();
+ if (pooled == null) { return new ShardSender(router, nextSequence); }
+ pooled.attachTo(router, nextSequence); return pooled; }
+
+void releaseSender(ShardSender sender) { if (senderPool.size() < MAX_POOL_SIZE) { senderPool.addLast(sender); } }
+
+PendingRequest acquireRequest() {
     PendingRequest pooled = requestPool.pollLast();
     return pooled != null ? pooled : new PendingRequest();
   }
 
   void releaseRequest(PendingRequest pending) {
-    if (requestPool.size() < MAX_POOLED_REQUESTS) {
+    if (requestPool.size() < MAX_POOL_SIZE) {
       requestPool.addLast(pending);
     }
   }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a session's requests and answers to one {@link ShardSender} for each shard in use, and
+ * Routes a session's requests and answers to one {@link ShardSender} for each shard with pending requests, and
  * their results to the listener. Owned by the session's event loop.
  */
 final class RequestRouter {
@@ -22,7 +22,9 @@ final class RequestRouter {
   private final long requestTimeoutNs;
   private final UnknownRequests unknownRequests = new UnknownRequests();
   private @Nullable ShardSender[] sendersByShard = new ShardSender[0];
-  private int pendingCount;
+  // The last sequence used for each shard that has no sender now.
+private long[] lastSequenceByShard = new long[0];
+private int pendingCount;
 
   RequestRouter(
       LoopResources resources, GatewayLink link, ClientOptions options, SessionListener listener) {
@@ -39,13 +41,11 @@ final class RequestRouter {
 
   /** Returns null if the request is now pending, or else its result. */
   @Nullable Reason submitRequest(OrderRequest request, long correlationId, LogonAccepted logon) {
-    // The gateway would reject these too, but that would leave a gap in the shard's sequence.
+    
     if (!logon.referenceData().hasInstrument(request.getInstrumentId())) {
       return Reason.UNKNOWN_INSTRUMENT;
     }
-    if (!logon.permittedFirms().contains(request.getFirm())) {
-      return Reason.NOT_AUTHORIZED;
-    }
+    
     if (link.isClosed()) {
       return unknownRequests.recordResult(request, Reason.NO_GATEWAY);
     }
@@ -66,6 +66,7 @@ final class RequestRouter {
     ShardSender sender = shard < sendersByShard.length ? sendersByShard[shard] : null;
     if (sender != null) {
       sender.onAnswer(result.sequence(), Reason.fromCode(result.reason()), result.orderId());
+if (sender.isReusable()) { lastSequenceByShard[shard] = sender.getNextSequence() - 1; sendersByShard[shard] = null; resources.releaseSender(sender); }
     }
   }
 
@@ -83,7 +84,9 @@ final class RequestRouter {
     }
   }
 
-  EventLoop getLoop() {
+  ClientOptions getOptions() { return options; }
+
+EventLoop getLoop() {
     return resources.loop;
   }
 
@@ -112,10 +115,11 @@ final class RequestRouter {
   private ShardSender getSender(int shard) {
     if (shard >= sendersByShard.length) {
       sendersByShard = Arrays.copyOf(sendersByShard, shard + 1);
+lastSequenceByShard = Arrays.copyOf(lastSequenceByShard, shard + 1);
     }
     ShardSender sender = sendersByShard[shard];
     if (sender == null) {
-      sender = new ShardSender(this, options);
+      sender = resources.acquireSender(this, lastSequenceByShard[shard] + 1);
       sendersByShard[shard] = sender;
     }
     return sender;

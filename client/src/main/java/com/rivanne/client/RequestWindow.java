@@ -10,6 +10,15 @@ final class RequestWindow {
   private long firstSequence = 1;
   private long endSequence = 1;
 
+  /** Makes this empty window continue at {@code nextSequence}. */
+  void restartAt(long nextSequence) {
+    if (getSpan() != 0) { throw new IllegalStateException("window still spans " + getSpan() + " sequences"); }
+    firstSequence = nextSequence;
+    endSequence = nextSequence;
+  }
+
+  int getCapacity() { return slots.length; }
+
   /** Returns the sequence of the oldest pending request, or the end sequence if there is none. */
   long getFirstSequence() {
     return firstSequence;

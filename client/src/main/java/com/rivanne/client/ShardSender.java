@@ -19,24 +19,31 @@ final class ShardSender {
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Multiplies the limit by 8 in each round trip.
   private static final int IN_FLIGHT_LIMIT_INCREMENT = 7;
+private static final int MAX_POOLED_WINDOW_CAPACITY = 64;
 
-  private final RequestRouter router;
-  private final ClientOptions options;
   private final RequestWindow window = new RequestWindow();
-  private long nextSendSequence = 1;
+private RequestRouter router;
+private ClientOptions options;
+private long nextSendSequence;
   private int inFlightCount;
   private int inFlightLimit;
   private boolean suspended;
   private boolean resumeScheduled;
-  private long backoffNs = MIN_BACKOFF_NS;
+  private long backoffNs;
   // The result of a request that is abandoned while it waits to be sent.
-  private Reason blockingReason = Reason.OUT_OF_ORDER;
+  private Reason blockingReason;
 
-  ShardSender(RequestRouter router, ClientOptions options) {
-    this.router = router;
-    this.options = options;
-    inFlightLimit = options.maxPendingPerShard();
-  }
+  ShardSender(RequestRouter router, long nextSequence) { attachTo(router, nextSequence); }
+
+/** Takes over a shard of {@code newRouter} that has no pending request. */
+void attachTo(RequestRouter newRouter, long nextSequence) {
+ router = newRouter; options = newRouter.getOptions(); window.restartAt(nextSequence); nextSendSequence = nextSequence;
+ inFlightLimit = options.maxPendingPerShard(); suspended = false; backoffNs = MIN_BACKOFF_NS; blockingReason = Reason.OUT_OF_ORDER; }
+
+/** Returns whether the sender is idle and small, so that another shard or session can use it. */
+boolean isReusable() { return window.getSpan() == 0 && !resumeScheduled && window.getCapacity() <= MAX_POOLED_WINDOW_CAPACITY; }
+
+long getNextSequence() { return window.getEndSequence(); }
 
   boolean isFull() {
     return window.getSpan() >= options.maxPendingPerShard();
