@@ -1,0 +1,192 @@
+package com.rivanne.client;
+
+import static com.rivanne.client.ClientFixture.RETRYING;
+import static com.rivanne.client.ClientFixture.createOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RequestDeliveryTest {
+  private static final Request ORDER = createOrder("first", "AAA");
+
+  private final ClientFixture fixture = new ClientFixture(1);
+  private final FakeVenue venue = fixture.venue;
+
+  @Test
+  void shouldReturnARefusalAtOnceByDefault() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    refuseNewOrders();
+
+    var order = client.submitRequest(ORDER);
+    var cancel = client.submitRequest(ORDER.toCancel("cancel"));
+
+    assertThat(fixture.awaitValue(order).reason()).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(fixture.awaitValue(cancel).isAccepted()).isTrue();
+    assertThat(venue.attemptCount).isEqualTo(2);
+  }
+
+  @Test
+  void shouldContinueAfterRejectionsThatNeverReachTheShard() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+
+    var unknown = client.submitRequest(createOrder("1", "ZZZ"));
+    var foreign = client.submitRequest(Request.createCancel(11, "2", "AAA", "1"));
+var valid = client.submitRequest(ORDER);
+
+    assertThat(fixture.awaitValue(unknown).reason()).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    assertThat(fixture.awaitValue(foreign).reason()).isEqualTo(Reason.NOT_AUTHORIZED);
+    assertThat(fixture.awaitValue(valid).isAccepted()).isTrue();
+  }
+
+  @Test
+  void shouldReportUnknownUntilAFinalResultArrives() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.resultsDropped = true;
+    var firstResult = client.submitRequest(ORDER);
+    fixture.runUntil(() -> venue.attemptCount == 1);
+    venue.resultsDropped = false;
+    venue.refusalPolicy = _ -> Reason.NO_LEADER;
+
+    venue.getCurrentGateway().kill();
+
+    assertThat(fixture.awaitValue(firstResult).getStatus()).isEqualTo(ResultStatus.UNKNOWN);
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER)).getStatus())
+        .isEqualTo(ResultStatus.UNKNOWN);
+    venue.refusalPolicy = _ -> Reason.NONE;
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER)).isAccepted()).isTrue();
+  }
+
+  @Test
+  void shouldReportUnavailableForARequestThatWasNeverSent() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.killGateways();
+    fixture.runForMs(500);
+
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER)).reason())
+        .isEqualTo(Reason.NO_GATEWAY);
+  }
+
+  @Test
+  void shouldReportUnknownIfNoAnswerArrives() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+    venue.resultsDropped = true;
+
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER)).reason()).isEqualTo(Reason.TIMEOUT);
+  }
+
+  @Test
+  void shouldBoundPendingRequestsForEachShardSeparately() {
+    RivanneClient client = fixture.connectClient(RETRYING.withMaxPendingPerShard(1));
+    venue.refusalPolicy =
+        request -> request.getInstrumentId() == 0 ? Reason.NO_LEADER : Reason.NONE;
+
+    var blocked = client.submitRequest(ORDER);
+    var excess = client.submitRequest(createOrder("second", "AAA"));
+    var otherShard = client.submitRequest(createOrder("third", "BBB"));
+
+    assertThat(fixture.awaitValue(excess).reason()).isEqualTo(Reason.CLIENT_QUEUE_FULL);
+    assertThat(fixture.awaitValue(otherShard).isAccepted()).isTrue();
+    assertThat(blocked).isNotDone();
+  }
+
+  @Test
+  void shouldProbeABusyShardWithOnlyTheOldestRequest() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+    refuseNewOrders();
+    var futures =
+        IntStream.rangeClosed(1, 1_000)
+            .mapToObj(id -> client.submitRequest(createOrder("id" + id, "AAA")))
+            .toList();
+    fixture.runForMs(5_000);
+
+    venue.refusalPolicy = _ -> Reason.NONE;
+
+    assertThat(futures.stream().map(fixture::awaitValue)).allMatch(Result::isAccepted);
+    assertThat(venue.attemptCount).isLessThan(2_200);
+  }
+
+  @Test
+  void shouldGiveEachExpiredRequestALastAttemptOfItsOwn() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+    refuseNewOrders();
+    var first = client.submitRequest(ORDER);
+    fixture.runForMs(10);
+
+    var second = client.submitRequest(createOrder("second", "AAA"));
+    var cancel = client.submitRequest(ORDER.toCancel("cancel"));
+
+    assertThat(fixture.awaitValue(first).reason()).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(fixture.awaitValue(second).reason()).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(fixture.awaitValue(cancel).isAccepted()).isTrue();
+  }
+
+  @Property(seed = "7", tries = 100)
+  void shouldApplyEveryRequestInOrderWhenItRetriesRefusals(@ForAll long seed) {
+    List<Result> results = runUnderFaults(seed, RETRYING.withRequestTimeout(Duration.ofHours(1)));
+
+    assertThat(results).allMatch(Result::isAccepted);
+  }
+
+  @Property(seed = "8", tries = 200)
+  void shouldKeepOrderAndReportTruthfullyWhenRequestsTimeOut(
+      @ForAll long seed, @ForAll boolean retryRefusals) {
+    ClientOptions options =
+        ClientOptions.DEFAULT
+            .withRetryRefusals(retryRefusals)
+            .withRequestTimeout(Duration.ofMillis(1L << Math.floorMod(seed, 13)))
+            .withLastAttemptTimeout(Duration.ofSeconds(1));
+
+    assertThat(runUnderFaults(seed, options)).isNotEmpty();
+  }
+
+  /** Checks that each shard applies requests in send order, and that no result misstates that. */
+  private static List<Result> runUnderFaults(long seed, ClientOptions options) {
+    ClientFixture run = new ClientFixture(seed);
+    List<Reason> refusals = List.of(Reason.GATEWAY_QUEUE_FULL, Reason.NO_LEADER, Reason.TIMEOUT);
+    run.venue.refusalPolicy =
+        _ ->
+            run.random.nextInt(10) == 0
+                ? refusals.get(run.random.nextInt(refusals.size()))
+                : Reason.NONE;
+    RivanneClient client = run.connectClient(options);
+    List<CompletableFuture<Result>> futures = new ArrayList<>();
+    for (int id = 1; id <= 300; id++) {
+      futures.add(
+          client.submitRequest(createOrder(Integer.toString(id), id % 2 == 0 ? "AAA" : "BBB")));
+      if (run.random.nextInt(15) == 0) {
+        run.simulator.runFor(Duration.ofNanos(1L << run.random.nextInt(16, 33)));
+        run.injectRandomFault();
+      }
+    }
+    run.venue.startGateways();
+    List<Result> results = futures.stream().map(run::awaitValue).toList();
+    run.runForMs(5_000);
+
+    List<Integer> appliedIds =
+        run.venue.orderIdsByClientId.keySet().stream().map(Integer::valueOf).toList();
+    assertThat(appliedIds).filteredOn(id -> id % 2 == 0).isSorted();
+    assertThat(appliedIds).filteredOn(id -> id % 2 == 1).isSorted();
+    for (Result result : results) {
+      if (result.getStatus() != ResultStatus.UNKNOWN) {
+        assertThat(run.venue.orderIdsByClientId.get(result.request().clientOrderId()))
+            .isEqualTo(result.isAccepted() ? Long.valueOf(result.orderId()) : null);
+      }
+    }
+    return results;
+  }
+
+  private void refuseNewOrders() {
+    venue.refusalPolicy =
+        request -> request.getAction() == Action.NEW ? Reason.SETTLEMENT_LAG : Reason.NONE;
+  }
+}

@@ -1,0 +1,101 @@
+package com.rivanne.client;
+
+import static com.rivanne.client.ClientFixture.createOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RivanneClientTest {
+  private static final Request ORDER = createOrder("first", "BBB");
+  private static final OrderQuery QUERY = OrderQuery.ofClientOrderId(1, "first");
+
+  private final ClientFixture fixture = new ClientFixture(2);
+  private final FakeVenue venue = fixture.venue;
+
+  @Test
+  void shouldNotRetryAnInvalidCredential() {
+    assertThatThrownBy(() -> fixture.connectClient("wrong", ClientOptions.DEFAULT))
+        .hasCauseInstanceOf(ClientException.class)
+        .hasMessageContaining("INVALID_CREDENTIAL");
+    fixture.runForMs(5_000);
+    assertThat(venue.logons).hasSize(1);
+  }
+
+  @Test
+  void shouldFailToConnectWithoutAGateway() {
+    venue.killGateways();
+
+    assertThatThrownBy(() -> fixture.connectClient(ClientOptions.DEFAULT))
+        .hasMessageContaining("no gateway is reachable");
+  }
+
+  @Test
+  void shouldFailOverFromAPausedGatewayWithTheSameStream() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.getCurrentGateway().pause();
+
+    var result = client.submitRequest(ORDER);
+    fixture.simulator.runUntil(result::isDone, Duration.ofSeconds(3));
+
+    assertThat(result.join().isAccepted()).isTrue();
+    assertThat(venue.logons.get(1).streamId()).isEqualTo(venue.logons.get(0).streamId());
+    assertThat(venue.logons.get(1).referenceDigest())
+        .isEqualTo(client.getReferenceData().getDigest());
+  }
+
+  @Test
+  void shouldKeepItsConnectionWhenIdleOrPausedItself() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    fixture.runForMs(30_200);
+    fixture.clientHost.pause();
+    fixture.runForMs(5_000);
+    fixture.clientHost.resume();
+
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER)).isAccepted()).isTrue();
+    assertThat(venue.logons).hasSize(1);
+  }
+
+  @Test
+  void shouldRetryAQueryAcrossRefusalsAndReconnects() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    long orderId = fixture.awaitValue(client.submitRequest(ORDER)).orderId();
+    venue.queryReason = Reason.NO_LEADER;
+    var matches = client.queryOrders(QUERY);
+    fixture.runForMs(1_000);
+
+    venue.getCurrentGateway().pause();
+    venue.queryReason = Reason.NONE;
+
+    assertThat(fixture.awaitValue(matches))
+        .containsExactly(new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0));
+  }
+
+  @Test
+  void shouldFailAQueryInsteadOfReportingNotFound() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.queryReason = Reason.NO_LEADER;
+
+    assertThatThrownBy(() -> fixture.awaitValue(client.queryOrders(QUERY)))
+        .hasMessageContaining("no_leader");
+  }
+
+  @Test
+  void shouldCompleteEveryFutureWhenClosed() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    var pending = client.submitRequest(ORDER);
+
+    client.close();
+    var late = client.submitRequest(createOrder("late", "AAA"));
+
+    assertThat(fixture.awaitValue(pending).getStatus()).isEqualTo(ResultStatus.UNKNOWN);
+    assertThatThrownBy(() -> fixture.awaitValue(late)).hasMessageContaining("client is closed");
+    assertThat(client.getTermination()).isCompleted();
+    fixture.runForMs(1_000);
+    assertThat(venue.orderIdsByClientId).doesNotContainKey("late");
+  }
+}

@@ -1,0 +1,80 @@
+package com.rivanne.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.Comparator;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClientOrderIdTest {
+  private static final Comparator<String> LENGTH_THEN_BYTES =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  @Provide
+  Arbitrary<String> generateIds() {
+    return Arbitraries.oneOf(
+        Arbitraries.strings().withCharRange(' ', '~').ofMinLength(1).ofMaxLength(40),
+        Arbitraries.strings().withChars("019/:").ofMinLength(1).ofMaxLength(3),
+        Arbitraries.strings().numeric().ofMinLength(18).ofMaxLength(20));
+  }
+
+  @Property(seed = "1", tries = 3000)
+  void shouldOrderByLengthAndThenBytes(
+      @ForAll("generateIds") String left, @ForAll("generateIds") String right) {
+    ClientOrderId leftId = ClientOrderId.of(left);
+    ClientOrderId rightId = ClientOrderId.of(right);
+
+    assertThat(Integer.signum(leftId.compareTo(rightId)))
+        .isEqualTo(Integer.signum(LENGTH_THEN_BYTES.compare(left, right)));
+    assertThat(leftId.equals(rightId)).isEqualTo(left.equals(right));
+    assertThat(new ClientOrderId()).isLessThan(leftId);
+  }
+
+  @Property(seed = "2")
+  void shouldDecodeIntoAReusedHolder(
+      @ForAll("generateIds") String text, @ForAll("generateIds") String previousText) {
+    ByteWriter writer = new ByteWriter();
+    ClientOrderId.of(text).writeTo(writer);
+
+    ClientOrderId decoded =
+        ClientOrderId.of(previousText).readFrom(new ByteReader(writer.toByteArray()));
+
+    assertThat(decoded).hasToString(text);
+    assertThat(decoded.getHash()).isEqualTo(ClientOrderId.of(text).getHash());
+    assertThat(ClientOrderId.of(previousText).copyFrom(decoded)).isEqualTo(decoded);
+  }
+
+  @Test
+  void shouldHoldTextThatSpellsAPositiveLongAsThatNumber() {
+    assertThat(ClientOrderId.of("7")).isEqualTo(ClientOrderId.of(7));
+    assertThat(ClientOrderId.of("9223372036854775807").getNumber()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"0", "007", "+7", "-7", " 7", "9223372036854775808", "18446744073709551617"})
+  void shouldKeepOtherDigitsAsText(String text) {
+    assertThat(ClientOrderId.of(text).isNumber()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a\tb", "é", "12345678901234567890123456789012345678901"})
+  void shouldRefuseInvalidText(String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> ClientOrderId.of(text));
+  }
+
+  @Test
+  void shouldKeepTheHashThatFilesDependOn() {
+    assertThat(ClientOrderId.of(1).getHash()).isEqualTo(0x5692161D100B05E5L);
+    assertThat(ClientOrderId.of("order-000001").getHash()).isEqualTo(0x2D5F77A939E481C2L);
+  }
+}

@@ -1,0 +1,218 @@
+package com.rivanne.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class MessageCodecTest {
+  private static final ReferenceData REFERENCE_DATA =
+      new ReferenceData(2, List.of(new Instrument(0, "AAA", 100, 1), new Instrument(1, "B", 1, 0)));
+  private static final LogonAccepted LOGON_ACCEPTED =
+      new LogonAccepted(3, FirmSet.of(1, 2, 9), REFERENCE_DATA);
+
+  private final MessageEncoder encoder = new MessageEncoder();
+  private final MessageDecoder decoder = new MessageDecoder();
+
+  private record Sample(Object content, Consumer<ByteWriter> encoding) {
+    byte[] getFrame() {
+      ByteWriter writer = new ByteWriter(1);
+      encoding.accept(writer);
+      return writer.toByteArray();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(MessageType.class)
+  void shouldDecodeWhatItEncodes(MessageType type) {
+    Sample sample = createSample(type);
+
+    assertThat(decoder.wrap(new ByteReader(sample.getFrame()))).isEqualTo(type);
+    assertThat(decodeFrame(sample.getFrame()))
+        .usingRecursiveComparison()
+        .isEqualTo(sample.content());
+  }
+
+  @ParameterizedTest
+  @EnumSource(MessageType.class)
+  void shouldRefuseEveryTruncation(MessageType type) {
+    byte[] frame = createSample(type).getFrame();
+
+    for (int length = 0; length < frame.length; length++) {
+      byte[] truncated = Arrays.copyOf(frame, length);
+      assertThatThrownBy(() -> decodeFrame(truncated)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(MessageType.class)
+  void shouldThrowOnlyMalformedDataForCorruptFrames(MessageType type) {
+    SplittableRandom random = new SplittableRandom(6);
+    Sample sample = createSample(type);
+    for (int trial = 0; trial < 1_000; trial++) {
+      byte[] frame = sample.getFrame();
+      frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      frame[random.nextInt(frame.length)] = (byte) random.nextInt(-1, 2);
+
+      Throwable failure = catchThrowable(() -> decodeFrame(frame));
+
+      if (failure != null) {
+        assertThat(failure).isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void shouldOmitInstrumentsThatTheClientHasCached() {
+    ByteWriter writer = new ByteWriter();
+    encoder.writeLogonAccepted(writer, LOGON_ACCEPTED, REFERENCE_DATA.getDigest());
+
+    decoder.wrap(new ByteReader(writer.toByteArray()));
+
+    assertThat(writer.getLength())
+        .isLessThan(createSample(MessageType.LOGON_ACCEPTED).getFrame().length);
+    assertThat(decoder.readLogonAccepted(_ -> REFERENCE_DATA)).isEqualTo(LOGON_ACCEPTED);
+  }
+
+  @Test
+  void shouldEncodeTheExampleOfTheProtocolPage() {
+    OrderRequest request =
+        new OrderRequest()
+            .setFirm(7)
+            .setInstrumentId(2)
+            .setTradingDay(1)
+            .setSide(Side.SELL)
+            .setPrice(125_000)
+            .setQuantity(100);
+    request.getClientOrderId().setText("A-1");
+    ByteWriter writer = new ByteWriter();
+
+    encoder.writeRequest(writer, request, 1, false);
+
+    assertThat(HexFormat.of().formatHex(writer.toByteArray()))
+        .isEqualToIgnoringWhitespace(
+            """
+            3300 0500 5652 0000
+            0100000000000000 0000000000000000 0000000000000000 48e8010000000000 6400000000000000
+            07000000 02000000 0100 04 03412d31 00
+            """);
+  }
+
+  private Sample createSample(MessageType type) {
+    var logon = new Logon("token", -5, 6, 7);
+    var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
+    var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12);
+    var query = new Query(1, 2, Query.ANY_INSTRUMENT, 0, ClientOrderId.of("q"));
+    var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30);
+    var queryResult = new QueryResult(1, Reason.NONE, List.of(match, match));
+    OrderRequest request = createRequest();
+    ExecutionReport report = createReport();
+    return switch (type) {
+      case LOGON -> new Sample(logon, writer -> encoder.writeLogon(writer, logon));
+      case LOGON_ACCEPTED ->
+          new Sample(
+              LOGON_ACCEPTED, writer -> encoder.writeLogonAccepted(writer, LOGON_ACCEPTED, 0));
+      case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
+      case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
+      case REQUEST ->
+          new Sample(
+              List.of(9L, true, request), writer -> encoder.writeRequest(writer, request, 9, true));
+      case RESULT ->
+          new Sample(
+              List.of(3, 4L, Reason.NO_LEADER, 5L),
+              writer -> encoder.writeResult(writer, 3, 4, Reason.NO_LEADER, 5));
+      case SUBSCRIBE -> new Sample(subscribe, writer -> encoder.writeSubscribe(writer, subscribe));
+      case REPORT -> new Sample(report, writer -> encoder.writeReport(writer, report));
+      case PROGRESS ->
+          new Sample(List.of(1, 2L, 3L), writer -> encoder.writeProgress(writer, 1, 2, 3));
+      case NET ->
+          new Sample(
+              List.of(
+                  8L, 9, NetChange.CASH, BigInteger.valueOf(-2).shiftLeft(64).add(BigInteger.ONE)),
+              writer -> encoder.writeNet(writer, 8, 9, NetChange.CASH, -2, 1));
+      case EPOCH_SETTLED -> new Sample(8L, writer -> encoder.writeEpochSettled(writer, 8));
+      case QUERY -> new Sample(query, writer -> encoder.writeQuery(writer, query));
+      case QUERY_RESULT ->
+          new Sample(queryResult, writer -> encoder.writeQueryResult(writer, queryResult));
+    };
+  }
+
+  /** Decodes {@code frame} from within a larger array, so that a read beyond it would succeed. */
+  private Object decodeFrame(byte[] frame) {
+    byte[] padded = new byte[frame.length + 100];
+    System.arraycopy(frame, 0, padded, 3, frame.length);
+    MessageType type = decoder.wrap(new ByteReader(padded, 3, frame.length));
+    return switch (type) {
+      case LOGON -> decoder.readLogon();
+      case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
+      case HEARTBEAT -> type;
+      case SESSION_ERROR -> decoder.readSessionError();
+      case REQUEST -> {
+        OrderRequest request = new OrderRequest();
+        yield List.of(decoder.readRequest(request), decoder.isPredecessorRequired(), request);
+      }
+      case RESULT -> {
+        var result = decoder.readResult();
+        yield List.of(
+            result.shard(), result.sequence(), Reason.fromCode(result.reason()), result.orderId());
+      }
+      case SUBSCRIBE -> decoder.readSubscribe();
+      case REPORT -> {
+        ExecutionReport report = new ExecutionReport();
+        decoder.readReport(report);
+        yield report;
+      }
+      case PROGRESS -> {
+        var progress = decoder.readProgress();
+        yield List.of(progress.shard(), progress.reportSequence(), progress.openEpoch());
+      }
+      case NET -> {
+        NetChange net = new NetChange();
+        decoder.readNet(net);
+        yield List.of(net.getEpoch(), net.getFirm(), net.getAsset(), net.getChange());
+      }
+      case EPOCH_SETTLED -> decoder.readEpochSettled();
+      case QUERY -> decoder.readQuery();
+      case QUERY_RESULT -> decoder.readQueryResult();
+    };
+  }
+
+  private static OrderRequest createRequest() {
+    OrderRequest request = new OrderRequest().setAction(Action.REPLACE).setSide(Side.SELL);
+    request.getClientOrderId().setText("x".repeat(ClientOrderId.MAX_LENGTH));
+    request.getOriginalClientOrderId().setText("y".repeat(ClientOrderId.MAX_LENGTH));
+    request.setFirm(1).setInstrumentId(2).setTradingDay(3);
+    return request.setPostOnly(true).setPrice(4).setQuantity(5);
+  }
+
+  private static ExecutionReport createReport() {
+    ExecutionReport report = new ExecutionReport().setKind(ReportKind.FILL).setSide(Side.SELL);
+    report.getClientOrderId().setNumber(Long.MAX_VALUE);
+    report.setSequence(1).setEpoch(2).setFirm(3).setInstrumentId(4).setOrderId(5).setPrice(6);
+    return report.setQuantity(7).setRemainingQuantity(8).setFillSequence(9).setAggressor(true);
+  }
+}
