@@ -24,20 +24,28 @@ final class LoopResources {
 
   // Stacks, so that the object reused next is the one most likely to be in the CPU cache.
   private final ArrayDeque<PendingRequest> requestPool = new ArrayDeque<>();
-private final ArrayDeque<ShardSender> senderPool = new ArrayDeque<>();
+  private final ArrayDeque<ShardSender> senderPool = new ArrayDeque<>();
 
   LoopResources(EventLoop loop) {
     this.loop = loop;
   }
 
   ShardSender acquireSender(RequestRouter router, long nextSequence) {
- ShardSender pooled = senderPool.pollLast();
- if (pooled == null) { return new ShardSender(router, nextSequence); }
- pooled.attachTo(router, nextSequence); return pooled; }
+    ShardSender pooled = senderPool.pollLast();
+    if (pooled == null) {
+      return new ShardSender(router, nextSequence);
+    }
+    pooled.attachTo(router, nextSequence);
+    return pooled;
+  }
 
-void releaseSender(ShardSender sender) { if (senderPool.size() < MAX_POOL_SIZE) { senderPool.addLast(sender); } }
+  void releaseSender(ShardSender sender) {
+    if (senderPool.size() < MAX_POOL_SIZE) {
+      senderPool.addLast(sender);
+    }
+  }
 
-PendingRequest acquireRequest() {
+  PendingRequest acquireRequest() {
     PendingRequest pooled = requestPool.pollLast();
     return pooled != null ? pooled : new PendingRequest();
   }

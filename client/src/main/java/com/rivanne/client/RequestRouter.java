@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a session's requests and answers to one {@link ShardSender} for each shard with pending requests, and
- * their results to the listener. Owned by the session's event loop.
+ * Routes a session's requests and answers to one {@link ShardSender} for each shard with pending
+ * requests, and their results to the listener. Owned by the session's event loop.
  */
 final class RequestRouter {
   private final LoopResources resources;
@@ -23,8 +23,8 @@ final class RequestRouter {
   private final UnknownRequests unknownRequests = new UnknownRequests();
   private @Nullable ShardSender[] sendersByShard = new ShardSender[0];
   // The last sequence used for each shard that has no sender now.
-private long[] lastSequenceByShard = new long[0];
-private int pendingCount;
+  private long[] lastSequenceByShard = new long[0];
+  private int pendingCount;
 
   RequestRouter(
       LoopResources resources, GatewayLink link, ClientOptions options, SessionListener listener) {
@@ -41,11 +41,11 @@ private int pendingCount;
 
   /** Returns null if the request is now pending, or else its result. */
   @Nullable Reason submitRequest(OrderRequest request, long correlationId, LogonAccepted logon) {
-    
+
     if (!logon.referenceData().hasInstrument(request.getInstrumentId())) {
       return Reason.UNKNOWN_INSTRUMENT;
     }
-    
+
     if (link.isClosed()) {
       return unknownRequests.recordResult(request, Reason.NO_GATEWAY);
     }
@@ -66,7 +66,11 @@ private int pendingCount;
     ShardSender sender = shard < sendersByShard.length ? sendersByShard[shard] : null;
     if (sender != null) {
       sender.onAnswer(result.sequence(), Reason.fromCode(result.reason()), result.orderId());
-if (sender.isReusable()) { lastSequenceByShard[shard] = sender.getNextSequence() - 1; sendersByShard[shard] = null; resources.releaseSender(sender); }
+      if (sender.isReusable()) {
+        lastSequenceByShard[shard] = sender.getNextSequence() - 1;
+        sendersByShard[shard] = null;
+        resources.releaseSender(sender);
+      }
     }
   }
 
@@ -84,9 +88,11 @@ if (sender.isReusable()) { lastSequenceByShard[shard] = sender.getNextSequence()
     }
   }
 
-  ClientOptions getOptions() { return options; }
+  ClientOptions getOptions() {
+    return options;
+  }
 
-EventLoop getLoop() {
+  EventLoop getLoop() {
     return resources.loop;
   }
 
@@ -115,7 +121,7 @@ EventLoop getLoop() {
   private ShardSender getSender(int shard) {
     if (shard >= sendersByShard.length) {
       sendersByShard = Arrays.copyOf(sendersByShard, shard + 1);
-lastSequenceByShard = Arrays.copyOf(lastSequenceByShard, shard + 1);
+      lastSequenceByShard = Arrays.copyOf(lastSequenceByShard, shard + 1);
     }
     ShardSender sender = sendersByShard[shard];
     if (sender == null) {

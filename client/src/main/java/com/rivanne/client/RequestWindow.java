@@ -12,12 +12,16 @@ final class RequestWindow {
 
   /** Makes this empty window continue at {@code nextSequence}. */
   void restartAt(long nextSequence) {
-    if (getSpan() != 0) { throw new IllegalStateException("window still spans " + getSpan() + " sequences"); }
+    if (getSpan() != 0) {
+      throw new IllegalStateException("window still spans " + getSpan() + " sequences");
+    }
     firstSequence = nextSequence;
     endSequence = nextSequence;
   }
 
-  int getCapacity() { return slots.length; }
+  int getCapacity() {
+    return slots.length;
+  }
 
   /** Returns the sequence of the oldest pending request, or the end sequence if there is none. */
   long getFirstSequence() {

@@ -19,12 +19,12 @@ final class ShardSender {
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Multiplies the limit by 8 in each round trip.
   private static final int IN_FLIGHT_LIMIT_INCREMENT = 7;
-private static final int MAX_POOLED_WINDOW_CAPACITY = 64;
+  private static final int MAX_POOLED_WINDOW_CAPACITY = 64;
 
   private final RequestWindow window = new RequestWindow();
-private RequestRouter router;
-private ClientOptions options;
-private long nextSendSequence;
+  private RequestRouter router;
+  private ClientOptions options;
+  private long nextSendSequence;
   private int inFlightCount;
   private int inFlightLimit;
   private boolean suspended;
@@ -33,17 +33,32 @@ private long nextSendSequence;
   // The result of a request that is abandoned while it waits to be sent.
   private Reason blockingReason;
 
-  ShardSender(RequestRouter router, long nextSequence) { attachTo(router, nextSequence); }
+  ShardSender(RequestRouter router, long nextSequence) {
+    attachTo(router, nextSequence);
+  }
 
-/** Takes over a shard of {@code newRouter} that has no pending request. */
-void attachTo(RequestRouter newRouter, long nextSequence) {
- router = newRouter; options = newRouter.getOptions(); window.restartAt(nextSequence); nextSendSequence = nextSequence;
- inFlightLimit = options.maxPendingPerShard(); suspended = false; backoffNs = MIN_BACKOFF_NS; blockingReason = Reason.OUT_OF_ORDER; }
+  /** Takes over a shard of {@code newRouter} that has no pending request. */
+  void attachTo(RequestRouter newRouter, long nextSequence) {
+    router = newRouter;
+    options = newRouter.getOptions();
+    window.restartAt(nextSequence);
+    nextSendSequence = nextSequence;
+    inFlightLimit = options.maxPendingPerShard();
+    suspended = false;
+    backoffNs = MIN_BACKOFF_NS;
+    blockingReason = Reason.OUT_OF_ORDER;
+  }
 
-/** Returns whether the sender is idle and small, so that another shard or session can use it. */
-boolean isReusable() { return window.getSpan() == 0 && !resumeScheduled && window.getCapacity() <= MAX_POOLED_WINDOW_CAPACITY; }
+  /** Returns whether the sender is idle and small, so that another shard or session can use it. */
+  boolean isReusable() {
+    return window.getSpan() == 0
+        && !resumeScheduled
+        && window.getCapacity() <= MAX_POOLED_WINDOW_CAPACITY;
+  }
 
-long getNextSequence() { return window.getEndSequence(); }
+  long getNextSequence() {
+    return window.getEndSequence();
+  }
 
   boolean isFull() {
     return window.getSpan() >= options.maxPendingPerShard();

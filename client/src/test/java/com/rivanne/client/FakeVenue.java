@@ -143,7 +143,8 @@ final class FakeVenue {
       OrderRequest request = new OrderRequest();
       long sequence = decoder.readRequest(request);
       attemptCount++;
-      Reason refusal = FIRMS.contains(request.getFirm()) ? refusalPolicy.apply(request) : Reason.NOT_AUTHORIZED;
+      Reason refusal =
+          FIRMS.contains(request.getFirm()) ? refusalPolicy.apply(request) : Reason.NOT_AUTHORIZED;
       Reason reason = refusal == Reason.NONE ? applyRequest(request, sequence) : refusal;
       long orderId =
           orderIdsByClientId.getOrDefault(request.getClientOrderId().toString(), OrderIds.NONE);

@@ -140,14 +140,14 @@ class ReportStreamTest {
   @Test
   void shouldRefuseADamagedCursor() {
     String text = new ReportCursor(new long[] {500, 600}, 7, 2, 9).toString();
+    List<String> damagedTexts =
+        new ArrayList<>(List.of("", "not base64!", text.substring(0, 8), text + "AAAA"));
+    for (int index = 0; index < text.length() - 1; index++) {
+      char replacement = text.charAt(index) == 'B' ? 'C' : 'B';
+      damagedTexts.add(text.substring(0, index) + replacement + text.substring(index + 1));
+    }
 
-    for (String damaged :
-        List.of(
-            "",
-            "not base64!",
-            text.substring(0, 8),
-            text + "AAAA",
-            text.substring(0, 4) + "B" + text.substring(5))) {
+    for (String damaged : damagedTexts) {
       assertThatIllegalArgumentException().isThrownBy(() -> ReportCursor.parse(damaged));
     }
   }

@@ -41,7 +41,7 @@ class RequestDeliveryTest {
 
     var unknown = client.submitRequest(createOrder("1", "ZZZ"));
     var foreign = client.submitRequest(Request.createCancel(11, "2", "AAA", "1"));
-var valid = client.submitRequest(ORDER);
+    var valid = client.submitRequest(ORDER);
 
     assertThat(fixture.awaitValue(unknown).reason()).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     assertThat(fixture.awaitValue(foreign).reason()).isEqualTo(Reason.NOT_AUTHORIZED);

@@ -1,6 +1,8 @@
 package com.rivanne.cli.order;
 
+import com.rivanne.cli.ClusterOption;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** Groups the commands that handle one order. */
 @Command(
@@ -13,4 +15,6 @@ import picocli.CommandLine.Command;
       ReplaceCommand.class,
       QueryCommand.class
     })
-public final class OrderCommand {}
+public final class OrderCommand {
+  @Mixin ClusterOption cluster = new ClusterOption();
+}

@@ -1,0 +1,52 @@
+# The client's retries and per-session state
+
+## Problem
+
+One connection's requests for an instrument must apply in send order across refusals, leader
+changes and gateway failovers, and a result must never claim "did nothing" falsely. The load
+generator needs about 0.3 µs a request from the same code, and 40,000 sessions in one process.
+
+## Retrying in order
+
+These options were reasoned through, not measured.
+
+| Option | Verdict |
+|---|---|
+| Resend each refused request at once, and keep sending new ones | Rejected. A new request always follows one that will be refused, so under steady load every request needs two attempts from then on. |
+| After a backoff, resend the whole window | Rejected. A shard that is busy for 10 s would get 16,384 requests from each session 200 times. A file with many duplicates would take quadratic time, since a duplicate behind a gap is answered but leaves a new gap. |
+| Go-back-N that probes with one request, and grows eightfold each round trip | Chosen. A test bounds it: 1,000 requests against a shard that is busy for 5 s take fewer than 2,200 attempts. |
+
+Probing has a cost: a request behind the probe could time out without a try of its own, and a
+cancel would be reported busy although cancels always pass. So each expired request gets a last
+attempt without *requires predecessor*. That is safe once no predecessor will be retried, and the
+last attempts stay pipelined.
+
+## Resuming within an epoch
+
+Buffering an epoch's nets until it is complete would need memory for all its rows. The cursor
+counts the delivered nets of the current epoch instead, which relies on the ledger's fixed row order.
+
+## Per-shard state
+
+Method: one thread, a connection that discards its frames (no socket, no TLS), 2,000 requests in
+flight, sessions and 2,400 instruments drawn uniformly, 64 shards. The time covers submitting,
+encoding, decoding the result and the callback. JDK 25 with G1, on a shared 32-core AMD EPYC at a
+load average of 9 to 25, so the figures are noisy. The variants alternated three times; each range
+covers six warm rounds of 3M requests.
+
+| Sessions on the loop | A sender kept for each session and shard | Senders pooled while idle |
+|---|---|---|
+| 32 | 153-237 ns | 175-256 ns |
+| 256 | 196-393 ns | 252-311 ns |
+| 40,000 | 1,891-2,856 ns | 1,405-1,620 ns |
+| Heap per session at 40,000, after use | 8.1 KB | 1.6 KB |
+
+Pooling was chosen for the memory, at a cost of perhaps 25 ns with few sessions. With 32 and 256
+sessions it allocates 0.00 bytes a request once warm.
+
+Wrong guess: that the senders caused most cache misses at 40,000 sessions. Pooling saved only about
+30%. A request still touches the session, link, router, two arrays and the sets of unknown requests,
+each a separate object. Flattening those is untried.
+
+The answer to a logon is 40 KB with 2,400 instruments, or 1.6 GB for 40,000 sessions. So a logon
+carries the digest of the cached list, and the sessions of a loop share one copy.
