@@ -21,7 +21,20 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-operator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
       <artifactId>rivanne-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

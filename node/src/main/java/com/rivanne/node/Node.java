@@ -28,7 +28,7 @@ public final class Node {
   }
 
   /** Starts a matching or ledger node. Blocks while it reads {@code dataDirectory}. */
-  public static void startReplicas(
+  public static StatusService startReplicas(
       Host host,
       ClusterConfig cluster,
       int nodeId,
@@ -54,6 +54,7 @@ public final class Node {
               }
               case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });
+    return status;
   }
 
   public static void startGateway(

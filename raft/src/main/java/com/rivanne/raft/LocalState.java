@@ -29,6 +29,8 @@ final class LocalState {
   private Trust trust;
   // The write of the current term, or 0 once that is durable.
   private long termWriteNumber;
+  // The write that clears the damaged mark, while it is not durable; otherwise 0.
+  private long repairWriteNumber;
 
   LocalState(
       RaftConfig config,
@@ -61,8 +63,9 @@ final class LocalState {
     termWriteNumber = writeHardState();
   }
 
-  Trust getTrust() {
-    return trust;
+  /** Reports damage until the mark is durably cleared, since a crash would bring it back. */
+  Trust getReportedTrust() {
+    return repairWriteNumber == 0 ? trust : Trust.DAMAGED;
   }
 
   boolean isTrusted() {
@@ -73,7 +76,7 @@ final class LocalState {
     boolean wasDamaged = trust == Trust.DAMAGED;
     trust = Trust.TRUSTED;
     if (wasDamaged) {
-      writeHardState();
+      repairWriteNumber = writeHardState();
     }
   }
 
@@ -114,6 +117,9 @@ final class LocalState {
   }
 
   void onPersisted(long writeNumber) {
+    if (writeNumber >= repairWriteNumber) {
+      repairWriteNumber = 0;
+    }
     if (termWriteNumber != 0 && writeNumber >= termWriteNumber) {
       termWriteNumber = 0;
       withheldMessages.forEach(withheld -> output.send(withheld.receiverId(), withheld.message()));

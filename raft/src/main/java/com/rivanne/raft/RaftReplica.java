@@ -164,7 +164,7 @@ public final class RaftReplica {
    * @return false, with no effect, if storage is known to be {@link Trust#DAMAGED}
    */
   public boolean trust() {
-    if (local.getTrust() != Trust.DAMAGED) {
+    if (local.getReportedTrust() != Trust.DAMAGED) {
       acceptDataLoss();
     }
     return local.isTrusted();
@@ -194,7 +194,7 @@ public final class RaftReplica {
   }
 
   public Trust getTrust() {
-    return local.getTrust();
+    return local.getReportedTrust();
   }
 
   /** Returns the index of this leader's first entry, or {@link Long#MAX_VALUE} on a non-leader. */

@@ -79,7 +79,7 @@ final class RandomizedGroupRun {
       int age = random.nextInt(Math.min(latePackets.size(), pickOne(List.of(10, 100, 10_000))));
       group.deliverPacket(latePackets.remove(latePackets.size() - 1 - age));
     }
-    if (node.replica.getTrust() == Trust.TRUSTED && !node.disk.hardState.damaged()) {
+    if (node.replica.getTrust() == Trust.TRUSTED) {
       damagedIds.clear(node.id);
     }
   }

@@ -39,6 +39,12 @@ public final class StatusService {
     sources[loopIndex] = source;
   }
 
+  /** Returns the replicas of the loop {@code loopIndex}, if it has started. Call on that loop. */
+  public List<GroupStatus> getGroups(int loopIndex) {
+    StatusSource source = sources[loopIndex];
+    return source == null ? List.of() : source.getGroups();
+  }
+
   /** Has one request in progress at most, which hands the collections from loop to loop. */
   private final class Session implements ConnectionHandler {
     private final List<GroupStatus> groups = new ArrayList<>();

@@ -1,0 +1,35 @@
+package com.rivanne.simulation;
+
+/** What {@link FaultInjector} can do to a cluster. */
+enum Fault {
+  /** The process dies. Unsynced writes stay in the page cache. */
+  KILL,
+  /** The machine dies silently. Unsynced writes are lost or torn. */
+  POWER_LOSS,
+  /** Power fails between two file operations of one task, such as saving a snapshot. */
+  POWER_LOSS_DURING_WRITE,
+  /** Every node of one role, or of the whole cluster, loses power at once. */
+  MASS_POWER_LOSS,
+  FAILED_SYNC,
+  STALLED_DISK,
+  FULL_DISK,
+  /** A bit flips in the write-ahead log, a snapshot or the identity of a stopped node. */
+  BIT_FLIP,
+  WIPED_DISK,
+  ROLLED_BACK_DISK,
+  PAUSE,
+  CLOCK_JUMP,
+  ISOLATION,
+  /** A node is cut off from a random half of the others, each link in one or both directions. */
+  PARTIAL_PARTITION,
+  /** A node is cut off from every node of one role, such as a shard leader from the ledger. */
+  ROLE_PARTITION,
+  /** No two matching nodes can talk, while gateways reach them all. */
+  SHARD_OUTAGE,
+  /** No two ledger nodes can talk, for longer than settlement may trail. */
+  LEDGER_OUTAGE,
+  CONNECTION_RESET,
+  SLOW_NETWORK,
+  /** A client stops reading. */
+  PAUSED_CLIENT
+}

@@ -1,0 +1,213 @@
+package com.rivanne.simulation;
+
+import com.rivanne.cluster.Role;
+import com.rivanne.simulation.history.History;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.SimulatedNetwork;
+import com.rivanne.transport.WorkerKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Injects overlapping faults. Each run enables a random subset of the kinds, since some bugs hide
+ * when every kind occurs. The only limit is the fault model's: at most a minority of a group has
+ * lost data at a time.
+ */
+final class FaultInjector {
+  private static final Duration LEDGER_OUTAGE_DURATION = Duration.ofSeconds(11);
+  private static final Duration MIN_DELAY = Duration.ofNanos(20_000);
+  private static final Duration USUAL_MAX_DELAY = Duration.ofNanos(300_000);
+
+  private record Link(int sourceId, int targetId) {}
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final Choices choices;
+  private final List<Fault> enabledFaults = new ArrayList<>();
+  private final SequencedSet<Runnable> pendingRepairs = new LinkedHashSet<>();
+  // Holds a link once for each fault that blocks it.
+  private final List<Link> blockedLinks = new ArrayList<>();
+
+  FaultInjector(RunContext run, SimulatedCluster cluster) {
+    this.run = run;
+    this.cluster = cluster;
+    network = run.simulator().getNetwork();
+    choices = run.createChoices();
+    for (Fault fault : Fault.values()) {
+      if (choices.drawPercent(fault == Fault.LEDGER_OUTAGE ? 15 : 50)) {
+        enabledFaults.add(fault);
+      }
+    }
+  }
+
+  /** Runs the simulator under faults for at least {@code duration}, and then repairs them all. */
+  void runFaults(Duration duration) {
+    int maxGapMs = choices.pickOne(List.of(500, 1500, 3000));
+    long endTimeNs = run.getTimeNs() + duration.toNanos();
+    while (run.getTimeNs() < endTimeNs) {
+      if (choices.drawPercent(25)) {
+        cluster.getNodes().forEach(SimulatedNode::takeBackup);
+      }
+      SimulatedNode node = pickTarget();
+      if (node.isRunning() && !enabledFaults.isEmpty()) {
+        Fault fault = choices.pickOne(enabledFaults);
+        Duration faultDuration = choices.drawDuration(5, 3000);
+        if (fault == Fault.LEDGER_OUTAGE) {
+          enabledFaults.remove(fault);
+          faultDuration = LEDGER_OUTAGE_DURATION;
+          endTimeNs += faultDuration.toNanos();
+        }
+        if (isApplicable(fault, node)) {
+          run.traceEvent(
+              fault + " on " + node.getName() + " for " + faultDuration.toMillis() + " ms");
+          run.coverage().countEvent("fault " + fault);
+          scheduleRepair(faultDuration, injectFault(fault, node));
+        }
+      }
+      run.simulator().runFor(choices.drawDuration(5, maxGapMs));
+    }
+    while (!pendingRepairs.isEmpty()) {
+      pendingRepairs.removeFirst().run();
+    }
+  }
+
+  private SimulatedNode pickTarget() {
+    List<SimulatedNode> leaders =
+        cluster.getNodes().stream().filter(SimulatedNode::isLeading).toList();
+    return choices.pickOne(
+        leaders.isEmpty() || choices.drawPercent(60) ? cluster.getNodes() : leaders);
+  }
+
+  private boolean isApplicable(Fault fault, SimulatedNode node) {
+    boolean hasDisk = node.getRole() != Role.GATEWAY;
+    return switch (fault) {
+      case BIT_FLIP, WIPED_DISK, ROLLED_BACK_DISK -> hasDisk && cluster.toleratesDataLoss(node);
+      case POWER_LOSS_DURING_WRITE, FAILED_SYNC, STALLED_DISK, FULL_DISK -> hasDisk;
+      default -> true;
+    };
+  }
+
+  /** Returns the repair. */
+  private Runnable injectFault(Fault fault, SimulatedNode node) {
+    SimulatedHost host = node.getHost();
+    return switch (fault) {
+      case KILL -> failNode(node, node::kill);
+      case POWER_LOSS -> failNode(node, node::losePower);
+      case POWER_LOSS_DURING_WRITE ->
+          failNode(node, () -> node.getDisk().crashAfterOperations(choices.drawInt(0, 60)));
+      case MASS_POWER_LOSS ->
+          cutPower(choices.drawPercent(50) ? cluster.getNodes() : cluster.getNodes(node.getRole()));
+      case FAILED_SYNC -> failNode(node, node::failNextSync);
+      case BIT_FLIP -> failNode(node, node::flipBit);
+      case FULL_DISK -> {
+        node.fillDisk();
+        yield node::freeDisk;
+      }
+      case WIPED_DISK -> failNode(node, node::wipeDisk);
+      case ROLLED_BACK_DISK -> failNode(node, node::restoreBackup);
+      case STALLED_DISK -> {
+        List<WorkerKind> kinds = List.of(WorkerKind.values());
+        host.stallWorkers(choices.pickOne(kinds), choices.pickOne(kinds), choices.pickOne(kinds));
+        yield host::resumeWorkers;
+      }
+      case PAUSE -> pauseHost(host);
+      case PAUSED_CLIENT -> pauseHost(choices.pickOne(cluster.getClientHosts()));
+      case CLOCK_JUMP -> {
+        host.advanceClock(choices.drawDuration(10, 100_000));
+        yield () -> {};
+      }
+      case ISOLATION -> blockLinks(listLinks(List.of(node), cluster.getNodes()));
+      case PARTIAL_PARTITION ->
+          blockLinks(
+              listLinks(List.of(node), cluster.getNodes()).stream()
+                  .filter(_ -> choices.drawPercent(30))
+                  .toList());
+      case ROLE_PARTITION ->
+          blockLinks(
+              listLinks(List.of(node), cluster.getNodes(choices.pickOne(List.of(Role.values())))));
+      case SHARD_OUTAGE -> startShardOutage();
+      case LEDGER_OUTAGE -> separateNodes(Role.LEDGER);
+      case CONNECTION_RESET -> {
+        cluster.getNodes().stream()
+            .filter(_ -> choices.drawPercent(50))
+            .forEach(peer -> network.resetConnections(node.getId(), peer.getId()));
+        yield () -> {};
+      }
+      case SLOW_NETWORK -> {
+        network.setDelay(MIN_DELAY, choices.drawDuration(1, 300));
+        yield () -> network.setDelay(MIN_DELAY, USUAL_MAX_DELAY);
+      }
+    };
+  }
+
+  private static Runnable failNode(SimulatedNode node, Runnable failure) {
+    failure.run();
+    return node::restart;
+  }
+
+  private static Runnable pauseHost(SimulatedHost host) {
+    host.pause();
+    return host::resume;
+  }
+
+  private Runnable cutPower(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::losePower);
+    return () -> nodes.forEach(node -> scheduleRepair(choices.drawDuration(1, 500), node::restart));
+  }
+
+  private Runnable startShardOutage() {
+    long startTimeNs = run.getTimeNs();
+    Runnable repair = separateNodes(Role.MATCHING);
+    return () -> {
+      run.history().addOutage(new History.Outage(startTimeNs, run.getTimeNs()));
+      repair.run();
+    };
+  }
+
+  private Runnable separateNodes(Role role) {
+    return blockLinks(listLinks(cluster.getNodes(role), cluster.getNodes(role)));
+  }
+
+  private Runnable blockLinks(List<Link> links) {
+    blockedLinks.addAll(links);
+    applyBlockedLinks();
+    return () -> {
+      links.forEach(blockedLinks::remove);
+      network.heal();
+      applyBlockedLinks();
+    };
+  }
+
+  private void applyBlockedLinks() {
+    blockedLinks.forEach(link -> network.block(link.sourceId(), link.targetId()));
+  }
+
+  /** Returns both directions between each two different nodes of the two lists. */
+  private static List<Link> listLinks(List<SimulatedNode> nodes, List<SimulatedNode> peers) {
+    List<Link> links = new ArrayList<>();
+    for (SimulatedNode node : nodes) {
+      for (SimulatedNode peer : peers) {
+        if (node.getId() != peer.getId()) {
+          links.add(new Link(node.getId(), peer.getId()));
+          links.add(new Link(peer.getId(), node.getId()));
+        }
+      }
+    }
+    return links;
+  }
+
+  private void scheduleRepair(Duration delay, Runnable repair) {
+    pendingRepairs.add(repair);
+    run.schedule(
+        delay,
+        () -> {
+          if (pendingRepairs.remove(repair)) {
+            repair.run();
+          }
+        });
+  }
+}

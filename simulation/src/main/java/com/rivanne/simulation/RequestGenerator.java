@@ -1,0 +1,130 @@
+package com.rivanne.simulation;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.simulation.history.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Draws the requests of all traders. They share it, so a retry, cancel or replace can race with its
+ * original through another gateway.
+ */
+final class RequestGenerator {
+  static final String PROBE_ID = "probe";
+  private static final List<TimeInForce> TIMES_IN_FORCE =
+      List.of(TimeInForce.DAY, TimeInForce.DAY, TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK);
+
+  private final ClusterConfig config;
+  private final Choices choices;
+  private final List<Request> requests = new ArrayList<>();
+  private int idCount;
+
+  RequestGenerator(ClusterConfig config, Choices choices) {
+    this.config = config;
+    this.choices = choices;
+    requests.add(createOrder(createKey()));
+  }
+
+  /** Returns the key of an earlier request, which may not have been sent. */
+  Request.Key pickKey() {
+    return choices.pickRecent(requests).key();
+  }
+
+  Request drawRequest() {
+    Request earlier = choices.pickRecent(requests);
+    Request request =
+        switch (choices.drawInt(0, 19)) {
+          case 0, 1, 2 -> earlier;
+          case 3 -> createConflict(earlier);
+          case 4, 5, 6 -> createAmendment(Action.CANCEL, earlier);
+          case 7, 8, 9 -> createAmendment(Action.REPLACE, earlier);
+          default -> createOrder(createKey());
+        };
+    requests.add(request);
+    return request;
+  }
+
+  /** Returns an order that a healthy shard accepts. */
+  static Request createProbe(int instrumentId) {
+    return new Request(
+        new Request.Key(1, instrumentId, PROBE_ID),
+        Action.NEW,
+        "",
+        Side.BUY,
+        TimeInForce.IOC,
+        false,
+        Prices.NONE,
+        1);
+  }
+
+  private Request createOrder(Request.Key key) {
+    Side side = choices.drawPercent(50) ? Side.BUY : Side.SELL;
+    long price = choices.drawPercent(5) ? Prices.NONE : drawPrice();
+    return new Request(
+        key,
+        Action.NEW,
+        "",
+        side,
+        choices.pickOne(TIMES_IN_FORCE),
+        choices.drawPercent(5),
+        price,
+        drawQuantity());
+  }
+
+  /** Reuses a key with another quantity, so that a report shows which content was applied. */
+  private static Request createConflict(Request original) {
+    return new Request(
+        original.key(),
+        original.action(),
+        original.originalClientOrderId(),
+        original.side(),
+        original.timeInForce(),
+        original.postOnly(),
+        original.price(),
+        original.quantity() + 1);
+  }
+
+  private Request createAmendment(Action action, Request original) {
+    Request.Key originalKey = original.key();
+    Request.Key key =
+        new Request.Key(originalKey.firm(), originalKey.instrumentId(), createClientOrderId());
+    return new Request(
+        key,
+        action,
+        originalKey.clientOrderId(),
+        original.side(),
+        TimeInForce.DAY,
+        false,
+        drawPrice(),
+        drawQuantity());
+  }
+
+  private Request.Key createKey() {
+    return new Request.Key(
+        choices.drawInt(1, config.firmCount()),
+        choices.pickOne(config.instruments()).id(),
+        createClientOrderId());
+  }
+
+  /** Mixes rising IDs with ones that need a lookup in the duplicate index. */
+  private String createClientOrderId() {
+    idCount++;
+    return switch (choices.drawInt(0, 3)) {
+      case 0 -> Integer.toString(1_000_000 - idCount);
+      case 1 -> "t" + idCount;
+      default -> Integer.toString(10_000_000 + idCount);
+    };
+  }
+
+  private long drawPrice() {
+    return choices.drawInt(98, 102) * SimulatedCluster.TICK_SIZE + (choices.drawPercent(2) ? 1 : 0);
+  }
+
+  private long drawQuantity() {
+    return choices.drawInt(1, 20);
+  }
+}

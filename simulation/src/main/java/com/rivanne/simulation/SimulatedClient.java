@@ -1,0 +1,166 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.check.Violations.checkRule;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ClientSession;
+import com.rivanne.client.ReportCursor;
+import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Net;
+import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Subscription;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+
+/** A client process that records its report stream, and can resume it from a stored cursor. */
+final class SimulatedClient implements SessionListener {
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Subscription subscription;
+  private final ClientOptions options;
+  private final SessionGroup sessions;
+  private final Map<Long, ObjLongConsumer<Reason>> callbackByCorrelationId = new HashMap<>();
+  private final long[] openEpochByShard;
+  private ClientSession session;
+  private ReportCursor storedCursor = ReportCursor.BEGINNING;
+  private boolean subscribed;
+  private int restartCount;
+  private long settledEpoch;
+  private long seenFillEpoch;
+
+  SimulatedClient(
+      SimulatedCluster cluster, History history, Subscription subscription, ClientOptions options) {
+    this.cluster = cluster;
+    this.history = history;
+    this.subscription = subscription;
+    this.options = options;
+    history.addSubscription(subscription);
+    openEpochByShard = new long[cluster.getConfig().getShardCount()];
+    sessions = new SessionGroup(cluster.startClientHost().getEventLoop(0));
+    session = openSession();
+  }
+
+  /** Returns whether the current session has logged on at least once. */
+  boolean isUsable() {
+    return subscribed;
+  }
+
+  ClientSession getSession() {
+    return session;
+  }
+
+  int getRestartCount() {
+    return restartCount;
+  }
+
+  long getSeenFillEpoch() {
+    return seenFillEpoch;
+  }
+
+  /** Returns whether everything selected through {@code epoch} has arrived. */
+  boolean hasReceivedEpoch(long epoch) {
+    int topicMask = subscription.topicMask();
+    boolean hasNets = !ReportTopic.NETS.isSelectedBy(topicMask) || settledEpoch >= epoch;
+    boolean hasReports =
+        topicMask == ReportTopic.NETS.getMask()
+            || Arrays.stream(openEpochByShard).allMatch(openEpoch -> openEpoch > epoch);
+    return hasNets && hasReports;
+  }
+
+  /** Calls back once with the reason and the order ID. */
+  void submitRequest(OrderRequest request, long correlationId, ObjLongConsumer<Reason> callback) {
+    callbackByCorrelationId.put(correlationId, callback);
+    Reason refusal = session.submitRequest(request, correlationId);
+    if (refusal != null) {
+      onResult(correlationId, request, refusal, OrderIds.NONE);
+    }
+  }
+
+  /** Replaces the session, as a restart of the application would. */
+  void restartSession() {
+    storedCursor = ReportCursor.parse(session.getCursor().toString());
+    subscribed = false;
+    restartCount++;
+    session.close();
+    session = openSession();
+  }
+
+  @Override
+  public void onLogon(LogonAccepted logon) {
+    if (!subscribed) {
+      subscribed = true;
+      session.subscribe(subscription.firms(), subscription.topicMask(), storedCursor);
+    }
+  }
+
+  @Override
+  public void onFailure(SessionError error) {
+    throw new AssertionError("a gateway refused a valid session: " + error);
+  }
+
+  @Override
+  public void onResult(long correlationId, OrderRequest request, Reason reason, long orderId) {
+    Objects.requireNonNull(
+            callbackByCorrelationId.remove(correlationId), "second result of one submission")
+        .accept(reason, orderId);
+  }
+
+  @Override
+  public void onReport(ExecutionReport received) {
+    Report report = Report.copyOf(received);
+    int shard = OrderIds.getShard(report.orderId());
+    checkRule(report.epoch() >= openEpochByShard[shard], "a sealed epoch gains no report", report);
+    onProgress(shard, report.epoch());
+    subscription.reports().add(report);
+    history.noteSeenSequence(shard, report.sequence());
+    if (report.kind() == ReportKind.FILL) {
+      seenFillEpoch = Math.max(seenFillEpoch, report.epoch());
+    }
+  }
+
+  @Override
+  public void onProgress(int shard, long openEpoch) {
+    openEpochByShard[shard] = Math.max(openEpochByShard[shard], openEpoch);
+  }
+
+  @Override
+  public void onNet(NetChange received) {
+    Net net = Net.copyOf(received);
+    checkRule(net.epoch() > settledEpoch, "P3: a settled epoch gains no net", net);
+    subscription.nets().add(net);
+  }
+
+  @Override
+  public void onEpochSettled(long epoch) {
+    settledEpoch = Math.max(settledEpoch, epoch);
+  }
+
+  @Override
+  public String toString() {
+    return "client with topicMask=%d loggedOn=%b pending=%d openEpochs=%s settledEpoch=%d"
+        .formatted(
+            subscription.topicMask(),
+            session.isLoggedOn(),
+            session.getPendingCount(),
+            Arrays.toString(openEpochByShard),
+            settledEpoch);
+  }
+
+  private ClientSession openSession() {
+    return sessions.openSession(cluster.getClientPorts(), SimulatedCluster.TOKEN, options, this);
+  }
+}

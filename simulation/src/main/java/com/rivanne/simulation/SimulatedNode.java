@@ -1,0 +1,209 @@
+package com.rivanne.simulation;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.gateway.Credential;
+import com.rivanne.node.Node;
+import com.rivanne.node.NodeSettings;
+import com.rivanne.node.status.StatusService;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.storage.StorageException;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, its backups, and the node process that runs on it at the moment. */
+final class SimulatedNode {
+  private static final int MAX_FREE_BYTES_OF_FULL_DISK = 32 << 10;
+
+  private final RunContext run;
+  private final ClusterConfig cluster;
+  private final NodeConfig config;
+  private final Choices choices;
+  private final MemoryDisk disk;
+  private final List<MemoryDisk.Image> backups = new ArrayList<>();
+  private @Nullable SimulatedHost host;
+  private @Nullable StatusService status;
+  private boolean ioErrorInjected;
+  private boolean dataLost;
+  private long highestEpoch;
+
+  SimulatedNode(RunContext run, ClusterConfig cluster, NodeConfig config) {
+    this.run = run;
+    this.cluster = cluster;
+    this.config = config;
+    choices = run.createChoices();
+    disk = new MemoryDisk(choices.random().nextLong());
+    if (config.role() != Role.GATEWAY) {
+      Node.format(disk.getRoot(), cluster, config.id(), NodeSettings.SMALL);
+    }
+    backups.add(disk.captureImage());
+  }
+
+  int getId() {
+    return config.id();
+  }
+
+  String getName() {
+    return config.name();
+  }
+
+  Role getRole() {
+    return config.role();
+  }
+
+  MemoryDisk getDisk() {
+    return disk;
+  }
+
+  SimulatedHost getHost() {
+    return Objects.requireNonNull(host, "the node has never started");
+  }
+
+  boolean isRunning() {
+    return host != null && host.isAlive();
+  }
+
+  /** Returns whether the node runs, and each of its replicas is caught up and trusted. */
+  boolean isUp() {
+    return isRunning()
+        && getGroups().stream().filter(GroupStatus::current).count()
+            == cluster.getGroupIds(getId()).size();
+  }
+
+  boolean isLeading() {
+    return getGroups().stream().anyMatch(GroupStatus::leading);
+  }
+
+  /** Returns false from a loss of data until the node is next found to be up. */
+  boolean isIntact() {
+    dataLost &= !isUp();
+    return !dataLost;
+  }
+
+  boolean hasPassedEpoch(long epoch) {
+    return isUp() && getGroups().stream().allMatch(group -> group.epoch() > epoch);
+  }
+
+  /** Returns the highest epoch that a replica had now, at an earlier call, or at a crash. */
+  long sampleHighestEpoch() {
+    getLatestGroups().forEach(group -> highestEpoch = Math.max(highestEpoch, group.epoch()));
+    return highestEpoch;
+  }
+
+  /** Starts a new process, after killing the current one if it still runs. */
+  void restart() {
+    if (isRunning()) {
+      kill();
+    }
+    run.traceEvent("starting " + getName());
+    sampleHighestEpoch();
+    ioErrorInjected = false;
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    disk.restartProcess();
+    host = run.simulator().startNode(getId(), config.eventLoopCount());
+    host.setFailureHandler(this::onProcessFailure);
+    if (config.role() == Role.GATEWAY) {
+      Credential credential =
+          Credential.forToken(
+              "all firms", SimulatedCluster.TOKEN, FirmSet.ofRange(1, cluster.firmCount()));
+      Node.startGateway(host, cluster, List.of(credential), NodeSettings.SMALL);
+    } else {
+      status = Node.startReplicas(host, cluster, getId(), disk.getRoot(), NodeSettings.SMALL);
+    }
+  }
+
+  void kill() {
+    getHost().kill();
+  }
+
+  void losePower() {
+    getHost().cutPower();
+    disk.losePower();
+  }
+
+  void failNextSync() {
+    ioErrorInjected = true;
+    disk.failNextSync();
+  }
+
+  void fillDisk() {
+    ioErrorInjected = true;
+    disk.setCapacityBytes(disk.getUsedBytes() + choices.drawInt(0, MAX_FREE_BYTES_OF_FULL_DISK));
+  }
+
+  void freeDisk() {
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    if (!isRunning()) {
+      restart();
+    }
+  }
+
+  void flipBit() {
+    kill();
+    dataLost = true;
+    disk.flipRandomBit(path -> !isRetainedFile(path));
+  }
+
+  static boolean isRetainedFile(String path) {
+    return path.contains("/files/");
+  }
+
+  /** Skips a stopped node, whose disk may hold a flipped bit. */
+  void takeBackup() {
+    if (isRunning()) {
+      backups.add(disk.captureImage());
+    }
+  }
+
+  List<MemoryDisk.Image> getBackups() {
+    return backups;
+  }
+
+  void restoreBackup() {
+    kill();
+    dataLost = true;
+    disk.restoreImage(choices.pickOne(backups));
+  }
+
+  void wipeDisk() {
+    kill();
+    dataLost = true;
+    disk.wipeFiles();
+  }
+
+  @Override
+  public String toString() {
+    return getName() + (isRunning() ? " " + getGroups() : " is down");
+  }
+
+  private List<GroupStatus> getGroups() {
+    return isRunning() ? getLatestGroups() : List.of();
+  }
+
+  /** Reads the memory of the latest process, so that neither a pause nor a partition interferes. */
+  private List<GroupStatus> getLatestGroups() {
+    List<GroupStatus> groups = new ArrayList<>();
+    for (int loopIndex = 0; status != null && loopIndex < config.eventLoopCount(); loopIndex++) {
+      groups.addAll(status.getGroups(loopIndex));
+    }
+    return groups;
+  }
+
+  private void onProcessFailure(Throwable failure) {
+    if (failure instanceof SimulatedCrashException) {
+      run.coverage().countEvent("node lost power during a write");
+      losePower();
+    } else if (ioErrorInjected && failure instanceof StorageException) {
+      run.coverage().countEvent("node stopped after a failed sync");
+    } else {
+      throw new AssertionError(getName() + " failed: " + failure, failure);
+    }
+  }
+}

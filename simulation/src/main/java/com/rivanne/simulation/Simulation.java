@@ -1,0 +1,141 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.check.Violations.checkRule;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.audit.Audit;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.simulation.check.HistoryChecker;
+import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.Submission;
+import com.rivanne.simulation.history.Subscription;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One run of a whole cluster's production code under a workload and faults. The seed decides the
+ * topology, the requests, the faults and every interleaving. See {@code docs/simulation.md}.
+ */
+public final class Simulation {
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** The result of a run without violations. Two runs of one seed have one {@code fingerprint}. */
+  public record Outcome(long fingerprint, Coverage coverage) {}
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+
+  private Simulation(long seed, Consumer<String> trace) {
+    run = new RunContext(new Simulator(seed), new History(), new Coverage(), trace);
+    cluster = new SimulatedCluster(run);
+    workload = new Workload(run, cluster);
+  }
+
+  /**
+   * Runs one seed on the calling thread.
+   *
+   * @param trace receives a line for each fault and phase
+   * @throws AssertionError if a promise is broken, a node fails by itself, or progress stops
+   */
+  public static Outcome runSeed(long seed, Consumer<String> trace) {
+    return new Simulation(seed, trace).runPhases();
+  }
+
+  private Outcome runPhases() {
+    run.traceEvent(cluster.getConfig().toString());
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    waitUntil(
+        "a new cluster starts", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    workload.start();
+    new FaultInjector(run, cluster).runFaults(FAULT_DURATION);
+    waitUntil(
+        "every node recovers under load",
+        () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    workload.stop();
+    List<Trader> traders = workload.getTraders();
+    waitUntil("every request is answered", () -> traders.stream().allMatch(Trader::isIdle));
+
+    var reference =
+        new Subscription(FirmSet.ofRange(1, cluster.getConfig().firmCount()), ReportTopic.ALL_MASK);
+    long lastEpoch = probeShards(reference);
+    waitUntil(
+        "every reader receives epoch " + lastEpoch,
+        () -> traders.stream().allMatch(trader -> trader.getClient().hasReceivedEpoch(lastEpoch)));
+    waitUntil(
+        "every replica passes epoch " + lastEpoch,
+        () -> cluster.getNodes().stream().allMatch(node -> node.hasPassedEpoch(lastEpoch)));
+
+    HistoryChecker.checkHistory(run.history(), reference, lastEpoch);
+    runAudit();
+    new ReplicaComparison(run, cluster).compareReplicas();
+    run.coverage().addCount("reports", reference.reports().size());
+    run.coverage().addCount("nets", reference.nets().size());
+    run.coverage().addCount("simulated milliseconds", Duration.ofNanos(run.getTimeNs()).toMillis());
+    long fingerprint =
+        (run.simulator().getEventCount() << Integer.SIZE) + reference.toString().hashCode();
+    return new Outcome(fingerprint, run.coverage());
+  }
+
+  /** Has each shard accept one last order, and returns the highest epoch among those orders. */
+  private long probeShards(Subscription reference) {
+    ClientOptions options =
+        ClientOptions.DEFAULT.withRetryRefusals(true).withRequestTimeout(PROGRESS_TIMEOUT);
+    Trader trader = workload.addTrader(reference, options);
+    waitUntil("a new client logs on", trader.getClient()::isUsable);
+    List<Request> probes =
+        IntStream.range(0, cluster.getConfig().getShardCount())
+            .mapToObj(RequestGenerator::createProbe)
+            .toList();
+    probes.forEach(trader::submitRequest);
+    waitUntil("every shard decides an order", trader::isIdle);
+    for (Request probe : probes) {
+      Submission submission = run.history().getSubmissions(probe.key()).getFirst();
+      checkRule(submission.reason() == Reason.NONE, "a healed shard accepts orders", submission);
+    }
+    waitUntil(
+        "the last orders are reported", () -> findProbeReports(reference).count() >= probes.size());
+    return findProbeReports(reference).mapToLong(Report::epoch).max().orElseThrow();
+  }
+
+  private void runAudit() {
+    EventLoop loop = cluster.startClientHost().getEventLoop(0);
+    var session = new OperatorSession(cluster.getConfig(), loop);
+    var report = new Audit(session, PROGRESS_TIMEOUT, loop, /* parallelism= */ 2).runChecks();
+    waitUntil("the audit finishes", report::isDone);
+    checkRule(report.join().isPassed(), "the operator's audit passes", report.join());
+  }
+
+  private static Stream<Report> findProbeReports(Subscription reference) {
+    return reference.reports().stream()
+        .filter(report -> report.kind() == ReportKind.ACCEPTED)
+        .filter(report -> report.clientOrderId().equals(RequestGenerator.PROBE_ID));
+  }
+
+  private void waitUntil(String expectation, BooleanSupplier condition) {
+    run.traceEvent("waiting until " + expectation);
+    long deadlineNs = run.getTimeNs() + PROGRESS_TIMEOUT.toNanos();
+    Object[] processes =
+        Stream.concat(
+                cluster.getNodes().stream(), workload.getTraders().stream().map(Trader::getClient))
+            .toArray();
+    while (!condition.getAsBoolean()) {
+      checkRule(run.getTimeNs() < deadlineNs, "progress: " + expectation, processes);
+      run.simulator().runFor(POLL_INTERVAL);
+    }
+  }
+}

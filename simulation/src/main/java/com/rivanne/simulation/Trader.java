@@ -1,0 +1,85 @@
+package com.rivanne.simulation;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Lookup;
+import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.Submission;
+
+/** Sends requests and queries through one client, and records them with their answers. */
+final class Trader {
+  private final int traderIndex;
+  private final RunContext run;
+  private final History history;
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private long submissionCount;
+  private int unansweredCount;
+
+  Trader(int traderIndex, RunContext run, SimulatedCluster cluster, SimulatedClient client) {
+    this.traderIndex = traderIndex;
+    this.run = run;
+    this.history = run.history();
+    this.cluster = cluster;
+    this.client = client;
+  }
+
+  SimulatedClient getClient() {
+    return client;
+  }
+
+  boolean isIdle() {
+    return unansweredCount == 0;
+  }
+
+  void submitRequest(Request request) {
+    var session = new Submission.Session(traderIndex, client.getRestartCount());
+    long number = ++submissionCount;
+    long startTimeNs = run.getTimeNs();
+    long seenFillEpoch = client.getSeenFillEpoch();
+    unansweredCount++;
+    client.submitRequest(
+        request.toOrderRequest(),
+        number,
+        (reason, orderId) -> {
+          unansweredCount--;
+          run.coverage().countEvent("result " + reason.getStatus() + " " + reason);
+          history.addSubmission(
+              new Submission(
+                  session,
+                  number,
+                  request,
+                  seenFillEpoch,
+                  startTimeNs,
+                  run.getTimeNs(),
+                  reason,
+                  orderId,
+                  cluster.getSettledEpoch()));
+        });
+  }
+
+  void queryRequest(Request.Key key, boolean asksAllShards) {
+    long startTimeNs = run.getTimeNs();
+    long seenSequence =
+        history.getSeenSequence(cluster.getConfig().instruments().get(key.instrumentId()).shard());
+    unansweredCount++;
+    client
+        .getSession()
+        .queryOrder(
+            key.firm(),
+            asksAllShards ? Query.ANY_INSTRUMENT : key.instrumentId(),
+            OrderIds.NONE,
+            ClientOrderId.of(key.clientOrderId()),
+            result -> {
+              unansweredCount--;
+              run.coverage().countEvent("query " + result.reason());
+              if (result.reason() == Reason.NONE) {
+                history.addLookup(
+                    new Lookup(key, seenSequence, startTimeNs, run.getTimeNs(), result.matches()));
+              }
+            });
+  }
+}

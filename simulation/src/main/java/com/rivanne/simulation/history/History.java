@@ -1,0 +1,73 @@
+package com.rivanne.simulation.history;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that the clients of one run sent and received. */
+public final class History {
+  /** A period in which no replica of any shard could reach another. */
+  public record Outage(long startTimeNs, long endTimeNs) {}
+
+  private final Map<Request.Key, List<Submission>> submissionsByKey = new LinkedHashMap<>();
+  private final List<Lookup> lookups = new ArrayList<>();
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Outage> outages = new ArrayList<>();
+  private final Map<Integer, Long> seenSequenceByShard = new HashMap<>();
+
+  public void addSubmission(Submission submission) {
+    submissionsByKey
+        .computeIfAbsent(submission.request().key(), _ -> new ArrayList<>())
+        .add(submission);
+  }
+
+  public void addLookup(Lookup lookup) {
+    lookups.add(lookup);
+  }
+
+  public void addSubscription(Subscription subscription) {
+    subscriptions.add(subscription);
+  }
+
+  public void addOutage(Outage outage) {
+    outages.add(outage);
+  }
+
+  public void noteSeenSequence(int shard, long sequence) {
+    seenSequenceByShard.merge(shard, sequence, Math::max);
+  }
+
+  public long getSeenSequence(int shard) {
+    return seenSequenceByShard.getOrDefault(shard, 0L);
+  }
+
+  /** Returns the submissions with {@code key}, in the order of their results. */
+  public List<Submission> getSubmissions(Request.Key key) {
+    return submissionsByKey.getOrDefault(key, List.of());
+  }
+
+  public Collection<Request.Key> getKeys() {
+    return submissionsByKey.keySet();
+  }
+
+  public List<Lookup> getLookups() {
+    return lookups;
+  }
+
+  public List<Subscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  /** Returns when a request with {@code key}, which must have a result, was first submitted. */
+  public long getFirstStartTimeNs(Request.Key key) {
+    return getSubmissions(key).stream().mapToLong(Submission::startTimeNs).min().orElseThrow();
+  }
+
+  public boolean isWithinOutage(long startTimeNs, long endTimeNs) {
+    return outages.stream()
+        .anyMatch(outage -> startTimeNs > outage.startTimeNs() && endTimeNs < outage.endTimeNs());
+  }
+}

@@ -1,0 +1,39 @@
+package com.rivanne.simulation.history;
+
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
+
+/** An immutable copy of an {@link ExecutionReport}, in the units of the wire. */
+public record Report(
+    ReportKind kind,
+    long sequence,
+    long epoch,
+    int firm,
+    int instrumentId,
+    long orderId,
+    String clientOrderId,
+    Side side,
+    long price,
+    long quantity,
+    long remainingQuantity,
+    long fillSequence,
+    boolean aggressor) {
+
+  public static Report copyOf(ExecutionReport report) {
+    return new Report(
+        report.getKind(),
+        report.getSequence(),
+        report.getEpoch(),
+        report.getFirm(),
+        report.getInstrumentId(),
+        report.getOrderId(),
+        report.getClientOrderId().toString(),
+        report.getSide(),
+        report.getPrice(),
+        report.getQuantity(),
+        report.getRemainingQuantity(),
+        report.getFillSequence(),
+        report.isAggressor());
+  }
+}
