@@ -17,7 +17,7 @@ public record LoadOptions(long seed, int connectionCount, Duration sendInterval,
 
   public LoadOptions {
     checkRange("the number of connections", connectionCount, 1, 1_000_000);
-    checkRange("the send interval in microseconds", sendInterval.toNanos() / 1e3, 1, 100_000);
+    checkRange("the send interval in microseconds", sendInterval.toNanos() / 1e3, 1, 10_000);
     checkRange("the timeout in seconds", timeout.toMillis() / 1e3, 1, 86_400);
   }
 

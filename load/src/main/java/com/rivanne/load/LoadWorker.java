@@ -16,9 +16,9 @@ import java.util.SplittableRandom;
 
 /** One event loop's part of a run: its own firms, connections, schedule and checks. */
 final class LoadWorker implements ReportPositions {
-  // Limits the work of one tick, so that an overdue schedule cannot starve the reading of answers.
-  private static final int MIN_REQUESTS_PER_TICK = 2048;
-  private static final long MIN_NS_PER_REQUEST = 125;
+  // Keeps an overdue schedule from starving the reading of answers. It must stay large, because
+  // only many requests per connection amortize the system calls of a loop iteration.
+  private static final int MAX_REQUESTS_PER_TICK = 32_768;
 
   private final WorkerContext context;
   private final TrafficPlan plan;
@@ -27,7 +27,7 @@ final class LoadWorker implements ReportPositions {
   private final List<LoadConnection> connections = new ArrayList<>();
   private final LoadConnection[] connectionByFirm;
   private final long sendIntervalNs;
-  private final int maxRequestsPerTick;
+
   private int maxPendingCount;
 
   /** Callable on any thread, as is {@link #getLoop}. All other methods belong to {@code loop}. */
@@ -40,7 +40,7 @@ final class LoadWorker implements ReportPositions {
     this.plan = plan;
     this.firmsByConnection = firmsByConnection;
     this.sendIntervalNs = sendIntervalNs;
-    maxRequestsPerTick = (int) Math.max(MIN_REQUESTS_PER_TICK, sendIntervalNs / MIN_NS_PER_REQUEST);
+
     FirmSet firms =
         FirmSet.of(firmsByConnection.stream().flatMapToInt(FirmSet::streamFirms).toArray());
     Violations violations = new Violations();
@@ -124,8 +124,9 @@ final class LoadWorker implements ReportPositions {
   private void runTick() {
     long nowNs = context.loop().getTimeNs();
     int freeCount = maxPendingCount - context.tracker().getPendingCount();
-    generator.sendDueRequests(nowNs, Math.min(maxRequestsPerTick, freeCount));
-    context.tracker().removeEndedOrders(this, nowNs, maxRequestsPerTick);
+    int sentCount = generator.sendDueRequests(nowNs, Math.min(MAX_REQUESTS_PER_TICK, freeCount));
+    // A request ends at most one order, so twice their number catches up without a long pause.
+    context.tracker().removeEndedOrders(this, nowNs, 2 * sentCount);
     context.measurements().advanceClock(nowNs);
     if (generator.isRunning()) {
       long delayNs = Math.max(1, nowNs + sendIntervalNs - context.loop().getTimeNs());

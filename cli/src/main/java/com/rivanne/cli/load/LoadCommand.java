@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.rivanne.cli.ClusterCommand;
 import com.rivanne.cli.ExitCode;
 import com.rivanne.cli.InputException;
+import com.rivanne.cli.SecondsConverter;
 import com.rivanne.cli.output.FormatOption;
 import com.rivanne.cli.output.JsonOutput;
 import com.rivanne.cli.output.OutputFormat;
@@ -53,10 +54,11 @@ public final class LoadCommand extends ClusterCommand {
 
   @Option(
       names = "--duration",
+      converter = SecondsConverter.class,
       paramLabel = "SECONDS",
       description =
           "Length of the burst; the other phases scale with it (default: the workload's).")
-  @Nullable Double durationS;
+  @Nullable Duration burstDuration;
 
   @Option(
       names = "--resting-orders",
@@ -85,28 +87,29 @@ public final class LoadCommand extends ClusterCommand {
 
   @Option(
       names = "--timeout",
+      converter = SecondsConverter.class,
       paramLabel = "SECONDS",
-      description =
-          "How long to wait for the cluster before and after the phases (default: ${DEFAULT-VALUE}).")
-  int timeoutS = (int) LoadOptions.DEFAULT.timeout().toSeconds();
+      description = "How long to wait for the cluster before and after the phases (default: 60).")
+  Duration timeout = LoadOptions.DEFAULT.timeout();
 
   @Mixin FormatOption format = new FormatOption(OutputFormat.JSON);
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Workload workload;
     LoadOptions options;
     int loopCount;
     try {
       workload = loadWorkload();
       Duration sendInterval = Duration.of(sendIntervalUs, ChronoUnit.MICROS);
-      options = new LoadOptions(seed, connectionCount, sendInterval, Duration.ofSeconds(timeoutS));
+      options = new LoadOptions(seed, connectionCount, sendInterval, timeout);
       loopCount = threadCount == null ? LoadRunner.chooseThreadCount(workload) : threadCount;
       Settings.checkRange("--threads", loopCount, 1, 256);
     } catch (InvalidWorkloadException | IllegalArgumentException exception) {
       throw new InputException(String.valueOf(exception.getMessage()), exception);
     }
-    LoadRunner runner = new LoadRunner(loadCredential(), loopCount);
+    Path credentialFile = getClusterDirectory().requireCluster().getOperatorCredentialFile();
+    LoadRunner runner = new LoadRunner(ClientCredential.load(credentialFile), loopCount);
     getErr()
         .println("Running " + workloadName + " with --seed " + seed + " --threads " + loopCount);
     LoadReport report =
@@ -128,20 +131,10 @@ public final class LoadCommand extends ClusterCommand {
     if (restingOrders != null) {
       workload = workload.withRestingOrders(restingOrders);
     }
-    if (durationS != null) {
-      Settings.checkRange("--duration", durationS, 0.001, 86_400);
-      workload = workload.withBurstDuration(durationS);
+    if (burstDuration != null) {
+      workload = workload.withBurstDuration(burstDuration.toNanos() / 1e9);
     }
     return workload;
-  }
-
-  private ClientCredential loadCredential() {
-    Path file = getClusterDirectory().requireCluster().getOperatorCredentialFile();
-    try {
-      return ClientCredential.load(file);
-    } catch (IOException exception) {
-      throw new InputException("cannot read " + file + ": " + exception.getMessage(), exception);
-    }
   }
 
   private void printReport(LoadReport report) {

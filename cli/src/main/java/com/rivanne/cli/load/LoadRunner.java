@@ -18,7 +18,8 @@ import java.util.function.Function;
 
 /** Runs a workload over real connections, on threads of its own. */
 public record LoadRunner(ClientCredential credential, int threadCount) {
-  private static final double RATE_PER_THREAD = 400_000;
+  // At low rates nearly every message takes a system call of its own.
+  private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
   private static final int CORES_PER_THREAD = 4;
 

@@ -63,20 +63,26 @@ public final class RequestGenerator {
     return schedule != null;
   }
 
-  /** Sends at most {@code maxCount} due requests. The others keep their scheduled times. */
-  public void sendDueRequests(long nowNs, int maxCount) {
-    for (int count = 0; count < maxCount; count++) {
+  /**
+   * Sends at most {@code maxCount} due requests and returns their number. The others keep their
+   * scheduled times.
+   */
+  public int sendDueRequests(long nowNs, int maxCount) {
+    int sentCount = 0;
+    while (sentCount < maxCount) {
       ArrivalSchedule arrivals = schedule;
       if (arrivals == null || arrivals.getNextNs() - nowNs > 0) {
-        return;
+        break;
       }
       if (arrivals.hasArrival()) {
         sendRequest(arrivals.getNextNs(), arrivals.getNextNs() - arrivals.getStartNs());
         arrivals.advanceArrival();
+        sentCount++;
       } else {
         enterPhase(phaseIndex + 1, arrivals.getEndNs());
       }
     }
+    return sentCount;
   }
 
   private void enterPhase(int index, long startNs) {

@@ -125,12 +125,15 @@ public final class RequestTracker {
     return order;
   }
 
-  /**
-   * Forgets up to {@code maxCount} ended orders of one shard; successive calls cover all shards.
-   */
+  /** Forgets up to {@code maxCount} ended orders; successive calls cover all shards in turn. */
   public void removeEndedOrders(ReportPositions positions, long nowNs, int maxCount) {
-    EndedOrders endedOrders = endedOrdersByShard[nextCleanupShard];
-    if (endedOrders.removeOrders(openOrders, positions, nowNs, maxCount) < maxCount) {
+    int remainingCount = maxCount;
+    for (int visit = 0; visit < Math.min(maxCount, endedOrdersByShard.length); visit++) {
+      EndedOrders endedOrders = endedOrdersByShard[nextCleanupShard];
+      remainingCount -= endedOrders.removeOrders(openOrders, positions, nowNs, remainingCount);
+      if (remainingCount == 0) {
+        return;
+      }
       nextCleanupShard = (nextCleanupShard + 1) % endedOrdersByShard.length;
     }
   }
