@@ -45,3 +45,15 @@ time, and the module's tests caught each:
 | A resent batch is not marked as possibly applied | caught | missed |
 | A deposed leader's claim is believed | caught | missed |
 | A query by order ID skips the owner check | caught | sends no queries |
+
+Single runs of `load open` on a default local cluster, while other work kept the machine's load
+average between 28 and 83, so they show correctness and not speed:
+
+| Run | Verified | Refused | Unknown attempts |
+|---|---|---|---|
+| 2.4M requests in the burst, a matching node killed | yes | 0 | 0 |
+| 2.4M requests in the burst, a gateway killed | yes | 0 | 11,195 |
+| 10,000 requests/s over 10,000 connections, 8 generator threads | yes | 0 | 0 |
+
+With one generator thread, the 10,000 connections had not all subscribed after 20 s. The cause was
+not isolated; simultaneous TLS handshakes that outlast the client's timeouts are the suspect.
