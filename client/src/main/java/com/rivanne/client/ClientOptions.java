@@ -19,7 +19,7 @@ public record ClientOptions(
     Duration lastAttemptTimeout,
     int maxPendingPerShard,
     Duration heartbeatTimeout) {
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(10_000);
   private static final int MAX_PENDING_LIMIT = 1 << 24;
 
   public static final ClientOptions DEFAULT =
@@ -64,7 +64,7 @@ public record ClientOptions(
   private static void checkTimeout(String name, Duration value) {
     if (value.isNegative() || value.isZero() || value.compareTo(MAX_TIMEOUT) > 0) {
       throw new IllegalArgumentException(
-          name + " " + value + " must be positive and at most 365 days");
+          name + " " + value + " must be positive and at most " + MAX_TIMEOUT);
     }
   }
 }

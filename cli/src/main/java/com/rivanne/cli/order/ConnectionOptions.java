@@ -1,6 +1,6 @@
 package com.rivanne.cli.order;
 
-import com.rivanne.cli.InputException;
+import com.rivanne.cli.SecondsConverter;
 import com.rivanne.cli.config.ClusterDirectory;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ClientException;
@@ -15,8 +15,6 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a gateway. */
 final class ConnectionOptions {
-  private static final double MIN_TIMEOUT_SECONDS = 0.001;
-  private static final int MAX_TIMEOUT_SECONDS = 1_000_000;
 
   @Option(
       names = "--credential",
@@ -27,27 +25,17 @@ final class ConnectionOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description =
-          "How long after its first send a request is retried (default: ${DEFAULT-VALUE}).")
-  double timeoutSeconds;
+      converter = SecondsConverter.class,
+      description = "How long after its first send a request is retried (default: 5; replay: 30).")
+  Duration timeout;
 
   ConnectionOptions(int defaultTimeoutSeconds) {
-    timeoutSeconds = defaultTimeoutSeconds;
+    timeout = Duration.ofSeconds(defaultTimeoutSeconds);
   }
 
   /** Connects with {@code options} and the chosen timeout, or throws {@link ClientException}. */
   RivanneClient connectClient(ClusterDirectory directory, ClientOptions options)
       throws IOException {
-    if (!(timeoutSeconds >= MIN_TIMEOUT_SECONDS && timeoutSeconds <= MAX_TIMEOUT_SECONDS)) {
-      throw new InputException(
-          "--timeout "
-              + timeoutSeconds
-              + " is outside "
-              + MIN_TIMEOUT_SECONDS
-              + ".."
-              + MAX_TIMEOUT_SECONDS);
-    }
-    Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
     Path file =
         credentialFile != null
             ? credentialFile
