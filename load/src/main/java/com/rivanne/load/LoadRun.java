@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Sends a workload to a cluster, measures the answers and verifies them. Never blocks. */
@@ -26,11 +27,22 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
    */
   public CompletableFuture<LoadReport> start(
       List<EventLoop> loops, Consumer<LoadProgress> progressListener) {
+    return start(loops, progressListener, () -> false);
+  }
+
+  /**
+   * Starts a run that skips the rest of its phases once {@code stopCondition}, which is polled on
+   * the first loop, holds. What was sent is verified; rates still refer to the planned durations.
+   */
+  public CompletableFuture<LoadReport> start(
+      List<EventLoop> loops,
+      Consumer<LoadProgress> progressListener,
+      BooleanSupplier stopCondition) {
     EventLoop firstLoop = loops.getFirst();
     LogonProbe probe = new LogonProbe();
     firstLoop.execute(() -> connectProbe(probe, firstLoop));
     return probe.logon.thenComposeAsync(
-        logon -> startWorkers(logon, loops, progressListener), firstLoop);
+        logon -> startWorkers(logon, loops, progressListener, stopCondition), firstLoop);
   }
 
   /** Logs on once to learn the venue's firms and instruments. */
@@ -47,7 +59,10 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
   }
 
   private CompletableFuture<LoadReport> startWorkers(
-      LogonAccepted logon, List<EventLoop> loops, Consumer<LoadProgress> progressListener) {
+      LogonAccepted logon,
+      List<EventLoop> loops,
+      Consumer<LoadProgress> progressListener,
+      BooleanSupplier stopCondition) {
     SplittableRandom random = new SplittableRandom(options.seed());
     TrafficPlan plan =
         new TrafficPlan(workload, logon.permittedFirms(), logon.referenceData(), random);
@@ -59,7 +74,7 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
       workers.add(worker);
       loop.execute(() -> worker.openConnections(cluster));
     }
-    return new RunCoordinator(workers, plan, options, progressListener).start();
+    return new RunCoordinator(workers, plan, options, progressListener, stopCondition).start();
   }
 
   private static final class LogonProbe implements SessionListener {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,6 +24,7 @@ final class RunCoordinator {
   private final List<LoadWorker> workers;
   private final TrafficPlan plan;
   private final LoadOptions options;
+  private final BooleanSupplier stopCondition;
   private final EventLoop loop;
   private final ProgressReporter progress;
   private final ReportAssembler report;
@@ -50,10 +52,12 @@ final class RunCoordinator {
       List<LoadWorker> workers,
       TrafficPlan plan,
       LoadOptions options,
-      Consumer<LoadProgress> progressListener) {
+      Consumer<LoadProgress> progressListener,
+      BooleanSupplier stopCondition) {
     this.workers = workers;
     this.plan = plan;
     this.options = options;
+    this.stopCondition = stopCondition;
     loop = workers.getFirst().getLoop();
     progress = new ProgressReporter(progressListener, loop.getTimeNs());
     report = new ReportAssembler(plan, options.seed());
@@ -75,6 +79,9 @@ final class RunCoordinator {
             ? plan.getPhases().get(statuses.getFirst().phaseIndex()).getPhase().name()
             : stage.name().toLowerCase(Locale.ROOT);
     progress.addStatuses(statuses, activity, loop.getTimeNs());
+    if (stage == Stage.SENDING && stopCondition.getAsBoolean()) {
+      runOnWorkers(LoadWorker::stopPhases);
+    }
     boolean shouldContinue =
         statuses.stream().allMatch(this::hasCompletedStage)
             ? advanceStage(statuses)

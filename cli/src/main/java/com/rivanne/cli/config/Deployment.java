@@ -45,6 +45,19 @@ public record Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
     return nodes;
   }
 
+  /** Returns a copy with other node IDs for each shard's replicas, the preferred leader first. */
+  public Deployment withShardReplicas(List<List<Integer>> shardReplicas) {
+    return new Deployment(
+        new ClusterConfig(
+            config.clusterId(),
+            config.nodes(),
+            shardReplicas,
+            config.instruments(),
+            config.firmCount(),
+            config.electionTimeoutMs()),
+        addresses);
+  }
+
   /** Returns the addresses that clients dial. */
   public List<Address> getGatewayAddresses() {
     return addresses.stream()

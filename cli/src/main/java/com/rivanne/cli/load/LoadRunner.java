@@ -13,6 +13,7 @@ import com.rivanne.load.workload.Workload;
 import com.rivanne.transport.netty.NettyEventLoops;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -34,13 +35,22 @@ public record LoadRunner(ClientCredential credential, int threadCount) {
   /** Blocks until the run ends. Throws {@link CommandException} if it cannot start. */
   public LoadReport runWorkload(
       Workload workload, LoadOptions options, Consumer<LoadProgress> progressListener) {
+    return runWorkload(workload, options, progressListener, () -> false);
+  }
+
+  /** Also skips the rest of the phases once {@code stopCondition} holds; see {@link LoadRun}. */
+  public LoadReport runWorkload(
+      Workload workload,
+      LoadOptions options,
+      Consumer<LoadProgress> progressListener,
+      BooleanSupplier stopCondition) {
     ClusterAccess cluster = new ClusterAccess(credential.gateways(), credential.token());
     CompletableFuture<LoadReport> loopFailure = new CompletableFuture<>();
     try (NettyEventLoops loops =
         NettyEventLoops.createForClient(
             "load", threadCount, credential.authority(), loopFailure::completeExceptionally)) {
       return new LoadRun(cluster, workload, options)
-          .start(loops.getEventLoops(), progressListener)
+          .start(loops.getEventLoops(), progressListener, stopCondition)
           .applyToEither(loopFailure, Function.identity())
           .join();
     } catch (CompletionException exception) {

@@ -35,16 +35,22 @@ public final class ClusterSetup {
     ClusterPlan plan = directory.hasCluster() ? null : options.createPlan();
     try (var _ = directory.lockFiles()) {
       if (plan != null && !directory.hasCluster()) {
-        writeConfiguration(plan);
+        writeConfiguration(plan.createDeployment(Machine.detectResources()));
       }
       Deployment deployment = ClusterFileReader.readDeployment(directory);
       if (plan == null) {
         options.checkAgainst(deployment.config());
       }
-      CertificateAuthority.issueMissingCertificates(directory, deployment);
-      new ClientRegistry(directory, deployment).refreshOperatorCredential();
+      issueCredentials(deployment);
       return deployment;
     }
+  }
+
+  /** Writes and formats {@code deployment} in an empty directory that no other process uses. */
+  public void createCluster(Deployment deployment) throws IOException {
+    writeConfiguration(deployment);
+    issueCredentials(deployment);
+    formatNodes(deployment, deployment.config().nodes());
   }
 
   /** Formats the data directories of {@code nodes}; returns false if that was done earlier. */
@@ -65,7 +71,12 @@ public final class ClusterSetup {
     }
   }
 
-  private void writeConfiguration(ClusterPlan plan) throws IOException {
+  private void issueCredentials(Deployment deployment) throws IOException {
+    CertificateAuthority.issueMissingCertificates(directory, deployment);
+    new ClientRegistry(directory, deployment).refreshOperatorCredential();
+  }
+
+  private void writeConfiguration(Deployment deployment) throws IOException {
     for (Path path :
         List.of(
             directory.getNodesDirectory(),
@@ -79,6 +90,6 @@ public final class ClusterSetup {
     DurableFiles.writeFile(
         directory.getUnformattedMarkerFile(),
         "This cluster is new. 'rivanne up' or 'rivanne format' deletes this file.\n");
-    ClusterFileWriter.writeDeployment(directory, plan.createDeployment(Machine.detectResources()));
+    ClusterFileWriter.writeDeployment(directory, deployment);
   }
 }

@@ -29,7 +29,7 @@ public final class ClusterStarter {
 
   private final ClusterDirectory directory;
   private final List<NodeConfig> nodes;
-  private final List<NodeConfig> localNodes;
+  private final NodeLauncher launcher;
   private final PrintWriter progress;
   private final NodeProcesses processes;
   private final StatusCollector collector;
@@ -39,13 +39,14 @@ public final class ClusterStarter {
   public ClusterStarter(
       ClusterDirectory directory,
       OperatorConnection connection,
+      NodeLauncher launcher,
       List<NodeConfig> nodes,
       PrintWriter progress) {
     this.directory = directory;
+    this.launcher = launcher;
     this.nodes = nodes;
     this.progress = progress;
     processes = new NodeProcesses(directory);
-    localNodes = connection.getDeployment().selectLocalNodes(List.of());
     collector = new StatusCollector(connection.getSession(), STATUS_TIMEOUT);
   }
 
@@ -121,7 +122,7 @@ public final class ClusterStarter {
                   readLogExcerpt(logFile, started.logOffset())));
     }
     long logOffset = logFile.toFile().length();
-    startedNodes.put(node, new StartedNode(processes.startNode(node, localNodes), logOffset));
+    startedNodes.put(node, new StartedNode(launcher.launchNode(node), logOffset));
   }
 
   private static String readLogExcerpt(Path logFile, long minOffset) throws IOException {

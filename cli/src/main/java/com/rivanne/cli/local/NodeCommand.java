@@ -20,8 +20,10 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rivanne node}. There is no shutdown procedure: every stop is handled as a crash. */
@@ -29,6 +31,12 @@ import picocli.CommandLine.Parameters;
 public final class NodeCommand extends ClusterCommand {
   @Parameters(paramLabel = "NAME", description = "The node's name.")
   String nodeName = "";
+
+  @Option(
+      names = "--owner-pid",
+      paramLabel = "PID",
+      description = "Exit when this process has ended, as the nodes of a temporary cluster do.")
+  @Nullable Long ownerProcessId;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -51,9 +59,19 @@ public final class NodeCommand extends ClusterCommand {
               host.getNodeAddress(),
               host.getProcessId());
       startRole(host, resolver.getDeployment(), node);
-      Thread.currentThread().join();
+      waitForOwnerExit();
     }
     return ExitCode.SUCCESS;
+  }
+
+  /** Without an owner, waits forever. */
+  private void waitForOwnerExit() throws InterruptedException {
+    if (ownerProcessId == null) {
+      Thread.currentThread().join();
+    } else {
+      ProcessHandle.of(ownerProcessId).ifPresent(owner -> owner.onExit().join());
+      Runtime.getRuntime().halt(ExitCode.SUCCESS);
+    }
   }
 
   private HostSettings createSettings(ClusterFileResolver resolver, NodeConfig node)

@@ -39,7 +39,8 @@ public final class NodeProcesses {
    * Starts a process that outlives this one and appends its output to the node's log file. Its heap
    * is a share of the machine, which it divides with {@code localNodes}.
    */
-  public Process startNode(NodeConfig node, List<NodeConfig> localNodes) throws IOException {
+  public Process startNode(NodeConfig node, List<NodeConfig> localNodes, String... nodeOptions)
+      throws IOException {
     List<String> command = new ArrayList<>();
     // A new session keeps the terminal's signals from the node. Both programs exec their argument.
     command.add(isInstalled("setsid") ? "setsid" : "nohup");
@@ -50,6 +51,7 @@ public final class NodeProcesses {
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));
     splitVariable("RIVANNE_NODE_JAVA_OPTIONS", "\\s+").forEach(command::add);
     command.addAll(List.of(MAIN_CLASS_NAME, "node", node.name(), "--cluster=" + directory.root()));
+    command.addAll(List.of(nodeOptions));
 
     ProcessBuilder builder =
         new ProcessBuilder(command)

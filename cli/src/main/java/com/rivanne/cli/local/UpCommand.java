@@ -47,11 +47,13 @@ public final class UpCommand extends ClusterCommand {
     Deployment deployment = setup.initializeFiles(planOptions);
     List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
     getErr().println("Starting the nodes in " + directory.root());
-    setup.formatNodes(deployment, deployment.selectLocalNodes(List.of()));
+    List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
+    setup.formatNodes(deployment, localNodes);
     LayoutGuard.checkLayout(directory, deployment.config());
 
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
-      ClusterStarter starter = new ClusterStarter(directory, connection, nodes, getErr());
+      NodeLauncher launcher = node -> new NodeProcesses(directory).startNode(node, localNodes);
+      ClusterStarter starter = new ClusterStarter(directory, connection, launcher, nodes, getErr());
       if (nodeNames.isEmpty()) {
         starter.startUntilReady(timeout);
         printSummary(deployment.config());

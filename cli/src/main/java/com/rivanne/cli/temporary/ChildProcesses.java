@@ -1,0 +1,69 @@
+package com.rivanne.cli.temporary;
+
+import com.rivanne.cli.CommandException;
+import com.rivanne.cli.local.NodeLauncher;
+import com.rivanne.cluster.NodeConfig;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The node processes that this JVM has started and not yet killed. Thread-safe. */
+final class ChildProcesses implements NodeLauncher {
+  private final NodeLauncher launcher;
+  private final Map<NodeConfig, Process> processes = new LinkedHashMap<>();
+  private boolean closed;
+
+  ChildProcesses(NodeLauncher launcher) {
+    this.launcher = launcher;
+  }
+
+  @Override
+  public synchronized Process launchNode(NodeConfig node) throws IOException {
+    if (closed) {
+      throw new CommandException("the temporary cluster has been stopped");
+    }
+    // A process that has exited by itself is returned again, so that a restart cannot hide a crash.
+    Process process = processes.get(node);
+    if (process == null) {
+      process = launcher.launchNode(node);
+      processes.put(node, process);
+    }
+    return process;
+  }
+
+  synchronized void killNodes(Collection<NodeConfig> nodes) {
+    List<Process> killed =
+        nodes.stream().filter(processes::containsKey).map(processes::remove).toList();
+    killed.forEach(Process::destroyForcibly);
+    killed.forEach(process -> process.onExit().join());
+  }
+
+  /** Java has no API for SIGSTOP and SIGCONT, and only the shell's {@code kill} is always there. */
+  synchronized void sendSignal(NodeConfig node, String signalName)
+      throws IOException, InterruptedException {
+    Process process = processes.get(node);
+    if (process == null || !process.isAlive()) {
+      throw new IllegalStateException(node.name() + " is not running");
+    }
+    String command = "kill -s " + signalName + " " + process.pid();
+    int exitCode = new ProcessBuilder("sh", "-c", command).start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("'" + command + "' exited with code " + exitCode);
+    }
+  }
+
+  synchronized List<NodeConfig> findCrashedNodes() {
+    return processes.entrySet().stream()
+        .filter(entry -> !entry.getValue().isAlive())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Kills every process and refuses to launch more. */
+  synchronized void shutDown() {
+    closed = true;
+    killNodes(List.copyOf(processes.keySet()));
+  }
+}
