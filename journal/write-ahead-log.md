@@ -47,3 +47,7 @@ Pacing won p99 by at least eight times in every round. Other intervals than 2 Mi
 Four bugs were planted, one at a time, and each failed `WalCrashTest` or `SnapshotStoreTest`: no sync
 during recovery, no hard states at the start of a segment, no sync of the WAL's directory, and no sync
 of the retained files' directory before a snapshot.
+
+They missed one real bug, which the whole-cluster simulation found: after a *failed* sync, the page
+cache can keep a batch readable although no later sync stores it. A restarted process continued after
+it, and the next power loss left a hole. The writer now erases that batch's header before it stops.

@@ -2,6 +2,7 @@ package com.rivanne.storage.wal;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.Checksums;
+import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import java.util.Arrays;
 import java.util.List;
@@ -67,7 +68,7 @@ final class BatchWriter implements AutoCloseable {
             bodyLength,
             Checksums.computeChecksum(batch.getArray(), BatchHeader.BYTES, bodyLength))
         .writeTo(batch.getArray());
-    file.write(tail.position(), batch.getArray(), 0, batch.getLength());
+    try { file.write(tail.position(), batch.getArray(), 0, batch.getLength()); } catch (StorageException e) { eraseFailedBatch(e); throw e; }
     batch.clear();
 
     for (Segment segment : releasedSegments) {
@@ -86,7 +87,15 @@ final class BatchWriter implements AutoCloseable {
     file.close();
   }
 
-  private void startBatch() {
+  /**
+ * After a failed sync the page cache can keep a batch readable that no later sync stores. Without
+ * its header, the next process cannot take it for durable and continue the log after a hole.
+ */
+private void eraseFailedBatch(StorageException failure) {
+try { file.write(tail.position(), new byte[files.getBlockBytes()], 0, files.getBlockBytes()); } catch (StorageException e) { failure.addSuppressed(e); }
+}
+
+private void startBatch() {
     batch.reserveBytes(BatchHeader.BYTES);
     if (tail.position() == 0) {
       liveSegments.addSegment(tail.segment(), tail.sequence());

@@ -142,7 +142,18 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
+void shouldNotContinueAfterABatchWhoseSyncFailed() {
+commitEntries(1, 1, 1);
+disk.failNextSync();
+assertThatThrownBy(() -> commitEntries(1, 2, 2)).isInstanceOf(StorageException.class);
+
+disk.restartProcess();
+wal = WriteAheadLog.open(disk.getRoot(), CONFIG, tasks::add, tasks::add);
+
+assertThat(wal.getGroup(1).getEntries()).hasSize(1);
+}
+
+@Test void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
     commitEntries(1, 1, 12);
     MemoryDisk.Image image = disk.captureImage();
     int reportedCount = 0;
