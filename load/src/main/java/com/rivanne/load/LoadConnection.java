@@ -20,6 +20,7 @@ import java.util.function.Function;
 final class LoadConnection implements SessionListener {
   private final WorkerContext context;
   private final FirmSet firms;
+  private final Runnable onFirstLogon;
   private final UnsettledFills unsettledFills = new UnsettledFills();
   private final long[] openEpochByShard;
   private final ClientSession session;
@@ -31,7 +32,9 @@ final class LoadConnection implements SessionListener {
       WorkerContext context,
       FirmSet firms,
       int shardCount,
-      Function<SessionListener, ClientSession> sessionFactory) {
+      Function<SessionListener, ClientSession> sessionFactory,
+      Runnable onFirstLogon) {
+    this.onFirstLogon = onFirstLogon;
     this.context = context;
     this.firms = firms;
     openEpochByShard = new long[shardCount];
@@ -69,6 +72,7 @@ final class LoadConnection implements SessionListener {
       hasLoggedOn = true;
       int topicMask = ReportTopic.FILLS.getMask() | ReportTopic.NETS.getMask();
       session.subscribe(firms, topicMask, ReportCursor.NOW);
+      onFirstLogon.run();
     }
   }
 
@@ -105,7 +109,7 @@ final class LoadConnection implements SessionListener {
     context.verifier().addFill(fill);
     TrackedRequest order = context.tracker().recordFill(fill);
     if (order != null && fill.isAggressor()) {
-      context.measurements().recordFill(order, fill.getEpoch() - settledEpoch);
+      context.measurements().recordFill(order);
       unsettledFills.addFill(fill.getEpoch(), order);
       if (fill.getEpoch() <= settledEpoch) {
         onEpochSettled(settledEpoch);
@@ -116,6 +120,9 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onProgress(int shard, long openEpoch) {
     openEpochByShard[shard] = Math.max(openEpochByShard[shard], openEpoch);
+    if (isSubscribed) {
+      context.measurements().recordLag(openEpoch - settledEpoch);
+    }
   }
 
   @Override

@@ -1,6 +1,8 @@
 package com.rivanne.load;
 
+import com.rivanne.client.ClientSession;
 import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
 import com.rivanne.load.traffic.ReportPositions;
 import com.rivanne.load.traffic.RequestGenerator;
 import com.rivanne.load.traffic.RequestTracker;
@@ -13,12 +15,15 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /** One event loop's part of a run: its own firms, connections, schedule and checks. */
 final class LoadWorker implements ReportPositions {
   // Keeps an overdue schedule from starving the reading of answers. It must stay large, because
   // only many requests per connection amortize the system calls of a loop iteration.
   private static final int MAX_REQUESTS_PER_TICK = 32_768;
+  // Thousands of simultaneous TLS handshakes would all exceed the logon timeout.
+  private static final int MAX_CONCURRENT_LOGONS = 32;
 
   private final WorkerContext context;
   private final TrafficPlan plan;
@@ -57,13 +62,8 @@ final class LoadWorker implements ReportPositions {
 
   void openConnections(ClusterAccess cluster) {
     SessionGroup group = new SessionGroup(context.loop());
-    int shardCount = plan.getReferenceData().getShardCount();
-    for (FirmSet firms : firmsByConnection) {
-      LoadConnection connection =
-          new LoadConnection(
-              context, firms, shardCount, listener -> cluster.openSession(group, listener));
-      connections.add(connection);
-      firms.streamFirms().forEach(firm -> connectionByFirm[firm] = connection);
+    for (int count = 0; count < MAX_CONCURRENT_LOGONS; count++) {
+      openNextConnection(listener -> cluster.openSession(group, listener));
     }
   }
 
@@ -119,6 +119,22 @@ final class LoadWorker implements ReportPositions {
       }
     }
     return true;
+  }
+
+  private void openNextConnection(Function<SessionListener, ClientSession> sessionFactory) {
+    if (connections.size() == firmsByConnection.size()) {
+      return;
+    }
+    FirmSet firms = firmsByConnection.get(connections.size());
+    LoadConnection connection =
+        new LoadConnection(
+            context,
+            firms,
+            plan.getReferenceData().getShardCount(),
+            sessionFactory,
+            () -> openNextConnection(sessionFactory));
+    connections.add(connection);
+    firms.streamFirms().forEach(firm -> connectionByFirm[firm] = connection);
   }
 
   private void runTick() {

@@ -68,9 +68,12 @@ final class Measurements {
     }
   }
 
-  void recordFill(TrackedRequest aggressor, long lagEpochs) {
-    PhaseStatistics phase = phases[aggressor.getPhaseIndex()];
-    phase.fillCount++;
+  void recordFill(TrackedRequest aggressor) {
+    phases[aggressor.getPhaseIndex()].fillCount++;
+  }
+
+  void recordLag(long lagEpochs) {
+    PhaseStatistics phase = phases[getClockPhaseIndex()];
     phase.maxLagEpochs = Math.max(phase.maxLagEpochs, lagEpochs);
     intervalLagEpochs = Math.max(intervalLagEpochs, lagEpochs);
   }

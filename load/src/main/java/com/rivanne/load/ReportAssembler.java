@@ -13,14 +13,17 @@ final class ReportAssembler {
   private final long seed;
   private final List<String> violations = new ArrayList<>();
   private boolean isScheduleCompleted = true;
+  private boolean areAnswersComplete = true;
 
   ReportAssembler(TrafficPlan plan, long seed) {
     this.plan = plan;
     this.seed = seed;
   }
 
-  void addViolation(String message) {
-    violations.add(message);
+  /** Skips the digest checks, which would misreport fills and nets that are still in transit. */
+  void markAnswersIncomplete(String reason) {
+    areAnswersComplete = false;
+    violations.add(reason);
   }
 
   void markScheduleIncomplete() {
@@ -28,7 +31,10 @@ final class ReportAssembler {
   }
 
   LoadReport createReport(List<WorkerContext> workers) {
-    finishChecks(workers);
+    workers.forEach(worker -> violations.addAll(worker.violations().getMessages()));
+    if (areAnswersComplete) {
+      finishChecks(workers);
+    }
     List<PhaseReport> phases =
         IntStream.range(0, plan.getPhases().size())
             .mapToObj(phaseIndex -> createPhaseReport(workers, phaseIndex))
@@ -36,7 +42,7 @@ final class ReportAssembler {
     return new LoadReport(
         phases.get(plan.getBurstIndex()),
         violations.isEmpty(),
-        List.copyOf(violations),
+        violations.stream().distinct().toList(),
         isScheduleCompleted,
         seed,
         workers.stream().mapToLong(worker -> worker.tracker().getRestingCount()).sum(),
@@ -49,7 +55,7 @@ final class ReportAssembler {
     Violations netViolations = new Violations();
     Violations sequenceViolations = new Violations();
     for (WorkerContext worker : workers) {
-      violations.addAll(worker.violations().getMessages());
+
       fillSequences.mergeFrom(worker.verifier().finishChecks(netViolations));
     }
     fillSequences.reportViolations(sequenceViolations);

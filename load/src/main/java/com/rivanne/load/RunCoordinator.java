@@ -144,7 +144,7 @@ final class RunCoordinator {
         enterStage(Stage.DRAINING);
         return true;
       }
-      case DRAINING, SETTLING -> report.addViolation(message);
+      case DRAINING, SETTLING -> report.markAnswersIncomplete(message);
     }
     return false;
   }

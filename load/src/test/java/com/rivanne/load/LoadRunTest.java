@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class LoadRunTest {
   private static final LoadOptions OPTIONS =
-      new LoadOptions(1, 8, Duration.ofMillis(1), Duration.ofSeconds(5));
+      new LoadOptions(1, 80, Duration.ofMillis(1), Duration.ofSeconds(5));
   private static final Workload SHORT_WORKLOAD = shrinkWorkload("open", 0.3);
   private static final Workload VARIED_WORKLOAD =
       WorkloadLoader.parseWorkload(
@@ -67,7 +67,8 @@ class LoadRunTest {
     assertThat(report.burst().achievedRate()).isCloseTo(10_000, withinPercentage(3));
     assertThat(report.burst().fillsPerRequest()).isBetween(0.9, 1.1);
     assertThat(report.burst().settleP99Ms()).isBetween(95.0, 120.0);
-    assertThat(report.burst().maxLagEpochs()).isEqualTo(1);
+    // The venue announces the next open epoch just before it settles the current one.
+    assertThat(report.burst().maxLagEpochs()).isEqualTo(2);
     assertThat(report.burst().refusedCount() + report.burst().unknownCount()).isZero();
     assertThat(report.restingOrders()).isCloseTo(4000, withinPercentage(15));
     assertThat(progress).extracting(LoadProgress::activity).contains("burst");

@@ -68,7 +68,12 @@ final class BatchWriter implements AutoCloseable {
             bodyLength,
             Checksums.computeChecksum(batch.getArray(), BatchHeader.BYTES, bodyLength))
         .writeTo(batch.getArray());
-    try { file.write(tail.position(), batch.getArray(), 0, batch.getLength()); } catch (StorageException e) { eraseFailedBatch(e); throw e; }
+    try {
+      file.write(tail.position(), batch.getArray(), 0, batch.getLength());
+    } catch (StorageException e) {
+      eraseFailedBatch(e);
+      throw e;
+    }
     batch.clear();
 
     for (Segment segment : releasedSegments) {
@@ -88,14 +93,18 @@ final class BatchWriter implements AutoCloseable {
   }
 
   /**
- * After a failed sync the page cache can keep a batch readable that no later sync stores. Without
- * its header, the next process cannot take it for durable and continue the log after a hole.
- */
-private void eraseFailedBatch(StorageException failure) {
-try { file.write(tail.position(), new byte[files.getBlockBytes()], 0, files.getBlockBytes()); } catch (StorageException e) { failure.addSuppressed(e); }
-}
+   * After a failed sync the page cache can keep a batch readable that no later sync stores. Without
+   * its header, the next process cannot take it for durable and continue the log after a hole.
+   */
+  private void eraseFailedBatch(StorageException failure) {
+    try {
+      file.write(tail.position(), new byte[files.getBlockBytes()], 0, files.getBlockBytes());
+    } catch (StorageException e) {
+      failure.addSuppressed(e);
+    }
+  }
 
-private void startBatch() {
+  private void startBatch() {
     batch.reserveBytes(BatchHeader.BYTES);
     if (tail.position() == 0) {
       liveSegments.addSegment(tail.segment(), tail.sequence());

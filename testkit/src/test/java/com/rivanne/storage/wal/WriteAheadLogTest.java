@@ -142,18 +142,19 @@ class WriteAheadLogTest {
   }
 
   @Test
-void shouldNotContinueAfterABatchWhoseSyncFailed() {
-commitEntries(1, 1, 1);
-disk.failNextSync();
-assertThatThrownBy(() -> commitEntries(1, 2, 2)).isInstanceOf(StorageException.class);
+  void shouldNotContinueAfterABatchWhoseSyncFailed() {
+    commitEntries(1, 1, 1);
+    disk.failNextSync();
+    assertThatThrownBy(() -> commitEntries(1, 2, 2)).isInstanceOf(StorageException.class);
 
-disk.restartProcess();
-wal = WriteAheadLog.open(disk.getRoot(), CONFIG, tasks::add, tasks::add);
+    disk.restartProcess();
+    wal = WriteAheadLog.open(disk.getRoot(), CONFIG, tasks::add, tasks::add);
 
-assertThat(wal.getGroup(1).getEntries()).hasSize(1);
-}
+    assertThat(wal.getGroup(1).getEntries()).hasSize(1);
+  }
 
-@Test void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
+  @Test
+  void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
     commitEntries(1, 1, 12);
     MemoryDisk.Image image = disk.captureImage();
     int reportedCount = 0;
