@@ -4,6 +4,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +16,16 @@ public record Machine(int coreCount, long memoryBytes) {
   private static final int MIN_HEAP_MIB = 256;
   private static final int ELECTION_TIMEOUT_MS = 500;
   private static final int OVERSUBSCRIBED_ELECTION_TIMEOUT_MS = 1000;
+
+  // Keeps the optimizing compiler off start-up code, which saves a quarter of the CPU time of a
+  // start. It also delays peak speed, so it is used only where cores are scarce; see
+  // journal/local-cluster.md.
+  private static final List<String> DELAYED_OPTIMIZATION_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=2000",
+          "-XX:Tier4CompileThreshold=300000",
+          "-XX:Tier4BackEdgeThreshold=800000");
 
   /** Returns the resources of this process, within its CPU affinity and container limits. */
   public static Machine detectResources() {
@@ -49,6 +60,12 @@ public record Machine(int coreCount, long memoryBytes) {
         };
     // Each JVM would otherwise size its collector and compiler threads for the whole machine.
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
-    return List.of("-Xmx" + heapMib + "m", "-XX:ActiveProcessorCount=" + processorCount);
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMib + "m");
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    if (coreCount < localNodes.size()) {
+      options.addAll(DELAYED_OPTIMIZATION_OPTIONS);
+    }
+    return options;
   }
 }

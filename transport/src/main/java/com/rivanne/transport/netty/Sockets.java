@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.nio.channels.ClosedChannelException;
 
 /** Selects epoll where it is available and NIO elsewhere, and sets socket options. */
 final class Sockets {
@@ -63,6 +64,9 @@ final class Sockets {
 
   /** Returns the message of the root cause of {@code failure}. */
   static String describeFailure(Throwable failure) {
+    if (failure instanceof ClosedChannelException && failure.getCause() == null) {
+      return "connection closed";
+    }
     Throwable cause = failure.getCause();
     if (cause != null) {
       return describeFailure(cause);
