@@ -25,6 +25,7 @@
     <module>node</module>
     <module>operator</module>
     <module>load</module>
+    <module>verification</module>
     <module>cli</module>
     <module>simulation</module>
   </modules>
@@ -173,6 +174,11 @@
       <dependency>
         <groupId>com.rivanne</groupId>
         <artifactId>rivanne-load</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-verification</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -28,6 +28,10 @@
       <artifactId>rivanne-load</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-verification</artifactId>
+    </dependency>
+    <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
     </dependency>

@@ -15,6 +15,9 @@ import com.rivanne.cli.output.StandardOutput;
 import com.rivanne.cli.security.CredentialCommand;
 import com.rivanne.cli.status.StatusCommand;
 import com.rivanne.cli.status.TrustCommand;
+import com.rivanne.cli.verification.CheckCommand;
+import com.rivanne.cli.verification.FaultTestCommand;
+import com.rivanne.cli.verification.RecordCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +47,9 @@ import picocli.CommandLine.ScopeType;
       TrustCommand.class,
       CredentialCommand.class,
       LoadCommand.class,
+      FaultTestCommand.class,
+      RecordCommand.class,
+      CheckCommand.class,
     })
 public final class Main {
   @Mixin ClusterOption cluster = new ClusterOption();

@@ -6,6 +6,7 @@ import com.rivanne.client.SessionListener;
 import com.rivanne.load.traffic.TrafficPlan;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.EventLoop;
@@ -64,8 +65,7 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
       Consumer<LoadProgress> progressListener,
       BooleanSupplier stopCondition) {
     SplittableRandom random = new SplittableRandom(options.seed());
-    TrafficPlan plan =
-        new TrafficPlan(workload, logon.permittedFirms(), logon.referenceData(), random);
+    TrafficPlan plan = createPlan(logon, random);
     List<LoadWorker> workers = new ArrayList<>();
     for (List<FirmSet> firms : plan.assignFirms(options.connectionCount(), loops.size())) {
       EventLoop loop = loops.get(workers.size());
@@ -75,6 +75,22 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
       loop.execute(() -> worker.openConnections(cluster));
     }
     return new RunCoordinator(workers, plan, options, progressListener, stopCondition).start();
+  }
+
+  private TrafficPlan createPlan(LogonAccepted logon, SplittableRandom random) {
+    ReferenceData venue = logon.referenceData();
+    int firmCount = logon.permittedFirms().getFirmCount() - options.reservedCount();
+    int instrumentCount = venue.getInstruments().size() - options.reservedCount();
+    if (Math.min(firmCount, instrumentCount) < 1) {
+      throw new LoadException(
+          "reserving " + options.reservedCount() + " leaves no firm or no instrument");
+    }
+    return new TrafficPlan(
+        workload,
+        FirmSet.of(logon.permittedFirms().streamFirms().limit(firmCount).toArray()),
+        new ReferenceData(
+            venue.getShardCount(), venue.getInstruments().subList(0, instrumentCount)),
+        random);
   }
 
   private static final class LogonProbe implements SessionListener {

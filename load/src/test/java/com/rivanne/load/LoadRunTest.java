@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class LoadRunTest {
   private static final LoadOptions OPTIONS =
-      new LoadOptions(1, 80, Duration.ofMillis(1), Duration.ofSeconds(5));
+      new LoadOptions(1, 80, Duration.ofMillis(1), Duration.ofSeconds(5), 0);
   private static final Workload SHORT_WORKLOAD = shrinkWorkload("open", 0.3);
   private static final Workload VARIED_WORKLOAD =
       WorkloadLoader.parseWorkload(

@@ -7,14 +7,11 @@ import com.rivanne.cli.output.FormatOption;
 import com.rivanne.cli.output.JsonOutput;
 import com.rivanne.cli.output.OutputFormat;
 import com.rivanne.cli.output.RowWriter;
-import com.rivanne.operator.audit.Audit;
 import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.audit.Finding;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -23,23 +20,14 @@ import picocli.CommandLine.Mixin;
     name = "audit",
     description = "Recompute every settled epoch from the fills, and compare all replicas.")
 public final class AuditCommand extends ClusterCommand {
-  // Each thread holds one batch of fills with its sums, and more threads would wait for the
-  // network.
-  private static final int MAX_THREAD_COUNT = 12;
-
   @Mixin FormatOption format = new FormatOption();
   @Mixin ReadTimeoutOption timeoutOption = new ReadTimeoutOption();
 
   @Override
   public Integer call() throws IOException {
-    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     AuditReport report;
-    try (ExecutorService pool = Executors.newFixedThreadPool(threadCount);
-        OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      report =
-          new Audit(connection.getSession(), timeoutOption.timeout, pool, threadCount)
-              .runChecks()
-              .join();
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      report = AuditRunner.runAudit(connection.getSession(), timeoutOption.timeout);
     }
     printReport(report);
     for (Finding finding : report.findings()) {

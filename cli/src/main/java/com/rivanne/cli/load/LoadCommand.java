@@ -92,6 +92,12 @@ public final class LoadCommand extends ClusterCommand {
       description = "How long to wait for the cluster before and after the phases (default: 60).")
   Duration timeout = LoadOptions.DEFAULT.timeout();
 
+  @Option(
+      names = "--reserve",
+      paramLabel = "N",
+      description = "Leave the last N firms and instruments to others; 'record' needs 64.")
+  int reservedCount;
+
   @Mixin FormatOption format = new FormatOption(OutputFormat.JSON);
 
   @Override
@@ -102,7 +108,7 @@ public final class LoadCommand extends ClusterCommand {
     try {
       workload = loadWorkload();
       Duration sendInterval = Duration.of(sendIntervalUs, ChronoUnit.MICROS);
-      options = new LoadOptions(seed, connectionCount, sendInterval, timeout);
+      options = new LoadOptions(seed, connectionCount, sendInterval, timeout, reservedCount);
       loopCount = threadCount == null ? LoadRunner.chooseThreadCount(workload) : threadCount;
       Settings.checkRange("--threads", loopCount, 1, 256);
     } catch (InvalidWorkloadException | IllegalArgumentException exception) {

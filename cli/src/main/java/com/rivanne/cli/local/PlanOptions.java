@@ -49,7 +49,7 @@ public final class PlanOptions {
       description = "CSV file with symbol and tick_size (default: RV0001 to RV2400, tick 0.01).")
   @Nullable Path instrumentFile;
 
-  ClusterPlan createPlan() throws IOException {
+  public ClusterPlan createPlan() throws IOException {
     int shards = Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT);
     int matchingNodes = Objects.requireNonNullElse(matchingNodeCount, DEFAULT_MATCHING_NODE_COUNT);
     int gateways = Objects.requireNonNullElse(gatewayCount, DEFAULT_GATEWAY_COUNT);

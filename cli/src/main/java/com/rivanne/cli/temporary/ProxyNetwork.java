@@ -45,6 +45,14 @@ public final class ProxyNetwork {
         nodes, deployment.config().nodes().stream().filter(node -> !nodes.contains(node)).toList());
   }
 
+  /** Returns whether a block has stopped anything that a sender sent to a receiver. */
+  public synchronized boolean isWithholdingTraffic(
+      Collection<NodeConfig> senders, Collection<NodeConfig> receivers) {
+    return senders.stream()
+        .flatMap(sender -> receivers.stream().map(receiver -> getGate(sender, receiver)))
+        .anyMatch(TrafficGate::isWithholding);
+  }
+
   public synchronized void healPartitions() {
     gates.values().forEach(gate -> gate.setBlocked(false));
   }

@@ -1,0 +1,25 @@
+package com.rivanne.cli.history;
+
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.audit.Audit;
+import com.rivanne.operator.audit.AuditReport;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs an {@link Audit} on threads of its own. */
+public final class AuditRunner {
+  // Each thread holds one batch of fills with its sums, and more threads would wait for the
+  // network.
+  private static final int MAX_THREAD_COUNT = 12;
+
+  private AuditRunner() {}
+
+  /** Blocks until the audit ends. {@code timeout} applies to each read. */
+  public static AuditReport runAudit(OperatorSession session, Duration timeout) {
+    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    try (ExecutorService pool = Executors.newFixedThreadPool(threadCount)) {
+      return new Audit(session, timeout, pool, threadCount).runChecks().join();
+    }
+  }
+}

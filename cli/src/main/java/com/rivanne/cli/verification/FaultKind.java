@@ -1,0 +1,27 @@
+package com.rivanne.cli.verification;
+
+import java.util.Locale;
+
+/** The faults that {@code fault-test} injects. docs/fault-testing.md describes each. */
+enum FaultKind {
+  KILL,
+  RESTART,
+  PAUSE,
+  KILL_ALL,
+  ISOLATION,
+  ONE_WAY_PARTITION,
+  PARTIAL_PARTITION,
+  LEDGER_PARTITION,
+  SPLIT,
+  WIPED_DISK,
+  ROLLED_BACK_DISK,
+  BIT_FLIP;
+
+  boolean damagesDisk() {
+    return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == BIT_FLIP;
+  }
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,51 @@
+package com.rivanne.cli.verification;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.SecondsConverter;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.client.ClientCredential;
+import com.rivanne.verification.recorder.Recorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne record}. */
+@Command(
+    name = "record",
+    description = {
+      "Trade on a test cluster, and record all that clients send and receive.",
+      "Nobody else may use the last " + Recorder.RESERVED_COUNT + " firms and instruments."
+    })
+public final class RecordCommand extends ClusterCommand {
+  @Parameters(paramLabel = "FILE", description = "The record to create, such as run.jsonl.gz.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "How long to trade (default: 60).")
+  Duration duration = Duration.ofMinutes(1);
+
+  @Mixin RecordingOptions options = new RecordingOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    options.checkValues();
+    ClusterDirectory directory = getClusterDirectory().requireCluster();
+    ClientCredential credential = ClientCredential.load(directory.getOperatorCredentialFile());
+    try (var connection = OperatorConnection.open(directory);
+        var _ = new Recording(file, credential, connection.getSession(), options)) {
+      getErr().println("Recording to " + file + " with --seed " + options.seed);
+      Thread.sleep(duration);
+      getErr().println("Resolving unknown results and reading all streams to their end");
+    }
+    return ExitCode.SUCCESS;
+  }
+}

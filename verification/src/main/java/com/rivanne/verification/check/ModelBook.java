@@ -1,0 +1,126 @@
+package com.rivanne.verification.check;
+
+import com.rivanne.client.Report;
+import com.rivanne.client.Request;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A naive order book for one instrument, written from docs/matching.md. */
+final class ModelBook {
+  // Each in priority order.
+  private final List<ModelOrder> bids = new ArrayList<>();
+  private final List<ModelOrder> asks = new ArrayList<>();
+  private final Map<RequestKey, ModelOrder> ordersByKey = new HashMap<>();
+  private final Map<Long, ModelOrder> ordersById = new HashMap<>();
+  private long nextFillSequence;
+
+  ModelBook(long firstFillSequence) {
+    nextFillSequence = firstFillSequence;
+  }
+
+  /**
+   * Returns the order that the accepted request with {@code key} created, replaced or cancelled.
+   */
+  @Nullable ModelOrder findOrder(RequestKey key) {
+    return ordersByKey.get(key);
+  }
+
+  @Nullable ModelOrder findOrder(long orderId) {
+    return ordersById.get(orderId);
+  }
+
+  boolean wouldTrade(Request request) {
+    return streamCrossedOrders(request).findFirst().isPresent();
+  }
+
+  /** Applies a request that no rule rejects, and returns its reports. */
+  List<Report> applyRequest(Request request, long newOrderId, long epoch) {
+    ModelOrder order =
+        request.action() == Action.NEW
+            ? new ModelOrder(newOrderId, request)
+            : Objects.requireNonNull(findOrder(RequestKey.ofOriginal(request)));
+
+    ordersByKey.put(RequestKey.of(request), order);
+    ordersById.put(order.orderId, order);
+    if (request.action() == Action.NEW) {
+      return enterOrder(order, ReportKind.ACCEPTED, epoch);
+    }
+    List<ModelOrder> queue = getQueue(order.terms.side());
+    if (request.action() == Action.CANCEL) {
+      queue.remove(order);
+      return List.of(order.cancelRemainder(epoch));
+    }
+    boolean keepsPriority =
+        order.getPrice().compareTo(request.price()) == 0
+            && request.quantity() <= order.terms.quantity();
+    order.terms = request;
+    if (request.quantity() <= order.filledQuantity) {
+      order.status = OrderStatus.CANCELLED;
+    } else if (keepsPriority) {
+      return List.of(order.reportTerms(ReportKind.REPLACED, epoch));
+    }
+    queue.remove(order);
+    return enterOrder(order, ReportKind.REPLACED, epoch);
+  }
+
+  private List<Report> enterOrder(ModelOrder order, ReportKind kind, long epoch) {
+    Request terms = order.terms;
+    List<Report> reports = new ArrayList<>(List.of(order.reportTerms(kind, epoch)));
+    boolean mayTrade =
+        terms.timeInForce() != TimeInForce.FOK
+            || streamCrossedOrders(terms).mapToLong(ModelOrder::getOpenQuantity).sum()
+                >= terms.quantity();
+    List<ModelOrder> oppositeQueue = getQueue(terms.side().getOpposite());
+    while (mayTrade && order.getOpenQuantity() > 0 && wouldTrade(terms)) {
+      ModelOrder resting = oppositeQueue.getFirst();
+      long quantity = Math.min(order.getOpenQuantity(), resting.getOpenQuantity());
+      reports.add(resting.applyFill(epoch, resting.getPrice(), quantity, nextFillSequence, false));
+      reports.add(order.applyFill(epoch, resting.getPrice(), quantity, nextFillSequence, true));
+      nextFillSequence++;
+      if (resting.getOpenQuantity() == 0) {
+        oppositeQueue.removeFirst();
+      }
+    }
+    if (order.getOpenQuantity() > 0) {
+      if (terms.type() == OrderType.LIMIT && terms.timeInForce() == TimeInForce.DAY) {
+        insertOrder(order);
+      } else {
+        reports.add(order.cancelRemainder(epoch));
+      }
+    }
+    return reports;
+  }
+
+  private void insertOrder(ModelOrder order) {
+    List<ModelOrder> queue = getQueue(order.terms.side());
+    long index = queue.stream().takeWhile(other -> isAtOrBetter(other, order.getPrice())).count();
+    queue.add((int) index, order);
+  }
+
+  private Stream<ModelOrder> streamCrossedOrders(Request request) {
+    BigDecimal limit = request.price();
+    return getQueue(request.side().getOpposite()).stream()
+        .takeWhile(resting -> limit == null || isAtOrBetter(resting, limit));
+  }
+
+  private static boolean isAtOrBetter(ModelOrder resting, BigDecimal price) {
+    int comparison = resting.getPrice().compareTo(price);
+    return resting.terms.side() == Side.BUY ? comparison >= 0 : comparison <= 0;
+  }
+
+  private List<ModelOrder> getQueue(Side side) {
+    return side == Side.BUY ? bids : asks;
+  }
+}

@@ -1,0 +1,81 @@
+package com.rivanne.verification.check;
+
+import com.rivanne.client.OrderState;
+import com.rivanne.client.Report;
+import com.rivanne.client.Request;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import java.math.BigDecimal;
+import java.util.Objects;
+
+/** An order of the {@link ModelBook}. */
+final class ModelOrder {
+  final long orderId;
+  // The new order or its latest replace.
+  Request terms;
+
+  long filledQuantity;
+  OrderStatus status = OrderStatus.LIVE;
+
+  ModelOrder(long orderId, Request terms) {
+    this.orderId = orderId;
+    this.terms = terms;
+  }
+
+  /** Returns the limit price, or 0 for a market order. */
+  BigDecimal getPrice() {
+    return Objects.requireNonNullElse(terms.price(), BigDecimal.ZERO)
+        .setScale(Prices.DECIMAL_PLACES);
+  }
+
+  long getOpenQuantity() {
+    return status == OrderStatus.LIVE ? terms.quantity() - filledQuantity : 0;
+  }
+
+  OrderState getState() {
+    return new OrderState(terms.instrument(), orderId, status, Reason.NONE, filledQuantity);
+  }
+
+  Report reportTerms(ReportKind kind, long epoch) {
+    return createReport(kind, epoch, getPrice(), terms.quantity(), 0, false);
+  }
+
+  Report cancelRemainder(long epoch) {
+    long removedQuantity = getOpenQuantity();
+    status = OrderStatus.CANCELLED;
+    return createReport(ReportKind.CANCELLED, epoch, getPrice(), removedQuantity, 0, false);
+  }
+
+  Report applyFill(
+      long epoch, BigDecimal price, long quantity, long fillSequence, boolean aggressor) {
+    filledQuantity += quantity;
+    if (getOpenQuantity() == 0) {
+      status = OrderStatus.FILLED;
+    }
+    return createReport(ReportKind.FILL, epoch, price, quantity, fillSequence, aggressor);
+  }
+
+  private Report createReport(
+      ReportKind kind,
+      long epoch,
+      BigDecimal price,
+      long quantity,
+      long fillSequence,
+      boolean aggressor) {
+    return new Report(
+        kind,
+        epoch,
+        terms.firm(),
+        terms.instrument(),
+        orderId,
+        terms.clientOrderId(),
+        terms.side(),
+        price,
+        quantity,
+        getOpenQuantity(),
+        fillSequence,
+        aggressor);
+  }
+}

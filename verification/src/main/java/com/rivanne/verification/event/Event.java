@@ -1,0 +1,55 @@
+package com.rivanne.verification.event;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.rivanne.client.Net;
+import com.rivanne.client.OrderQuery;
+import com.rivanne.client.OrderState;
+import com.rivanne.client.Report;
+import com.rivanne.client.Request;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Reason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a record. A send is recorded before it happens, and a receipt after it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** Returns the time since the start of the record, which rises strictly from event to event. */
+  long timeNs();
+
+  /** The first event. The books of {@code instruments} are empty. */
+  record Started(long timeNs, long seed, List<Instrument> instruments) implements Event {}
+
+  /** A new client instance has logged on, and resumes the stream of {@code participant}. */
+  record Connected(long timeNs, int clientId, Participant participant) implements Event {}
+
+  /** A client instance ended with an error. */
+  record Terminated(long timeNs, int clientId, String error) implements Event {}
+
+  /** One call of {@code submitRequest}. */
+  record Sent(long timeNs, int clientId, Request request) implements Event {}
+
+  /** The result of the {@link Sent} event at {@code sentNs}. */
+  record Answered(long timeNs, long sentNs, Reason reason, long orderId) implements Event {}
+
+  /** A query, with null {@code matches} if it failed. */
+  record Queried(long timeNs, long sentNs, OrderQuery query, @Nullable List<OrderState> matches)
+      implements Event {}
+
+  record ReportReceived(long timeNs, int clientId, Report report) implements Event {}
+
+  record NetReceived(long timeNs, int clientId, Net net) implements Event {}
+
+  record EpochSettled(long timeNs, int clientId, long epoch) implements Event {}
+
+  /** A linearizable read of the ledger, which unlike a stream gives an upper bound. */
+  record LedgerRead(long timeNs, long sentNs, long settledEpoch) implements Event {}
+
+  record FaultInjected(long timeNs, String description) implements Event {}
+
+  /** No fault is in force, and none follows until the cluster has made progress. */
+  record Healed(long timeNs) implements Event {}
+
+  /** The last event. Every request is resolved, and every stream is complete. */
+  record Finished(long timeNs) implements Event {}
+}
