@@ -201,7 +201,7 @@ final class SimulatedNode {
       run.coverage().countEvent("node lost power during a write");
       losePower();
     } else if (ioErrorInjected && failure instanceof StorageException) {
-      run.coverage().countEvent("node stopped after a failed sync");
+      run.coverage().countEvent("node stopped after an I/O error");
     } else {
       throw new AssertionError(getName() + " failed: " + failure, failure);
     }
