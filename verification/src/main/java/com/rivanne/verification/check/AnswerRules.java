@@ -145,6 +145,9 @@ final class AnswerRules {
       reasons.add(Reason.ORDER_NOT_LIVE);
     } else if (request.action() == Action.REPLACE && request.side() != target.terms.side()) {
       reasons.add(Reason.SIDE_MISMATCH);
+    } else if (request.quantity() <= target.filledQuantity) {
+      // The order ends, so it cannot trade at any price.
+      reasons.remove(Reason.POST_ONLY_WOULD_TRADE);
     }
   }
 

@@ -3,6 +3,7 @@ package com.rivanne.verification.check;
 import com.rivanne.client.Report;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.verification.event.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -104,7 +105,11 @@ final class InstrumentCheck {
   private @Nullable RequestHistory findCause(Event.ReportReceived receipt) {
     Report report = receipt.report();
     RequestKey key = new RequestKey(report.firm(), report.instrument(), report.clientOrderId());
-    List<RequestHistory> sent = requestsByReportKey.getOrDefault(key, List.of());
+    boolean cancellation = report.kind() == ReportKind.CANCELLED;
+    List<RequestHistory> sent =
+        requestsByReportKey.getOrDefault(key, List.of()).stream()
+            .filter(history -> (history.getRequest().action() == Action.CANCEL) == cancellation)
+            .toList();
     List<RequestHistory> unrefused =
         sent.stream().filter(history -> history.getStartNs() < receipt.timeNs()).toList();
     RequestHistory cause =
