@@ -7,7 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
-import com.rivanne.storage.RetainedFile;
+import com.rivanne.storage.ManifestEntry;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.testkit.disk.MemoryDisk;
@@ -42,18 +42,20 @@ final class TestReplica extends FollowerReplica {
   // The loop's queue, the writer's queue, and one for each other worker.
   private final List<Queue<Runnable>> queues = new ArrayList<>();
   private byte[] snapshotState;
-  private List<RetainedFile> manifest = List.of();
+  private final SnapshotStore store;
+  private List<ManifestEntry> manifest = List.of();
   private boolean resumed;
 
   TestReplica(HistoryConfig config, long seed) {
     this.config = config;
     disk = new MemoryDisk(seed);
+    store = new SnapshotStore(disk.getRoot());
     random = new SplittableRandom(seed);
     restoreSnapshot();
   }
 
   Directory getDirectory() {
-    return new SnapshotStore(disk.getRoot()).getFilesDirectory();
+    return store.getFilesDirectory();
   }
 
   /** Runs the next task of a random queue, or returns false if all are empty. */
@@ -110,7 +112,7 @@ final class TestReplica extends FollowerReplica {
               CapturedSnapshot.Files files = snapshot.writeTo(state);
               getDirectory().sync();
               snapshotState = state.toByteArray();
-              manifest = files.retained();
+              manifest = store.createManifest(files.retained());
               files.obsolete().forEach(getDirectory()::deleteFile);
               onSaved.run();
             });
@@ -139,7 +141,7 @@ final class TestReplica extends FollowerReplica {
   private void restoreSnapshot() {
     queues.clear();
     queues.addAll(List.of(new ArrayDeque<>(), new ArrayDeque<>()));
-    new SnapshotStore(disk.getRoot()).restoreFiles(manifest);
+    store.restoreFiles(manifest);
     ByteReader state = snapshotState == null ? null : new ByteReader(snapshotState);
     history = ShardHistory.restore(this, queues.getFirst()::add, getDirectory(), config, state);
     history.start();

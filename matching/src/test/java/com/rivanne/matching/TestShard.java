@@ -152,7 +152,7 @@ final class TestShard implements ReportSink {
     state.getHistory().stop();
     simulator.runFor(TIMEOUT);
     state.getHistory().closeFiles();
-    store.restoreFiles(snapshot.files().retained());
+    store.restoreFiles(store.createManifest(snapshot.files().retained()));
     startState(new ByteReader(snapshot.state().toByteArray()));
   }
 

@@ -17,7 +17,8 @@ public interface CapturedSnapshot {
    * The files of a snapshot.
    *
    * @param retained append-only files whose bytes are a pure function of the committed log, so that
-   *     two replicas' files of one name are prefixes of one another
+   *     two replicas' files of one name are prefixes of one another; each is listed with all bytes
+   *     written to it so far
    * @param obsolete files that are no longer read, to delete once the snapshot is durable
    */
   record Files(List<RetainedFile> retained, List<String> obsolete) {}

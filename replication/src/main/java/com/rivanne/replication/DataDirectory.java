@@ -13,7 +13,6 @@ import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
-import com.rivanne.storage.wal.RecoveredGroup;
 import com.rivanne.storage.wal.RecoveredWal;
 import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WalConfig;
@@ -93,7 +92,7 @@ public final class DataDirectory {
 
   StoredReplica recoverReplica(int groupId) {
     SnapshotStore snapshots = new SnapshotStore(root.openSubdirectory(getGroupName(groupId)));
-    RecoveredGroup group = recoveredWal.getGroup(groupId);
+
     Snapshot snapshot = null;
     try {
       snapshot = snapshots.loadSnapshot();
@@ -102,7 +101,8 @@ public final class DataDirectory {
       LOG.warn("Discarding the snapshot of {}: {}", getGroupName(groupId), e.getMessage());
       snapshots.deleteSnapshot();
     }
-    return new StoredReplica(groupId, snapshots, WalCodec.decodeState(group, snapshot));
+    return new StoredReplica(
+        groupId, snapshots, WalCodec.decodeState(recoveredWal, groupId, snapshot));
   }
 
   /** Returns the name of a group in log messages, which is also the name of its subdirectory. */

@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.RaftConfig;
 import com.rivanne.raft.RaftReplica;
@@ -28,6 +29,7 @@ final class HostedReplica {
   private final LeadershipPolicy leadership;
   private boolean flushRequested;
   private boolean snapshotRequested;
+  private boolean workerStalled;
 
   HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.context = context;
@@ -60,7 +62,8 @@ final class HostedReplica {
   }
 
   ReplicaStatus getStatus() {
-    return new ReplicaStatus(groupId, raft.getStatus(), lifecycle.getAppliedIndex(), isCaughtUp());
+    return new ReplicaStatus(
+        groupId, raft.getStatus(), lifecycle.getAppliedIndex(), isCaughtUp(), getDiskCondition());
   }
 
   boolean hasPeer(int nodeId) {
@@ -80,7 +83,9 @@ final class HostedReplica {
   void onMessage(int peerId, Message message) {
     // The leader sends dropped entries again, so a slow disk or state machine bounds memory.
     if (message.isBulk()
-        && (context.disk().isCongested() || getBacklogBytes() > MAX_BACKLOG_BYTES)) {
+        && (context.disk().isCongested()
+            || getBacklogBytes() > MAX_BACKLOG_BYTES
+            || isSavingSpace())) {
       return;
     }
     raft.onMessage(peerId, message);
@@ -102,8 +107,12 @@ final class HostedReplica {
     return raft.trust();
   }
 
-  void reviewLeadership() {
-    boolean healthy = isCaughtUp() && !context.disk().isStalled() && !context.disk().isSpaceLow();
+  /** Called periodically. Moves leadership away from a replica that could not serve orders. */
+  void reviewHealth() {
+    lifecycle.abandonNeedlessDownload();
+    StateMachineDriver driver = lifecycle.getDriver();
+    workerStalled = driver != null && driver.getHandle().detectStall();
+    boolean healthy = isCaughtUp() && getDiskCondition() == DiskCondition.HEALTHY;
     leadership.reviewLeadership(context.loop().getTimeNs(), healthy);
     requestFlush();
   }
@@ -151,6 +160,24 @@ final class HostedReplica {
 
   private void onSnapshotNeeded(int leaderId) {
     context.loop().execute(() -> lifecycle.requestDownload(leaderId));
+  }
+
+  private DiskCondition getDiskCondition() {
+    DiskCondition shared = context.disk().getCondition();
+    if (shared != DiskCondition.HEALTHY) {
+      return shared;
+    }
+    if (lifecycle.isRepairing()) {
+      return DiskCondition.CORRUPT;
+    }
+    return workerStalled ? DiskCondition.STALLED : DiskCondition.HEALTHY;
+  }
+
+  /** Returns whether the disk is almost exhausted and the other replicas can commit without it. */
+  private boolean isSavingSpace() {
+    StateMachineDriver driver = lifecycle.getDriver();
+    return context.disk().isReserveExhausted()
+        && (driver == null || !driver.getHandle().isDiskSpaceLow());
   }
 
   private boolean isCaughtUp() {

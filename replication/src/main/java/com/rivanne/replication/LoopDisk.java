@@ -1,9 +1,11 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.HardState;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.wal.WalAppender;
+import com.rivanne.storage.wal.WriteAheadLog;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,20 +20,24 @@ import java.util.concurrent.TimeUnit;
  */
 final class LoopDisk {
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final int EXHAUSTED_RESERVE_DIVISOR = 4;
   private static final long SPACE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private record Submission(long timeNs, List<Runnable> completions) {}
 
   private final EventLoop loop;
+  private final WriteAheadLog log;
   private final WalAppender appender;
   private final long stallTimeoutNs;
   private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
   private List<Runnable> completions = new ArrayList<>();
   private boolean spaceLow;
+  private boolean reserveExhausted;
 
-  LoopDisk(EventLoop loop, WalAppender appender, long stallTimeoutNs) {
+  LoopDisk(EventLoop loop, WriteAheadLog log, long stallTimeoutNs) {
     this.loop = loop;
-    this.appender = appender;
+    this.log = log;
+    this.appender = log.createAppender(loop);
     this.stallTimeoutNs = stallTimeoutNs;
   }
 
@@ -39,10 +45,12 @@ final class LoopDisk {
   void monitorSpace(Directory directory, long minFreeBytes, Executor worker) {
     worker.execute(
         () -> {
-          boolean isLow = directory.getUsableBytes() < minFreeBytes;
+          long freeBytes = directory.getUsableBytes();
           loop.execute(
               () -> {
-                spaceLow = isLow;
+                spaceLow = freeBytes < minFreeBytes;
+                reserveExhausted = freeBytes < minFreeBytes / EXHAUSTED_RESERVE_DIVISOR;
+                log.setSpaceLow(spaceLow);
                 loop.schedule(
                     SPACE_POLL_INTERVAL_NS, () -> monitorSpace(directory, minFreeBytes, worker));
               });
@@ -70,6 +78,7 @@ final class LoopDisk {
 
   /** Lets the log recycle the entries that a durable snapshot covers. */
   void releaseEntries(int groupId, long throughIndex, Runnable onReleased) {
+    WalCodec.appendReleasedIndex(appender, groupId, throughIndex);
     appender.releaseEntries(groupId, throughIndex);
     completions.add(onReleased);
   }
@@ -89,12 +98,17 @@ final class LoopDisk {
     return appender.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
   }
 
-  boolean isStalled() {
+  DiskCondition getCondition() {
+    if (spaceLow) {
+      return DiskCondition.SPACE_LOW;
+    }
     Submission oldest = unsyncedSubmissions.peek();
-    return oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
+    boolean stalled = oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
+    return stalled ? DiskCondition.STALLED : DiskCondition.HEALTHY;
   }
 
-  boolean isSpaceLow() {
-    return spaceLow;
+  /** Returns whether so little space is left that only writes which a quorum needs may use it. */
+  boolean isReserveExhausted() {
+    return reserveExhausted;
   }
 }

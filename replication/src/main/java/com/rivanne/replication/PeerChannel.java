@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Carries the Raft messages of all groups, in both directions, between this event loop and one loop
  * of a peer. It outlives its connections and drops messages while it has none, or a congested one.
  *
- * <p>A frame is a group ID and a message, or empty as a keepalive. The side that connects first
- * sends a greeting with the protocol version and its loop index.
+ * <p>A frame is a group ID and a message, or a keepalive of one byte: the sender's {@link
+ * DiskCondition}. The side that connects first sends a greeting with the protocol version and its
+ * loop index.
  */
 final class PeerChannel implements ConnectionHandler {
   private static final long MAX_QUEUED_BYTES = 64L << 20;
@@ -32,6 +34,8 @@ final class PeerChannel implements ConnectionHandler {
   private final Listener listener;
   private @Nullable Connection connection;
   private int silentIntervalCount;
+  private DiskCondition localDisk = DiskCondition.HEALTHY;
+  private @Nullable DiskCondition peerDisk;
 
   PeerChannel(int peerId, int peerLoopIndex, Listener listener) {
     this.peerId = peerId;
@@ -66,6 +70,18 @@ final class PeerChannel implements ConnectionHandler {
     }
   }
 
+  /** Returns the condition that the peer last announced, or null while it is not connected. */
+  @Nullable DiskCondition getPeerDisk() {
+    return peerDisk;
+  }
+
+  void announceDiskCondition(DiskCondition condition) {
+    if (condition != localDisk) {
+      localDisk = condition;
+      sendKeepalive();
+    }
+  }
+
   /** Sends a keepalive, or closes a connection whose peer has been silent for several calls. */
   void checkLiveness() {
     Connection current = connection;
@@ -75,8 +91,7 @@ final class PeerChannel implements ConnectionHandler {
     if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
       current.close();
     } else {
-      current.beginFrame();
-      current.endFrame();
+      sendKeepalive();
     }
   }
 
@@ -87,13 +102,16 @@ final class PeerChannel implements ConnectionHandler {
     }
     connection = opened;
     silentIntervalCount = 0;
+    sendKeepalive();
     listener.onConnectionChange(peerId, peerLoopIndex, true);
   }
 
   @Override
   public void onFrame(Connection source, ByteReader frame) {
     silentIntervalCount = 0;
-    if (frame.hasRemaining()) {
+    if (frame.getRemaining() == 1) {
+      peerDisk = frame.readEnum(DiskCondition.values());
+    } else {
       listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
     }
   }
@@ -102,7 +120,16 @@ final class PeerChannel implements ConnectionHandler {
   public void onClose(Connection closed, String reason) {
     if (closed.equals(connection)) {
       connection = null;
+      peerDisk = null;
       listener.onConnectionChange(peerId, peerLoopIndex, false);
+    }
+  }
+
+  private void sendKeepalive() {
+    Connection current = connection;
+    if (current != null) {
+      current.beginFrame().writeByte(localDisk.ordinal());
+      current.endFrame();
     }
   }
 }

@@ -2,6 +2,7 @@ package com.rivanne.replication;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.raft.Message;
@@ -60,6 +61,11 @@ final class PeerNetwork {
     return new Route(
         openChannel(cluster.getEndpoint(peerId, groupId, ServiceId.RAFT_CONTROL)),
         openChannel(cluster.getEndpoint(peerId, groupId, ServiceId.RAFT_ENTRIES)));
+  }
+
+  /** Tells every peer about a change of this node's disk condition. */
+  void announceDiskCondition(DiskCondition condition) {
+    channels.values().forEach(channel -> channel.announceDiskCondition(condition));
   }
 
   private PeerChannel openChannel(Endpoint.Service endpoint) {

@@ -37,10 +37,10 @@ public interface Replica {
   /** Hands leadership to another replica, if one is responsive. */
   void transferLeadership();
 
-  /** Returns whether the disk is so full that new orders must be refused. */
+  /** Returns whether new orders must be refused, because every quorum needs a nearly full disk. */
   boolean isDiskSpaceLow();
 
-  /** Stops the state machine and restores it with a peer's copy of the retained file. */
+  /** Stops the state machine and restores it once its retained files are repaired. */
   void reportCorruption(String fileName);
 
   /** Returns the worker for appends to retained files, which also writes snapshots. Thread-safe. */

@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.transport.WorkerKind;
 import java.util.List;
@@ -8,6 +9,10 @@ import java.util.function.Consumer;
 
 /** The {@link Replica} of one state machine instance. It has no effect once that has stopped. */
 final class ReplicaHandle implements Replica {
+  private static final int STALL_TIMEOUT_IN_ELECTION_TIMEOUTS = 6;
+  // One merge or scan can legitimately take many seconds.
+  private static final int BULK_STALL_TIMEOUT_FACTOR = 10;
+
   private final LoopContext context;
   private final int groupId;
   private final RaftReplica raft;
@@ -16,6 +21,7 @@ final class ReplicaHandle implements Replica {
   private final PendingReads reads;
   private final WorkerGroup workers;
   private final Executor writer;
+  private final List<PeerChannel> peerChannels;
   private long appliedIndex;
   private boolean suspended;
   private boolean stopped;
@@ -33,7 +39,16 @@ final class ReplicaHandle implements Replica {
     this.onCorruption = onCorruption;
     reads = new PendingReads(raft);
     workers = new WorkerGroup(context.host(), e -> reportCorruption(e.getFileName()));
-    writer = workers.createWorker("replica-writer", WorkerKind.BACKGROUND);
+    writer = workers.createWorker("replica-writer", WorkerKind.BACKGROUND, getStallTimeoutNs());
+    peerChannels =
+        context.getPeerIds(groupId).stream()
+            .map(peerId -> context.network().openRoute(peerId, groupId).control())
+            .toList();
+  }
+
+  /** Returns whether a worker of the state machine has stalled. Call periodically. */
+  boolean detectStall() {
+    return workers.detectStall(context.loop().getTimeNs());
   }
 
   PendingReads getReads() {
@@ -120,7 +135,14 @@ final class ReplicaHandle implements Replica {
 
   @Override
   public boolean isDiskSpaceLow() {
-    return context.disk().isSpaceLow();
+    DiskCondition localDisk = context.disk().getCondition();
+    boolean anySpaceLow = localDisk == DiskCondition.SPACE_LOW;
+    int healthyCount = localDisk == DiskCondition.HEALTHY ? 1 : 0;
+    for (PeerChannel channel : peerChannels) {
+      anySpaceLow |= channel.getPeerDisk() == DiskCondition.SPACE_LOW;
+      healthyCount += channel.getPeerDisk() == DiskCondition.HEALTHY ? 1 : 0;
+    }
+    return anySpaceLow && 2 * healthyCount <= peerChannels.size() + 1;
   }
 
   @Override
@@ -141,6 +163,11 @@ final class ReplicaHandle implements Replica {
 
   @Override
   public Executor createWorker(String name, WorkerKind kind) {
-    return workers.createWorker(name, kind);
+    int factor = kind == WorkerKind.BACKGROUND ? BULK_STALL_TIMEOUT_FACTOR : 1;
+    return workers.createWorker(name, kind, factor * getStallTimeoutNs());
+  }
+
+  private long getStallTimeoutNs() {
+    return STALL_TIMEOUT_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs();
   }
 }

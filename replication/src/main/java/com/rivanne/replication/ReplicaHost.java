@@ -38,7 +38,7 @@ public final class ReplicaHost {
     ClusterConfig cluster = node.getCluster();
     ReplicationConfig config = node.getConfig();
     long stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(cluster.electionTimeoutMs());
-    var disk = new LoopDisk(loop, node.getLog().createAppender(loop), stallTimeoutNs);
+    var disk = new LoopDisk(loop, node.getLog(), stallTimeoutNs);
     disk.monitorSpace(
         node.getRoot(),
         config.minFreeDiskBytes(),
@@ -52,7 +52,8 @@ public final class ReplicaHost {
       replicas.add(replica);
       replicaByGroupId.put(stored.groupId(), replica);
     }
-    snapshots = new SnapshotScheduler(node.getLog(), replicas);
+    snapshots = new SnapshotScheduler(node.getLog(), disk, replicas);
+    new Scrubber(context, replicas).startScrubbing();
     host.listen(loopIndex, ServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, this::getReplica));
     loop.scheduleRepeating(TICK_NS, this::onTick);
     if (config.trustRestartedDisk()) {
@@ -91,7 +92,8 @@ public final class ReplicaHost {
   private void onTick() {
     replicas.forEach(HostedReplica::onTick);
     if (++tickCount % TICKS_PER_REVIEW == 0) {
-      replicas.forEach(HostedReplica::reviewLeadership);
+      context.network().announceDiskCondition(context.disk().getCondition());
+      replicas.forEach(HostedReplica::reviewHealth);
       snapshots.startDueWork();
     }
   }

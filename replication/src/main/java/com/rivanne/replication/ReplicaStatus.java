@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.RaftStatus;
 
 /**
@@ -7,4 +8,5 @@ import com.rivanne.raft.RaftStatus;
  *
  * @param caughtUp whether the state machine runs and has applied nearly all committed entries
  */
-public record ReplicaStatus(int groupId, RaftStatus raft, long appliedIndex, boolean caughtUp) {}
+public record ReplicaStatus(
+    int groupId, RaftStatus raft, long appliedIndex, boolean caughtUp, DiskCondition disk) {}

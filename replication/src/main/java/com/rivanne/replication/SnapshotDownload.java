@@ -1,134 +1,128 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ServiceId;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.MalformedDataException;
-import com.rivanne.replication.SnapshotMessage.Chunk;
-import com.rivanne.replication.SnapshotMessage.Manifest;
-import com.rivanne.replication.SnapshotMessage.Open;
-import com.rivanne.replication.SnapshotMessage.Read;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
-import com.rivanne.transport.Endpoint;
-import com.rivanne.transport.EventLoop;
+import com.rivanne.storage.Extent;
+import com.rivanne.storage.Snapshot;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network side of a snapshot download: one throttled request at a time. An attempt uses one
- * peer and ends when its connection closes. Owned by the event loop.
+ * Fetches what a replica needs before its state machine can run again. Owned by the event loop.
+ *
+ * <p>Attempts go to the peers in turn, and each continues with the extent at which the last one
+ * failed, so a file can be assembled from copies that are all corrupt somewhere. After a round
+ * without progress the next round asks for a newer snapshot, because a merge may have deleted the
+ * file on every peer.
  */
-final class SnapshotDownload implements ConnectionHandler {
-  private static final long MIN_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int RESPONSE_TIMEOUT_IN_ELECTION_TIMEOUTS = 8;
-
+final class SnapshotDownload {
   private final LoopContext context;
-  private final EventLoop loop;
-  private final Open open;
+  private final int groupId;
+  private final long minIndex;
+  private final List<Integer> peerIds;
   private final SnapshotInstaller installer;
   private final Executor fileWorker;
-  private final Consumer<Manifest> onInstalled;
-  private int preferredSourceId;
-  private @Nullable Connection connection;
-  private @Nullable SnapshotMessage unansweredRequest;
-  private @Nullable Manifest manifest;
-  private long requestTimeNs;
-  // From a response until the next request is due.
+  private final Consumer<Snapshot> onComplete;
+  private @Nullable SnapshotSource source;
+  private @Nullable Progress progress;
+  private int nextPeerIndex;
+  private int attemptsSinceProgress;
   private boolean storing;
+
+  private record Progress(Snapshot target, Extent missingExtent) {}
 
   SnapshotDownload(
       LoopContext context,
-      Open open,
-      int preferredSourceId,
+      int groupId,
+      long minIndex,
       SnapshotInstaller installer,
       Executor fileWorker,
-      Consumer<Manifest> onInstalled) {
+      Consumer<Snapshot> onComplete) {
     this.context = context;
-    this.loop = context.loop();
-    this.open = open;
-    this.preferredSourceId = preferredSourceId;
+    this.groupId = groupId;
+    this.minIndex = minIndex;
+    this.peerIds = context.getPeerIds(groupId);
     this.installer = installer;
     this.fileWorker = fileWorker;
-    this.onInstalled = onInstalled;
+    this.onComplete = onComplete;
+  }
+
+  /** Directs the next attempt to {@code peerId}, if that is a peer. */
+  void preferSource(int peerId) {
+    nextPeerIndex = Math.max(0, peerIds.indexOf(peerId));
+  }
+
+  /** Verifies the files of the stored snapshot, so that only corrupt extents are fetched. */
+  void beginRepair(Snapshot stored) {
+    runDiskStep(stored, () -> installer.beginRepair(stored));
   }
 
   boolean isAttemptActive() {
-    return connection != null || storing;
+    return storing || (source != null && !source.isClosed());
   }
 
-  /** Connects to the preferred source the first time, and to a random peer afterwards. */
+  /** Returns whether every peer has failed since the last extent arrived. */
+  boolean hasExhaustedPeers() {
+    return !storing && attemptsSinceProgress > peerIds.size();
+  }
+
   void startAttempt() {
-    List<Integer> peerIds = context.getPeerIds(open.groupId());
-    int sourceId =
-        preferredSourceId == Replica.NO_LEADER
-            ? peerIds.get(loop.getRandom().nextInt(peerIds.size()))
-            : preferredSourceId;
-    preferredSourceId = Replica.NO_LEADER;
-    Endpoint source = context.cluster().getEndpoint(sourceId, open.groupId(), ServiceId.SNAPSHOT);
-    connection = loop.connect(source, this);
-    sendRequest(open);
+    if (peerIds.isEmpty()) {
+      return;
+    }
+    source = new SnapshotSource(context, groupId, peerIds.get(nextPeerIndex));
+    nextPeerIndex = (nextPeerIndex + 1) % peerIds.size();
+    int failedRoundCount = attemptsSinceProgress++ / peerIds.size();
+    if (progress != null && failedRoundCount % 2 == 0) {
+      fetchExtent(source, progress);
+    } else {
+      source.fetchSnapshot(
+          minIndex, snapshot -> runDiskStep(snapshot, () -> installer.beginInstall(snapshot)));
+    }
+  }
+
+  void endAttempt() {
+    if (source != null && !source.isClosed()) {
+      source.close();
+    }
   }
 
   /** Ends an attempt whose source has stopped answering. */
   void checkTimeout() {
-    long timeoutNs = RESPONSE_TIMEOUT_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs();
-    if (connection != null && !storing && loop.getTimeNs() - requestTimeNs > timeoutNs) {
-      connection.close();
+    if (source != null && !source.isClosed()) {
+      source.checkTimeout();
     }
   }
 
-  @Override
-  public void onFrame(Connection source, ByteReader frame) {
-    switch (SnapshotMessage.readFrom(frame)) {
-      case Manifest received when unansweredRequest instanceof Open -> {
-        manifest = received;
-        storeResponse(() -> installer.beginManifest(received));
-      }
-      case Chunk(byte[] bytes)
-          when unansweredRequest instanceof Read read && read.length() == bytes.length ->
-          storeResponse(() -> installer.storeChunk(bytes));
-      default -> throw new MalformedDataException("unexpected response to " + unansweredRequest);
-    }
-  }
-
-  @Override
-  public void onClose(Connection closed, String reason) {
-    connection = null;
-  }
-
-  private void storeResponse(Supplier<@Nullable Read> diskStep) {
-    unansweredRequest = null;
-    storing = true;
-    fileWorker.execute(
-        () -> {
-          Read nextRead = diskStep.get();
-          loop.execute(() -> onResponseStored(nextRead));
+  private void fetchExtent(SnapshotSource peer, Progress current) {
+    peer.fetchExtent(
+        current.missingExtent(),
+        bytes -> {
+          attemptsSinceProgress = 0;
+          runDiskStep(current.target(), () -> installer.storeExtent(bytes));
         });
   }
 
-  private void onResponseStored(@Nullable Read nextRead) {
-    if (nextRead != null) {
-      long delayNs = Math.max(0, requestTimeNs + MIN_REQUEST_INTERVAL_NS - loop.getTimeNs());
-      loop.schedule(delayNs, () -> sendRequest(nextRead));
-      return;
-    }
-    if (connection != null) {
-      connection.close();
-    }
-    onInstalled.accept(Objects.requireNonNull(manifest));
+  private void runDiskStep(Snapshot target, Supplier<@Nullable Extent> diskStep) {
+    storing = true;
+    fileWorker.execute(
+        () -> {
+          Extent missingExtent = diskStep.get();
+          context.loop().execute(() -> onDiskStepComplete(target, missingExtent));
+        });
   }
 
-  private void sendRequest(SnapshotMessage request) {
+  private void onDiskStepComplete(Snapshot target, @Nullable Extent missingExtent) {
     storing = false;
-    if (connection != null) {
-      request.sendTo(connection);
-      unansweredRequest = request;
-      requestTimeNs = loop.getTimeNs();
+    if (missingExtent == null) {
+      endAttempt();
+      onComplete.accept(target);
+      return;
+    }
+    progress = new Progress(target, missingExtent);
+    if (source != null) {
+      fetchExtent(source, progress);
     }
   }
 }

@@ -3,39 +3,41 @@ package com.rivanne.replication;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.storage.RetainedFile;
+import com.rivanne.storage.ManifestEntry;
 import com.rivanne.transport.Connection;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.regex.Pattern;
 
 /**
- * The snapshot download protocol. {@link Open} is answered by {@link Manifest}, and each {@link
- * Read} by a {@link Chunk}. The server closes the connection if it cannot answer.
+ * The protocol for downloads of snapshots and retained files. {@link Open} is answered by {@link
+ * Opened}, and each read by a {@link Chunk}. The server closes the connection if it cannot answer.
  */
 sealed interface SnapshotMessage {
-  int VERSION = 1;
-  Pattern FILE_NAME_PATTERN = Pattern.compile("\\w[\\w.-]*");
+  int VERSION = 2;
 
   /** Asks for a snapshot at {@code minIndex} or later. */
   record Open(int groupId, long minIndex) implements SnapshotMessage {}
 
-  record Manifest(long index, long term, int stateBytes, List<RetainedFile> files)
-      implements SnapshotMessage {}
+  /** Describes the encoded snapshot: its state, followed by its metadata. */
+  record Opened(int stateBytes, int totalBytes) implements SnapshotMessage {}
 
-  /** Asks for a range of a file of the manifest, or of the state. */
-  record Read(int fileIndex, long position, int length) implements SnapshotMessage {
-    static final int STATE = -1;
-  }
+  /** Asks for a range of the encoded snapshot that this connection has opened. */
+  record ReadSnapshot(int position, int length) implements SnapshotMessage {}
+
+  /** Asks for a range of a retained file. Needs no open snapshot. */
+  record ReadFile(int groupId, String name, long position, int length) implements SnapshotMessage {}
 
   record Chunk(byte[] bytes) implements SnapshotMessage {}
+
+  /** Tells the server that the extent at {@code position} failed its checksum as it was sent. */
+  record Mismatch(int groupId, String name, long position) implements SnapshotMessage {}
 
   /** The wire code of a message is its ordinal. */
   enum Type {
     OPEN,
-    MANIFEST,
-    READ,
-    CHUNK
+    OPENED,
+    READ_SNAPSHOT,
+    READ_FILE,
+    CHUNK,
+    MISMATCH
   }
 
   default void sendTo(Connection connection) {
@@ -47,26 +49,32 @@ sealed interface SnapshotMessage {
         frame.writeVarInt(open.groupId());
         frame.writeVarLong(open.minIndex());
       }
-      case Manifest manifest -> {
-        frame.writeByte(Type.MANIFEST.ordinal());
-        frame.writeVarLong(manifest.index());
-        frame.writeVarLong(manifest.term());
-        frame.writeVarInt(manifest.stateBytes());
-        frame.writeVarInt(manifest.files().size());
-        for (RetainedFile file : manifest.files()) {
-          frame.writeString(file.name());
-          frame.writeVarLong(file.length());
-        }
+      case Opened opened -> {
+        frame.writeByte(Type.OPENED.ordinal());
+        frame.writeVarInt(opened.stateBytes());
+        frame.writeVarInt(opened.totalBytes());
       }
-      case Read read -> {
-        frame.writeByte(Type.READ.ordinal());
-        frame.writeInt(read.fileIndex());
+      case ReadSnapshot read -> {
+        frame.writeByte(Type.READ_SNAPSHOT.ordinal());
+        frame.writeVarInt(read.position());
+        frame.writeVarInt(read.length());
+      }
+      case ReadFile read -> {
+        frame.writeByte(Type.READ_FILE.ordinal());
+        frame.writeVarInt(read.groupId());
+        frame.writeString(read.name());
         frame.writeVarLong(read.position());
         frame.writeVarInt(read.length());
       }
       case Chunk chunk -> {
         frame.writeByte(Type.CHUNK.ordinal());
         frame.writeByteArray(chunk.bytes());
+      }
+      case Mismatch mismatch -> {
+        frame.writeByte(Type.MISMATCH.ordinal());
+        frame.writeVarInt(mismatch.groupId());
+        frame.writeString(mismatch.name());
+        frame.writeVarLong(mismatch.position());
       }
     }
     connection.endFrame();
@@ -80,23 +88,17 @@ sealed interface SnapshotMessage {
     }
     return switch (frame.readEnum(Type.values())) {
       case OPEN -> new Open(frame.readVarInt(), frame.readVarLong());
-      case MANIFEST ->
-          new Manifest(
-              frame.readVarLong(), frame.readVarLong(), frame.readVarInt(), readFiles(frame));
-      case READ -> new Read(frame.readInt(), frame.readVarLong(), frame.readVarInt());
+      case OPENED -> new Opened(frame.readVarInt(), frame.readVarInt());
+      case READ_SNAPSHOT -> new ReadSnapshot(frame.readVarInt(), frame.readVarInt());
+      case READ_FILE ->
+          new ReadFile(
+              frame.readVarInt(),
+              ManifestEntry.readFileName(frame),
+              frame.readVarLong(),
+              frame.readVarInt());
       case CHUNK -> new Chunk(frame.readByteArray());
+      case MISMATCH ->
+          new Mismatch(frame.readVarInt(), ManifestEntry.readFileName(frame), frame.readVarLong());
     };
-  }
-
-  private static List<RetainedFile> readFiles(ByteReader frame) {
-    List<RetainedFile> files = new ArrayList<>();
-    for (int remaining = frame.readCount(); remaining > 0; remaining--) {
-      String name = frame.readString();
-      if (!FILE_NAME_PATTERN.matcher(name).matches()) {
-        throw new MalformedDataException("invalid file name '" + name + "' in a manifest");
-      }
-      files.add(new RetainedFile(name, frame.readVarLong()));
-    }
-    return files;
   }
 }

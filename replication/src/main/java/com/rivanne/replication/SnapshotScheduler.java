@@ -12,11 +12,13 @@ final class SnapshotScheduler {
   private static final int MAX_CONCURRENT_DOWNLOADS = 2;
 
   private final WriteAheadLog log;
+  private final LoopDisk disk;
   // Rotated at every call, so that no replica waits for good.
   private final List<HostedReplica> replicas;
 
-  SnapshotScheduler(WriteAheadLog log, List<HostedReplica> replicas) {
+  SnapshotScheduler(WriteAheadLog log, LoopDisk disk, List<HostedReplica> replicas) {
     this.log = log;
+    this.disk = disk;
     this.replicas = new ArrayList<>(replicas);
   }
 
@@ -47,11 +49,15 @@ final class SnapshotScheduler {
             .map(replica -> replica.getLifecycle().getDownload())
             .filter(Objects::nonNull)
             .toList();
+    if (disk.isReserveExhausted()) {
+      downloads.forEach(SnapshotDownload::endAttempt);
+      return;
+    }
     downloads.forEach(SnapshotDownload::checkTimeout);
     long activeCount = downloads.stream().filter(SnapshotDownload::isAttemptActive).count();
     downloads.stream()
         .filter(download -> !download.isAttemptActive())
-        .limit(MAX_CONCURRENT_DOWNLOADS - activeCount)
+        .limit(Math.max(0, MAX_CONCURRENT_DOWNLOADS - activeCount))
         .forEach(SnapshotDownload::startAttempt);
   }
 }

@@ -1,15 +1,12 @@
 package com.rivanne.replication;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.replication.SnapshotMessage.Chunk;
-import com.rivanne.replication.SnapshotMessage.Manifest;
-import com.rivanne.replication.SnapshotMessage.Open;
-import com.rivanne.replication.SnapshotMessage.Read;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
-import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -17,15 +14,12 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one peer's snapshot download. It pins nothing: if a newer snapshot has deleted a file, the
- * connection closes and the peer continues from the new manifest. Owned by the event loop.
+ * Serves one peer's {@link SnapshotSource}. It pins nothing: if a newer snapshot has deleted a
+ * file, the connection closes and the peer asks again. Owned by the event loop.
  */
 final class SnapshotUpload implements ConnectionHandler {
-  private static final int MAX_CHUNK_BYTES = Connection.MAX_FRAME_BYTES / 2;
-
   /** Finds the local replica of a group of which {@code peerId} is a member. */
   interface ReplicaLookup {
     HostedReplica getReplica(int peerId, int groupId);
@@ -34,7 +28,7 @@ final class SnapshotUpload implements ConnectionHandler {
   private final EventLoop loop;
   private final Executor worker;
   private final ReplicaLookup replicas;
-  private @Nullable Source source;
+  private byte[] encodedSnapshot = {};
   private boolean responding;
 
   SnapshotUpload(LoopContext context, ReplicaLookup replicas) {
@@ -46,50 +40,75 @@ final class SnapshotUpload implements ConnectionHandler {
   @Override
   public void onFrame(Connection connection, ByteReader frame) {
     SnapshotMessage request = SnapshotMessage.readFrom(frame);
-    Source opened = source;
-    if (!responding && request instanceof Open(int groupId, long minIndex)) {
-      HostedReplica replica = replicas.getReplica(connection.getPeerNodeId(), groupId);
-      SnapshotStore store = replica.getLifecycle().getStore();
-      worker.execute(() -> openSnapshot(connection, replica, store, minIndex));
-    } else if (!responding && request instanceof Read read && opened != null) {
-      opened.checkRange(read);
-      worker.execute(() -> readChunk(connection, opened, read));
-    } else {
-      throw new MalformedDataException("unexpected snapshot request " + request);
+    if (responding) {
+      throw new MalformedDataException(request + " must wait for the previous response");
     }
     responding = true;
+    int peerId = connection.getPeerNodeId();
+    switch (request) {
+      case SnapshotMessage.Open(int groupId, long minIndex) -> {
+        HostedReplica replica = replicas.getReplica(peerId, groupId);
+        worker.execute(() -> openSnapshot(connection, replica, minIndex));
+      }
+      case SnapshotMessage.ReadSnapshot(int position, int length) -> {
+        checkRange(position, length, encodedSnapshot.length);
+        byte[] bytes = Arrays.copyOfRange(encodedSnapshot, position, position + length);
+        sendResponse(connection, new SnapshotMessage.Chunk(bytes));
+      }
+      case SnapshotMessage.ReadFile read -> {
+        checkRange(read.position(), read.length(), Long.MAX_VALUE);
+        HostedReplica replica = replicas.getReplica(peerId, read.groupId());
+        worker.execute(() -> readFile(connection, replica, read));
+      }
+      case SnapshotMessage.Mismatch(int groupId, String name, long position) -> {
+        HostedReplica replica = replicas.getReplica(peerId, groupId);
+        worker.execute(() -> verifyAndClose(connection, replica, name, position));
+      }
+      default -> throw new MalformedDataException("unexpected snapshot request " + request);
+    }
   }
 
-  private void openSnapshot(
-      Connection connection, HostedReplica replica, SnapshotStore store, long minIndex) {
-    Snapshot snapshot = loadIntactSnapshot(store);
-    loop.execute(
-        () -> {
-          if (snapshot == null || snapshot.index() < minIndex) {
+  private void openSnapshot(Connection connection, HostedReplica replica, long minIndex) {
+    Snapshot snapshot = replica.getLifecycle().getStore().findIntactSnapshot();
+    if (snapshot == null || snapshot.index() < minIndex) {
+      loop.execute(
+          () -> {
             replica.requestSnapshot(minIndex);
             connection.close();
-          } else {
-            source = new Source(snapshot, store.getFilesDirectory());
-            sendResponse(connection, source.createManifest());
-          }
+          });
+      return;
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeBytes(snapshot.state());
+    snapshot.writeMetadata(writer);
+    byte[] encoded = writer.toByteArray();
+    var response = new SnapshotMessage.Opened(snapshot.state().length, encoded.length);
+    loop.execute(
+        () -> {
+          encodedSnapshot = encoded;
+          sendResponse(connection, response);
         });
   }
 
-  private static @Nullable Snapshot loadIntactSnapshot(SnapshotStore store) {
-    try {
-      return store.loadSnapshot();
+  private void readFile(
+      Connection connection, HostedReplica replica, SnapshotMessage.ReadFile read) {
+    Directory directory = replica.getLifecycle().getStore().getFilesDirectory();
+    try (StorageFile file = directory.openFile(read.name())) {
+      var chunk = new SnapshotMessage.Chunk(file.readBytes(read.position(), read.length()));
+      loop.execute(() -> sendResponse(connection, chunk));
     } catch (CorruptDataException e) {
-      return null;
+      verifyAndClose(connection, replica, read.name(), read.position());
     }
   }
 
-  private void readChunk(Connection connection, Source opened, Read read) {
-    try {
-      Chunk chunk = new Chunk(opened.readBytes(read));
-      loop.execute(() -> sendResponse(connection, chunk));
-    } catch (CorruptDataException e) {
-      loop.execute(connection::close);
+  /** A range may be missing because it is obsolete or not written yet, so the manifest decides. */
+  private void verifyAndClose(
+      Connection connection, HostedReplica replica, String fileName, long position) {
+    StateMachineLifecycle lifecycle = replica.getLifecycle();
+    if (lifecycle.getStore().isCorruptAt(fileName, position)) {
+      loop.execute(() -> lifecycle.onCorruption(fileName));
     }
+    loop.execute(connection::close);
   }
 
   private void sendResponse(Connection connection, SnapshotMessage response) {
@@ -97,36 +116,12 @@ final class SnapshotUpload implements ConnectionHandler {
     response.sendTo(connection);
   }
 
-  private record Source(Snapshot snapshot, Directory directory) {
-    Manifest createManifest() {
-      return new Manifest(
-          snapshot.index(), snapshot.term(), snapshot.state().length, snapshot.files());
-    }
-
-    void checkRange(Read read) {
-      if (read.fileIndex() < Read.STATE
-          || read.fileIndex() >= snapshot.files().size()
-          || read.length() > MAX_CHUNK_BYTES
-          || read.position() < 0
-          || read.position() > getLength(read.fileIndex()) - read.length()) {
-        throw new MalformedDataException(read + " is outside the snapshot");
-      }
-    }
-
-    byte[] readBytes(Read read) {
-      if (read.fileIndex() == Read.STATE) {
-        int offset = (int) read.position();
-        return Arrays.copyOfRange(snapshot.state(), offset, offset + read.length());
-      }
-      try (StorageFile file = directory.openFile(snapshot.files().get(read.fileIndex()).name())) {
-        return file.readBytes(read.position(), read.length());
-      }
-    }
-
-    private long getLength(int fileIndex) {
-      return fileIndex == Read.STATE
-          ? snapshot.state().length
-          : snapshot.files().get(fileIndex).length();
+  private static void checkRange(long position, int length, long endPosition) {
+    if (length < 0
+        || length > Extent.MAX_BYTES
+        || position < 0
+        || position > endPosition - length) {
+      throw new MalformedDataException("cannot read " + length + " bytes at position " + position);
     }
   }
 }

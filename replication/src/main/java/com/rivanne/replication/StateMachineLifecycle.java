@@ -17,10 +17,12 @@ import org.slf4j.LoggerFactory;
  * Restores, snapshots and replaces the state machine of one replica. Owned by its event loop.
  *
  * <p>A replica that has fallen behind the leader's log, or has found a corrupt file, stops its
- * state machine, downloads a peer's snapshot and restores a new one. Raft keeps running meanwhile.
+ * state machine, downloads a peer's snapshot or the corrupt extents, and restores a new one. Raft
+ * keeps running meanwhile.
  */
 final class StateMachineLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineLifecycle.class);
+  private static final int DOWNLOAD_REQUEST_EXPIRY_IN_ELECTION_TIMEOUTS = 2;
 
   private final LoopContext context;
   private final int groupId;
@@ -33,6 +35,8 @@ final class StateMachineLifecycle {
   private @Nullable SnapshotDownload download;
   private long snapshotIndex;
   private boolean savingSnapshot;
+  private boolean repairing;
+  private long downloadRequestTimeNs;
 
   StateMachineLifecycle(
       LoopContext context,
@@ -64,6 +68,15 @@ final class StateMachineLifecycle {
     return store;
   }
 
+  long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  /** Returns whether the state machine is stopped because of a corrupt file. */
+  boolean isRepairing() {
+    return repairing;
+  }
+
   long getAppliedIndex() {
     return driver == null ? snapshotIndex : driver.getAppliedIndex();
   }
@@ -92,13 +105,39 @@ final class StateMachineLifecycle {
 
   /** Replaces the state machine with a snapshot, preferably that of {@code leaderId}. */
   void requestDownload(int leaderId) {
-    replaceMachine(leaderId, null);
+    downloadRequestTimeNs = context.loop().getTimeNs();
+    stopMachine(() -> prepareDownload(leaderId));
+  }
+
+  /** Stops the state machine, if one runs, and repairs all of its files. */
+  void onCorruption(String fileName) {
+    if (driver != null) {
+      LOG.warn("Repairing {}: file {} is corrupt", DataDirectory.getGroupName(groupId), fileName);
+      repairing = true;
+      stopMachine(() -> prepareDownload(Replica.NO_LEADER));
+    }
+  }
+
+  /**
+   * Returns to the local snapshot if no peer serves a download and no leader asks for it any more.
+   * The replica may have become the only one from which the others can recover.
+   */
+  void abandonNeedlessDownload() {
+    long expiryNs = DOWNLOAD_REQUEST_EXPIRY_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs();
+    if (download != null
+        && !repairing
+        && download.hasExhaustedPeers()
+        && context.loop().getTimeNs() - downloadRequestTimeNs > expiryNs) {
+      download.endAttempt();
+      restoreMachine();
+    }
   }
 
   private void writeSnapshot(long index, long term, CapturedSnapshot captured) {
     ByteWriter state = new ByteWriter();
     CapturedSnapshot.Files files = captured.writeTo(state);
-    store.saveSnapshot(new Snapshot(index, term, state.toByteArray(), files.retained()));
+    store.saveSnapshot(
+        new Snapshot(index, term, state.toByteArray(), store.createManifest(files.retained())));
     files.obsolete().forEach(store.getFilesDirectory()::deleteFile);
     context.loop().execute(() -> onSnapshotSaved(index));
   }
@@ -115,64 +154,88 @@ final class StateMachineLifecycle {
     requestFlush.run();
   }
 
-  private void onCorruption(String fileName) {
-    LOG.warn("Repairing {}/{} from a peer", DataDirectory.getGroupName(groupId), fileName);
-    replaceMachine(Replica.NO_LEADER, fileName);
-  }
-
-  private void replaceMachine(int preferredSourceId, @Nullable String corruptFileName) {
+  /** Runs {@code onClosed} on the file worker once the state machine has closed its files. */
+  private void stopMachine(Runnable onClosed) {
     StateMachineDriver stopped = driver;
     if (stopped == null) {
       return;
     }
     driver = null;
+    // A successor in the same term would count as leader before it has applied this one's
+    // proposals.
+    raft.stepDown();
+    raft.setCampaigningAllowed(false);
     Runnable closeFiles =
         () -> {
           stopped.getMachine().closeFiles();
-          context.loop().execute(() -> createDownload(preferredSourceId, corruptFileName));
+          onClosed.run();
         };
     stopped.getHandle().stopMachine(stopped.getMachine(), () -> fileWorker.execute(closeFiles));
   }
 
-  private void createDownload(int preferredSourceId, @Nullable String corruptFileName) {
-    savingSnapshot = false;
-    download =
-        new SnapshotDownload(
-            context,
-            new SnapshotMessage.Open(groupId, snapshotIndex),
-            preferredSourceId,
-            new SnapshotInstaller(store, corruptFileName, context.config().transferChunkBytes()),
-            fileWorker,
-            this::onSnapshotInstalled);
+  /** Runs on the file worker. */
+  private void prepareDownload(int preferredSourceId) {
+    Snapshot stored = store.findIntactSnapshot();
+    context.loop().execute(() -> startDownload(preferredSourceId, stored));
   }
 
-  private void onSnapshotInstalled(SnapshotMessage.Manifest manifest) {
+  private void startDownload(int preferredSourceId, @Nullable Snapshot stored) {
+    savingSnapshot = false;
+    if (repairing && snapshotIndex == 0) {
+      // The whole log is at hand, so applying it again rebuilds every file.
+      fileWorker.execute(store::deleteSnapshot);
+      restoreMachine();
+      return;
+    }
+    var installer = new SnapshotInstaller(store);
+    download =
+        new SnapshotDownload(
+            context, groupId, snapshotIndex, installer, fileWorker, this::onSnapshotInstalled);
+    download.preferSource(preferredSourceId);
+    if (stored == null || stored.index() != snapshotIndex) {
+      return;
+    }
+    if (repairing) {
+      download.beginRepair(stored);
+    } else {
+      fileWorker.execute(() -> installer.assumeIntact(stored));
+    }
+  }
+
+  private void onSnapshotInstalled(Snapshot snapshot) {
     LOG.info(
-        "Installed a snapshot of {} at index {}",
+        "Restoring {} from a verified snapshot at index {}",
         DataDirectory.getGroupName(groupId),
-        manifest.index());
-    download = null;
-    raft.onSnapshotInstalled(manifest.index(), manifest.term());
-    releaseLog(manifest.index());
+        snapshot.index());
+    raft.onSnapshotInstalled(snapshot.index(), snapshot.term());
+    releaseLog(snapshot.index());
     restoreMachine();
   }
 
   private void restoreMachine() {
+    download = null;
+    long expectedIndex = snapshotIndex;
     var handle = new ReplicaHandle(context, groupId, raft, requestFlush, this::onCorruption);
     fileWorker.execute(
         () -> {
           try {
-            StateMachine machine = readMachine(handle);
+            StateMachine machine = readMachine(handle, expectedIndex);
             context.loop().execute(() -> startMachine(machine, handle));
           } catch (CorruptDataException e) {
             LOG.warn("Repairing {}: {}", DataDirectory.getGroupName(groupId), e.getMessage());
-            context.loop().execute(() -> createDownload(Replica.NO_LEADER, e.getFileName()));
+            context.loop().execute(() -> repairing = true);
+            prepareDownload(Replica.NO_LEADER);
           }
         });
   }
 
-  private StateMachine readMachine(ReplicaHandle handle) {
+  private StateMachine readMachine(ReplicaHandle handle, long expectedIndex) {
     Snapshot snapshot = store.loadSnapshot();
+    long index = snapshot == null ? 0 : snapshot.index();
+    if (index != expectedIndex) {
+      throw new CorruptDataException(
+          "snapshot", "index is " + index + ", expected " + expectedIndex);
+    }
     store.restoreFiles(snapshot == null ? List.of() : snapshot.files());
     ByteReader state = snapshot == null ? null : new ByteReader(snapshot.state());
     return context.factory().restore(handle, store.getFilesDirectory(), state);
@@ -180,6 +243,7 @@ final class StateMachineLifecycle {
 
   private void startMachine(StateMachine machine, ReplicaHandle handle) {
     driver = new StateMachineDriver(machine, handle, raft, snapshotIndex);
+    repairing = false;
     machine.onStart();
     requestFlush.run();
   }

@@ -8,6 +8,8 @@ import com.rivanne.raft.HardState;
 import com.rivanne.raft.StoredState;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.wal.RecoveredGroup;
+import com.rivanne.storage.wal.RecoveredWal;
+import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WalEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +27,39 @@ final class WalCodec {
     return writer.toByteArray();
   }
 
-  static StoredState decodeState(RecoveredGroup group, @Nullable Snapshot snapshot) {
+  /** Records that a snapshot exists, so that its loss is noticed even if no entry follows it. */
+  static void appendReleasedIndex(WalAppender appender, int groupId, long index) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(index);
+    appender.appendHardState(getReleasedIndexKey(groupId), writer.toByteArray());
+  }
+
+  static StoredState decodeState(RecoveredWal wal, int groupId, @Nullable Snapshot snapshot) {
+    RecoveredGroup group = wal.getGroup(groupId);
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     byte[] encoded = group.getHardState();
     HardState hardState =
         encoded == null ? HardState.EMPTY_STORAGE : HardState.readFrom(new ByteReader(encoded));
-    boolean isSnapshotLost = group.getResetIndex() > snapshotIndex;
     List<WalEntry> entries = group.getEntries();
+    boolean isSnapshotLost =
+        group.getResetIndex() > snapshotIndex
+            || (entries.isEmpty() && readReleasedIndex(wal, groupId) > snapshotIndex);
     return new StoredState(
         new HardState(hardState.term(), hardState.damaged() || isSnapshotLost),
         snapshotIndex,
         snapshot == null ? 0 : snapshot.term(),
         entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),
         entries.stream().map(WalCodec::decodeEntry).toList());
+  }
+
+  private static long readReleasedIndex(RecoveredWal wal, int groupId) {
+    byte[] encoded = wal.getGroup(getReleasedIndexKey(groupId)).getHardState();
+    return encoded == null ? 0 : new ByteReader(encoded).readVarLong();
+  }
+
+  /** The index is stored as the hard state of a negative group ID, which the log keeps for good. */
+  private static int getReleasedIndexKey(int groupId) {
+    return -1 - groupId;
   }
 
   private static Entry decodeEntry(WalEntry entry) {

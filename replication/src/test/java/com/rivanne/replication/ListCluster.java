@@ -1,8 +1,11 @@
 package com.rivanne.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -88,14 +91,32 @@ final class ListCluster {
   }
 
   void commitValues(int count) {
+    commitEntries(count, 1);
+  }
+
+  void commitEntries(int entryCount, int valuesPerEntry) {
     runUntil(() -> findLeaderIds().size() == 1);
     int leaderId = findLeaderIds().getFirst();
     ListMachine leader = machines[leaderId];
-    for (int index = 0; index < count; index++) {
-      int value = 31 * committedValues.size();
-      callOnLoop(leaderId, () -> leader.replica.propose(ListMachine.encodeValue(value)));
-      committedValues.add(value);
+    for (int index = 0; index < entryCount; index++) {
+      ByteWriter payload = new ByteWriter();
+      for (int offset = 0; offset < valuesPerEntry; offset++) {
+        committedValues.add(31 * committedValues.size());
+        payload.writeBytes(ListMachine.encodeValue(committedValues.getLast()));
+      }
+      callOnLoop(leaderId, () -> leader.replica.propose(payload.toByteArray()));
       runUntil(() -> leader.values.size() == committedValues.size());
     }
+  }
+
+  void assertReplicasConverge() {
+    runUntilStable();
+    assertThat(machines)
+        .allSatisfy(machine -> assertThat(machine.values).isEqualTo(committedValues));
+    assertThat(IntStream.range(0, 3).mapToObj(this::getStatus)).allMatch(ReplicaStatus::caughtUp);
+  }
+
+  ReplicaStatus getStatus(int nodeId) {
+    return replicaHosts[nodeId].getStatuses().getFirst();
   }
 }

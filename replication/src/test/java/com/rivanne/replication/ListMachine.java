@@ -13,7 +13,7 @@ import java.util.List;
 /** A list of integers that is stored in one retained file, with a checksum for each value. */
 final class ListMachine implements StateMachine {
   static final String FILE_NAME = "values";
-  private static final int RECORD_BYTES = 8;
+  static final int RECORD_BYTES = 8;
 
   final Replica replica;
   final List<Integer> values = new ArrayList<>();
@@ -46,8 +46,10 @@ final class ListMachine implements StateMachine {
       return false;
     }
     long position = (long) values.size() * RECORD_BYTES;
-    values.add(new ByteReader(payload).readInt());
-    replica.getWriter().execute(() -> file.write(position, payload, 0, RECORD_BYTES));
+    for (int offset = 0; offset < payload.length; offset += RECORD_BYTES) {
+      values.add(new ByteReader(payload, offset, RECORD_BYTES).readInt());
+    }
+    replica.getWriter().execute(() -> file.write(position, payload, 0, payload.length));
     return true;
   }
 

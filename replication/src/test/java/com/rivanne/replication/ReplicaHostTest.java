@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.disk.MemoryDisk;
-import com.rivanne.transport.WorkerKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaHostTest {
   private final ListCluster cluster = new ListCluster();
@@ -21,7 +18,7 @@ class ReplicaHostTest {
     cluster.commitValues(500);
     IntStream.range(0, 3).forEach(cluster::cutPower);
     IntStream.range(0, 3).forEach(cluster::startNode);
-    assertReplicasConverge();
+    cluster.assertReplicasConverge();
   }
 
   @Test
@@ -34,7 +31,7 @@ class ReplicaHostTest {
     assertThat(cluster.disks[0].getUsedBytes()).isLessThan(80_000);
 
     cluster.startNode(2);
-    assertReplicasConverge();
+    cluster.assertReplicasConverge();
   }
 
   @Test
@@ -44,7 +41,7 @@ class ReplicaHostTest {
     cluster.disks[0].wipeFiles();
     cluster.commitValues(10);
     cluster.startNode(0);
-    assertReplicasConverge();
+    cluster.assertReplicasConverge();
     assertThat(cluster.findLeaderIds()).containsExactly(0);
   }
 
@@ -56,21 +53,7 @@ class ReplicaHostTest {
     cluster.cutPower(1);
     cluster.disks[1].restoreImage(backup);
     cluster.startNode(1);
-    assertReplicasConverge();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"files/values", "snapshot", "identity"})
-  void shouldRepairACorruptFileFromAPeer(String pathSuffix) {
-    cluster.commitValues(500);
-    cluster.runUntilStable();
-    cluster.cutPower(0);
-    MemoryDisk disk = cluster.disks[0];
-    String path =
-        disk.listPaths().stream().filter(name -> name.endsWith(pathSuffix)).findAny().orElseThrow();
-    disk.flipBit(path, 20);
-    cluster.startNode(0);
-    assertReplicasConverge();
+    cluster.assertReplicasConverge();
   }
 
   @Test
@@ -94,27 +77,7 @@ class ReplicaHostTest {
     assertThat(cluster.callOnLoop(1, cluster.replicaHosts[1]::trustDisk)).isEmpty();
     cluster.commitValues(10);
     cluster.startNode(0);
-    assertReplicasConverge();
-  }
-
-  @Test
-  void shouldHandOverLeadershipWhileTheDiskIsStalled() {
-    cluster.hosts[0].stallWorkers(WorkerKind.DEDICATED);
-    cluster.commitValues(1);
-    cluster.runUntilStable();
-    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
-
-    cluster.hosts[0].resumeWorkers();
-    assertReplicasConverge();
-    assertThat(cluster.findLeaderIds()).containsExactly(0);
-  }
-
-  @Test
-  void shouldHandOverLeadershipWhenDiskSpaceIsLow() {
-    cluster.disks[0].setCapacityBytes(cluster.disks[0].getUsedBytes() + 9000);
-    cluster.runUntilStable();
-    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
-    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+    cluster.assertReplicasConverge();
   }
 
   @Test
@@ -147,11 +110,5 @@ class ReplicaHostTest {
     Replica replica = cluster.machines[0].replica;
     cluster.hosts[0].getEventLoop(0).execute(() -> replica.confirmRead(outcomes::add));
     return outcomes;
-  }
-
-  private void assertReplicasConverge() {
-    cluster.runUntilStable();
-    assertThat(cluster.machines)
-        .allSatisfy(machine -> assertThat(machine.values).isEqualTo(cluster.committedValues));
   }
 }

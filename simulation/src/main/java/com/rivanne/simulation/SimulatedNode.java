@@ -148,7 +148,7 @@ final class SimulatedNode {
   void flipBit() {
     kill();
     dataLost = true;
-    disk.flipRandomBit(path -> !isRetainedFile(path));
+    disk.flipRandomBit(_ -> true);
   }
 
   static boolean isRetainedFile(String path) {

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,22 +15,39 @@ import org.jspecify.annotations.Nullable;
  * {@link #getFilesDirectory} blocks; calls that modify the store belong to one serial worker.
  */
 public final class SnapshotStore {
-  private static final FileFormat FORMAT = new FileFormat("RVSN", 1);
+  private static final FileFormat FORMAT = new FileFormat("RVSN", 2);
   private static final String FILE_NAME = "snapshot";
   private static final String TEMPORARY_FILE_NAME = "snapshot.tmp";
   private static final String FILES_DIRECTORY_NAME = "files";
 
   private final Directory directory;
   private final Directory filesDirectory;
+  private final RetainedDirectory retainedDirectory;
 
   public SnapshotStore(Directory replicaDirectory) {
     this.directory = replicaDirectory;
     this.filesDirectory = replicaDirectory.openSubdirectory(FILES_DIRECTORY_NAME);
+    this.retainedDirectory = new RetainedDirectory(filesDirectory);
   }
 
   /** Returns the directory in which the state machine keeps its retained files. */
   public Directory getFilesDirectory() {
-    return filesDirectory;
+    return retainedDirectory;
+  }
+
+  /** Adds checksums to {@code files}, each of which must be listed with all its written bytes. */
+  public List<ManifestEntry> createManifest(List<RetainedFile> files) {
+    return files.stream().map(retainedDirectory::createManifestEntry).toList();
+  }
+
+  /** Syncs the files of a peer's snapshot, which must hold its extents, and then saves it. */
+  public void installSnapshot(Snapshot snapshot) {
+    for (ManifestEntry entry : snapshot.files()) {
+      try (StorageFile file = openOrCreateFile(entry.name())) {
+        file.sync();
+      }
+    }
+    saveSnapshot(snapshot);
   }
 
   /**
@@ -76,18 +94,20 @@ public final class SnapshotStore {
    *
    * @throws CorruptDataException if a listed file is missing or too short
    */
-  public void restoreFiles(List<RetainedFile> manifest) {
+  public void restoreFiles(List<ManifestEntry> manifest) {
+    retainedDirectory.resetChecksums(manifest);
     Set<String> unlistedNames = new LinkedHashSet<>(filesDirectory.listFiles());
-    List<RetainedFile> incompleteFiles = new ArrayList<>();
+    List<ManifestEntry> incompleteFiles = new ArrayList<>();
     // Every file is truncated before one is reported: a repair must not keep a torn suffix.
-    for (RetainedFile retained : manifest) {
-      if (!unlistedNames.remove(retained.name()) || truncateFile(retained) < retained.length()) {
+    for (ManifestEntry retained : manifest) {
+      unlistedNames.remove(retained.name());
+      if (truncateFile(retained) < retained.length()) {
         incompleteFiles.add(retained);
       }
     }
     unlistedNames.forEach(filesDirectory::deleteFile);
     if (!incompleteFiles.isEmpty()) {
-      RetainedFile file = incompleteFiles.getFirst();
+      ManifestEntry file = incompleteFiles.getFirst();
       throw new CorruptDataException(
           file.name(), "missing or shorter than " + file.length() + " bytes");
     }
@@ -99,9 +119,63 @@ public final class SnapshotStore {
     directory.sync();
   }
 
+  /** Returns the stored snapshot, or null if it is missing or corrupt. */
+  public @Nullable Snapshot findIntactSnapshot() {
+    try {
+      return loadSnapshot();
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+
+  /** Returns whether the local file holds {@code extent} with the right checksum. */
+  public boolean hasExtent(Extent extent) {
+    try (StorageFile file = filesDirectory.openFile(extent.fileName())) {
+      return extent.matchesBytes(file.readBytes(extent.position(), extent.length()));
+    } catch (CorruptDataException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether the stored snapshot lists an extent at {@code position} that the file lacks.
+   */
+  public boolean isCorruptAt(String fileName, long position) {
+    Snapshot snapshot = findIntactSnapshot();
+    long extentPosition = position - position % Extent.MAX_BYTES;
+    return snapshot != null
+        && snapshot.listExtents().stream()
+            .filter(
+                extent -> extent.fileName().equals(fileName) && extent.position() == extentPosition)
+            .anyMatch(extent -> !hasExtent(extent));
+  }
+
+  /** Durably stores the contents of {@code extent}. No state machine may be using the files. */
+  public void writeExtent(Extent extent, byte[] bytes) {
+    try (StorageFile file = openOrCreateFile(extent.fileName())) {
+      // The matching prefix is not rewritten, because a torn write could damage the stored
+      // snapshot.
+      int storedBytes = Math.clamp(file.getLength() - extent.position(), 0, bytes.length);
+      int offset =
+          storedBytes == 0
+              ? 0
+              : Arrays.mismatch(file.readBytes(extent.position(), storedBytes), bytes);
+      if (offset >= 0) {
+        file.write(extent.position() + offset, bytes, offset, bytes.length - offset);
+      }
+      file.sync();
+    }
+  }
+
+  private StorageFile openOrCreateFile(String name) {
+    return filesDirectory.hasFile(name)
+        ? filesDirectory.openFile(name)
+        : filesDirectory.createFile(name);
+  }
+
   /** Returns the resulting length. */
-  private long truncateFile(RetainedFile retained) {
-    try (StorageFile file = filesDirectory.openFile(retained.name())) {
+  private long truncateFile(ManifestEntry retained) {
+    try (StorageFile file = openOrCreateFile(retained.name())) {
       file.truncate(retained.length());
       return file.getLength();
     }
@@ -111,13 +185,7 @@ public final class SnapshotStore {
     ByteWriter metadata = new ByteWriter();
     int lengthOffset = metadata.reserveBytes(Integer.BYTES);
     metadata.writeInt(Checksums.computeChecksum(snapshot.state(), 0, snapshot.state().length));
-    metadata.writeVarLong(snapshot.index());
-    metadata.writeVarLong(snapshot.term());
-    metadata.writeVarInt(snapshot.files().size());
-    for (RetainedFile file : snapshot.files()) {
-      metadata.writeString(file.name());
-      metadata.writeVarLong(file.length());
-    }
+    snapshot.writeMetadata(metadata);
     metadata.setInt(lengthOffset, metadata.getLength() + Checksums.BYTES);
     Checksums.appendChecksum(metadata);
     return metadata;
@@ -140,12 +208,6 @@ public final class SnapshotStore {
     if (metadata.readInt() != Checksums.computeChecksum(state, 0, state.length)) {
       throw new CorruptDataException(FILE_NAME, "checksum mismatch in the state");
     }
-    long index = metadata.readVarLong();
-    long term = metadata.readVarLong();
-    List<RetainedFile> files = new ArrayList<>();
-    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
-      files.add(new RetainedFile(metadata.readString(), metadata.readVarLong()));
-    }
-    return new Snapshot(index, term, state, files);
+    return Snapshot.readFrom(metadata, state);
   }
 }

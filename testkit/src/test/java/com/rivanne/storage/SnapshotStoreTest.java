@@ -6,9 +6,12 @@ import static com.rivanne.storage.BlockLogTest.readVerifiedKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,14 +53,15 @@ class SnapshotStoreTest {
   void shouldLoadEveryFieldUntilTheSnapshotIsDeleted() {
     byte[] state = new byte[5 << 20];
     state[state.length - 1] = 1;
-    store.saveSnapshot(new Snapshot(7, 3, state, List.of(new RetainedFile("a", 9))));
+    var file = new ManifestEntry("a", 9, List.of(-5));
+    store.saveSnapshot(new Snapshot(7, 3, state, List.of(file)));
     disk.losePower();
 
     Snapshot snapshot = store.loadSnapshot();
     assertThat(snapshot.index()).isEqualTo(7);
     assertThat(snapshot.term()).isEqualTo(3);
     assertThat(snapshot.state()).isEqualTo(state);
-    assertThat(snapshot.files()).containsExactly(new RetainedFile("a", 9));
+    assertThat(snapshot.files()).containsExactly(file);
 
     store.deleteSnapshot();
     disk.losePower();
@@ -83,22 +87,55 @@ class SnapshotStoreTest {
   @Test
   void shouldNameAMissingOrShortRetainedFile() {
     applyEntriesAfter(0);
-    List<RetainedFile> manifest = store.loadSnapshot().files();
+    List<ManifestEntry> manifest = store.loadSnapshot().files();
     String name = manifest.getLast().name();
 
-    store.getFilesDirectory().openFile(name).truncate(1);
+    FileDamage.TRUNCATE.applyTo(disk, "files/" + name);
     assertThatThrownBy(() -> store.restoreFiles(manifest)).hasMessageContaining(name);
-    store.getFilesDirectory().deleteFile(name);
+    FileDamage.DELETE.applyTo(disk, "files/" + name);
     assertThatThrownBy(() -> store.restoreFiles(manifest)).hasMessageContaining(name);
   }
 
   @Test
   void shouldNotMistakeAnotherFormatVersionForCorruption() {
-    new FileFormat("RVSN", 2).writeHeader(disk.getRoot().createFile("snapshot"));
+    new FileFormat("RVSN", 99).writeHeader(disk.getRoot().createFile("snapshot"));
 
     assertThatThrownBy(store::loadSnapshot)
         .isInstanceOf(StorageException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 99");
+  }
+
+  @Test
+  void shouldChecksumWhatWasWrittenAndRepairSingleExtents() {
+    byte[] bytes = new byte[2 * Extent.MAX_BYTES + 100];
+    new SplittableRandom(1).nextBytes(bytes);
+    StorageFile file = store.getFilesDirectory().createFile("a");
+    file.write(0, bytes, 0, 7);
+    file.write(7, bytes, 7, bytes.length - 7);
+    disk.flipBit("files/a", Extent.MAX_BYTES + 5);
+    store.saveSnapshot(
+        new Snapshot(
+            1, 1, new byte[0], store.createManifest(List.of(new RetainedFile("a", bytes.length)))));
+    List<Extent> extents = store.loadSnapshot().listExtents();
+
+    assertThat(extents).map(store::hasExtent).containsExactly(true, false, true);
+
+    store.writeExtent(
+        extents.get(1), Arrays.copyOfRange(bytes, Extent.MAX_BYTES, 2 * Extent.MAX_BYTES));
+
+    assertThat(extents).allMatch(store::hasExtent);
+  }
+
+  @Test
+  void shouldNotExtendTheChecksumOfACorruptLastExtent() {
+    store.getFilesDirectory().createFile("a").write(0, new byte[9], 0, 9);
+    List<ManifestEntry> manifest = store.createManifest(List.of(new RetainedFile("a", 9)));
+    disk.flipBit("files/a", 3);
+    store.restoreFiles(manifest);
+    StorageFile file = store.getFilesDirectory().openFile("a");
+
+    assertThatThrownBy(() -> file.write(9, new byte[1], 0, 1))
+        .isInstanceOf(CorruptDataException.class);
   }
 
   private void applyEntriesAfter(long appliedIndex) {
@@ -106,7 +143,8 @@ class SnapshotStoreTest {
     for (long index = appliedIndex + 1; index <= LAST_INDEX; index++) {
       log.appendBlock(index, createPayload(index));
       if (index % ENTRIES_PER_SNAPSHOT == 0) {
-        store.saveSnapshot(new Snapshot(index, 1, createPayload(index), log.syncFiles()));
+        store.saveSnapshot(
+            new Snapshot(index, 1, createPayload(index), store.createManifest(log.syncFiles())));
         savedIndex = index;
       }
     }

@@ -22,6 +22,7 @@ public record GroupStatus(
     boolean current,
     boolean damaged,
     Phase phase,
+    DiskCondition disk,
     List<Integer> awaitedNodeIds) {
 
   /** What a replica is doing. The ordinal is the code on the wire. */
@@ -45,6 +46,7 @@ public record GroupStatus(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readEnum(Phase.values()),
+        reader.readEnum(DiskCondition.values()),
         ListCodec.readList(reader, ByteReader::readVarInt));
   }
 
@@ -57,6 +59,7 @@ public record GroupStatus(
     writer.writeBoolean(current);
     writer.writeBoolean(damaged);
     writer.writeByte(phase.ordinal());
+    writer.writeByte(disk.ordinal());
     ListCodec.writeList(writer, awaitedNodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }
 }

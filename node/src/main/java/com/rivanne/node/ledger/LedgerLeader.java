@@ -118,7 +118,7 @@ final class LedgerLeader implements MatchingLink.Listener {
   }
 
   private void sendCut(MatchingLink link) {
-    link.sendMessage(new Cut(cutEpoch, ledger.getSettledEpoch()));
+    link.sendMessage(new Cut(cutEpoch, ledger.getSettledEpoch(), replica.isDiskSpaceLow()));
   }
 
   private void advanceSettlement() {

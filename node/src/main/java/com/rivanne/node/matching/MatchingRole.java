@@ -114,7 +114,8 @@ public final class MatchingRole implements StateMachineFactory {
       if (leader == null && replica.isLeader()) {
         ShardConfig shardConfig =
             ShardConfig.forShard(cluster, replica.getGroupId(), config.limits());
-        leader = new ShardLeader(loop, replica, state, shardConfig, config);
+        leader =
+            new ShardLeader(loop, replica, sealer::isLedgerSpaceLow, state, shardConfig, config);
         shardService.addLeader(leader);
       }
       sealer.onShardChange(this);

@@ -14,6 +14,7 @@ import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Joins the batches of all gateways into log entries for one leader's term, and splits the results
@@ -31,6 +32,7 @@ final class RequestPipeline implements ResultListener {
   private final EventLoop loop;
   private final Replica replica;
   private final MatchingConfig config;
+  private final BooleanSupplier ledgerSpaceLow;
   private final long term;
   private final DeferredTask proposeTask;
   private final RequestRecord record = new RequestRecord();
@@ -53,10 +55,12 @@ final class RequestPipeline implements ResultListener {
 
   private record PendingBatch(GatewayChannel channel, long batchNumber, int requestCount) {}
 
-  RequestPipeline(EventLoop loop, Replica replica, MatchingConfig config) {
+  RequestPipeline(
+      EventLoop loop, Replica replica, BooleanSupplier ledgerSpaceLow, MatchingConfig config) {
     this.loop = loop;
     this.replica = replica;
     this.config = config;
+    this.ledgerSpaceLow = ledgerSpaceLow;
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
   }
@@ -131,8 +135,8 @@ final class RequestPipeline implements ResultListener {
   }
 
   private byte[] takeOpenEntry() {
-    byte[] payload =
-        ShardEntries.encodeRequests(openRecords, openFillEpoch, replica.isDiskSpaceLow());
+    boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
+    byte[] payload = ShardEntries.encodeRequests(openRecords, openFillEpoch, diskFull);
     openRecords.clear();
     openFillEpoch = 0;
     return payload;

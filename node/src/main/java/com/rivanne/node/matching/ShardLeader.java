@@ -9,6 +9,7 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import java.util.function.BooleanSupplier;
 
 /**
  * Everything that a replica keeps only while it leads a shard in one term. None of it is
@@ -28,6 +29,7 @@ final class ShardLeader {
   ShardLeader(
       EventLoop loop,
       Replica replica,
+      BooleanSupplier ledgerSpaceLow,
       ShardState state,
       ShardConfig shardConfig,
       MatchingConfig config) {
@@ -35,7 +37,7 @@ final class ShardLeader {
     this.state = state;
     this.shard = replica.getGroupId();
     this.term = replica.getTerm();
-    this.pipeline = new RequestPipeline(loop, replica, config);
+    this.pipeline = new RequestPipeline(loop, replica, ledgerSpaceLow, config);
     this.feeds = new ReportFeeds(state, config);
     this.reads = new ShardReads(replica, state, config);
     state.getHistory().setLiveSink(feeds);

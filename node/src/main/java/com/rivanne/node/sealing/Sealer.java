@@ -41,6 +41,7 @@ public final class Sealer {
   private final List<Integer> ledgerNodeIds;
   private final Map<Integer, HostedShard> shards = new TreeMap<>();
   private final List<LedgerSession> subscribers = new ArrayList<>();
+  private boolean ledgerSpaceLow;
 
   public Sealer(Host host, int loopIndex, ClusterConfig config, NodeConfig node) {
     loop = host.getEventLoops().get(loopIndex);
@@ -51,6 +52,11 @@ public final class Sealer {
     ledgerNodeIds = config.getReplicaNodeIds(ClusterConfig.LEDGER_GROUP_ID);
     host.listen(loopIndex, ServiceId.SETTLEMENT, this::acceptConnection);
     loop.scheduleRepeating(TIMER_PERIOD_NS, this::onTimer);
+  }
+
+  /** Returns whether the last cut said that the ledger is running out of disk space. */
+  public boolean isLedgerSpaceLow() {
+    return ledgerSpaceLow;
   }
 
   public void addShard(SealableShard shard) {
@@ -93,6 +99,7 @@ public final class Sealer {
   }
 
   private void onCut(Cut cut) {
+    ledgerSpaceLow = cut.ledgerSpaceLow();
     shards.values().forEach(hosted -> hosted.pacer().onCut(cut));
   }
 

@@ -33,7 +33,7 @@ public sealed interface SettlementMessage {
     FormatVersions.checkVersion(frame, VERSION, "settlement protocol");
     int type = frame.readByte();
     return switch (type) {
-      case Cut.TYPE -> new Cut(frame.readVarLong(), frame.readVarLong());
+      case Cut.TYPE -> new Cut(frame.readVarLong(), frame.readVarLong(), frame.readBoolean());
       case CutAcknowledgement.TYPE -> new CutAcknowledgement();
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
@@ -55,8 +55,10 @@ public sealed interface SettlementMessage {
    * node also subscribes it to seal reports.
    *
    * @param settledEpoch an epoch that the ledger has committed
+   * @param ledgerSpaceLow whether shards must refuse new orders, whose nets would not fit
    */
-  record Cut(long throughEpoch, long settledEpoch) implements SettlementMessage {
+  record Cut(long throughEpoch, long settledEpoch, boolean ledgerSpaceLow)
+      implements SettlementMessage {
     private static final int TYPE = 1;
 
     @Override
@@ -64,6 +66,7 @@ public sealed interface SettlementMessage {
       writer.writeByte(TYPE);
       writer.writeVarLong(throughEpoch);
       writer.writeVarLong(settledEpoch);
+      writer.writeBoolean(ledgerSpaceLow);
     }
   }
 

@@ -50,6 +50,7 @@ public final class ReplicaStatusSource implements StatusSource {
         raft.trust() == Trust.TRUSTED && replica.caughtUp(),
         raft.trust() == Trust.DAMAGED,
         phase,
+        replica.disk(),
         raft.awaitedIds());
   }
 }

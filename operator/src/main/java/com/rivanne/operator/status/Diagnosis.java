@@ -1,6 +1,7 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
 import java.util.ArrayList;
@@ -23,7 +24,9 @@ final class Diagnosis {
   }
 
   List<String> describeProblems() {
+    status.getNodes().forEach(this::checkDisk);
     status.getNodes().forEach(this::checkNode);
+    checkSpace();
     checkLeaders();
     checkSettlement();
     return problems;
@@ -44,6 +47,32 @@ final class Diagnosis {
           problems.add(name + " cannot reach the leader of " + formatShards(ledShards));
         }
       }
+    }
+  }
+
+  private void checkDisk(NodeReport report) {
+    String name = report.node().name();
+    List<DiskCondition> conditions = report.getGroups().stream().map(GroupStatus::disk).toList();
+    if (conditions.contains(DiskCondition.SPACE_LOW)) {
+      problems.add(name + " has less free disk space than min_free_disk_mib; free some");
+    }
+    if (conditions.contains(DiskCondition.STALLED)) {
+      problems.add(name + " has a stalled disk; it resumes when its reads and writes complete");
+    }
+    if (conditions.contains(DiskCondition.CORRUPT)) {
+      problems.add(
+          name + " is repairing corrupt files; if this lasts, no running peer has an intact copy");
+    }
+  }
+
+  private void checkSpace() {
+    List<Integer> fullShards =
+        shards.stream().filter(GroupView::isSpaceLow).map(GroupView::groupId).toList();
+    if (!fullShards.isEmpty()) {
+      problems.add("new orders are refused as disk_full on " + formatShards(fullShards));
+    }
+    if (status.getLedger().isSpaceLow()) {
+      problems.add("all new orders are refused as disk_full, because the ledger lacks space");
     }
   }
 
@@ -84,7 +113,7 @@ final class Diagnosis {
     int majority = group.members().size() / 2 + 1;
     String silentNames = formatNodes(group.findSilentMembers());
     if (!group.findMembers(replica -> replica.phase() == Phase.MAJORITY_DAMAGED).isEmpty()) {
-      return "a majority has lost its data (%s); restore their data directories"
+      return "a majority has lost its data (%s); reattach the original disks, or run 'rivanne recover'"
           .formatted(formatNodes(group.findMembers(GroupStatus::damaged)));
     }
     if (silentNames.isEmpty() || group.findMembers(GroupStatus::current).size() >= majority) {

@@ -1,6 +1,7 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,13 @@ public record GroupView(
     return members.stream()
         .filter(member -> answers.containsKey(member) && condition.test(answers.get(member)))
         .toList();
+  }
+
+  /** Returns whether every quorum needs a replica that is low on disk space. */
+  boolean isSpaceLow() {
+    return !findMembers(status -> status.disk() == DiskCondition.SPACE_LOW).isEmpty()
+        && 2 * findMembers(status -> status.disk() == DiskCondition.HEALTHY).size()
+            <= members.size();
   }
 
   List<NodeConfig> findSilentMembers() {

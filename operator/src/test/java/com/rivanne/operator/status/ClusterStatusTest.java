@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
 import com.rivanne.cluster.status.NodeStatus;
@@ -103,10 +104,21 @@ class ClusterStatusTest {
   }
 
   private static GroupStatus createServing(int groupId, boolean leading, long term, long epoch) {
-    return new GroupStatus(groupId, leading, term, 1, epoch, true, false, Phase.SERVING, List.of());
+    return new GroupStatus(
+        groupId,
+        leading,
+        term,
+        1,
+        epoch,
+        true,
+        false,
+        Phase.SERVING,
+        DiskCondition.HEALTHY,
+        List.of());
   }
 
   private static GroupStatus createRestarted(boolean damaged) {
-    return new GroupStatus(0, false, 1, 0, 1, false, damaged, Phase.HANDSHAKE, List.of(0));
+    return new GroupStatus(
+        0, false, 1, 0, 1, false, damaged, Phase.HANDSHAKE, DiskCondition.HEALTHY, List.of(0));
   }
 }

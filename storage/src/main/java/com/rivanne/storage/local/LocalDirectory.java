@@ -47,7 +47,7 @@ public final class LocalDirectory implements Directory {
   public Directory openSubdirectory(String name) {
     Path subdirectory = resolveName(name);
     try {
-      Files.createDirectories(subdirectory);
+      SpaceRetry.runOperation(subdirectory, () -> Files.createDirectories(subdirectory));
     } catch (IOException e) {
       throw new StorageException("cannot create directory " + subdirectory, e);
     }
@@ -107,10 +107,13 @@ public final class LocalDirectory implements Directory {
 
   @Override
   public void renameFile(String sourceName, String targetName) {
+    Path source = resolveName(sourceName);
     try {
-      Files.move(resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE);
+      SpaceRetry.runOperation(
+          source,
+          () -> Files.move(source, resolveName(targetName), StandardCopyOption.ATOMIC_MOVE));
     } catch (IOException e) {
-      throw new StorageException("cannot rename " + resolveName(sourceName), e);
+      throw new StorageException("cannot rename " + source, e);
     }
   }
 
@@ -145,7 +148,8 @@ public final class LocalDirectory implements Directory {
   private StorageFile openWithOptions(String name, OpenOption... options) {
     Path file = resolveName(name);
     try {
-      return new LocalFile(file, FileChannel.open(file, options));
+      return new LocalFile(
+          file, SpaceRetry.runOperation(file, () -> FileChannel.open(file, options)));
     } catch (NoSuchFileException e) {
       throw new CorruptDataException(name, e.getFile() + " does not exist");
     } catch (IOException e) {

@@ -58,7 +58,8 @@ final class LocalFile implements StorageFile {
       int writtenBytes = 0;
       while (writtenBytes < length) {
         ByteBuffer chunk = wrapChunk(source, offset + writtenBytes, length - writtenBytes);
-        writtenBytes += channel.write(chunk, position + writtenBytes);
+        long chunkPosition = position + writtenBytes;
+        writtenBytes += SpaceRetry.runOperation(path, () -> channel.write(chunk, chunkPosition));
       }
     } catch (IOException e) {
       throw new StorageException("cannot write " + path, e);

@@ -13,10 +13,11 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The segments that recovery must read, oldest first, and the groups that pin each. Owned by the
- * log's writer, except for {@link #getPinningGroups}.
+ * log's writer, except for {@link #getPinningGroups} and {@link #setSpaceLow}.
  */
 final class LiveSegments {
   private static final long NO_INDEX = -1;
+  private static final int LOW_SPACE_BUDGET_DIVISOR = 16;
 
   private final long budgetBytes;
   private final Deque<LiveSegment> segments = new ArrayDeque<>();
@@ -24,10 +25,15 @@ final class LiveSegments {
   private final Long2LongHashMap lastIndexByGroup = new Long2LongHashMap(NO_INDEX);
   private long totalBytes;
   private boolean hasPinChanges;
+  private volatile boolean spaceLow;
   private volatile List<Integer> pinningGroups = List.of();
 
   LiveSegments(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+  }
+
+  void setSpaceLow(boolean spaceLow) {
+    this.spaceLow = spaceLow;
   }
 
   long getTotalBytes() {
@@ -89,7 +95,7 @@ final class LiveSegments {
 
   private List<Integer> findPinningGroups() {
     Set<Integer> groupIds = new LinkedHashSet<>();
-    long excessBytes = totalBytes - budgetBytes;
+    long excessBytes = totalBytes - getBudgetBytes();
     for (LiveSegment live : segments) {
       if (excessBytes <= 0) {
         break;
@@ -98,6 +104,13 @@ final class LiveSegments {
       excessBytes -= live.segment().length();
     }
     return List.copyOf(groupIds);
+  }
+
+  private long getBudgetBytes() {
+    // The newest segment cannot be recycled, so no snapshot is requested for it.
+    return spaceLow
+        ? Math.max(budgetBytes / LOW_SPACE_BUDGET_DIVISOR, segments.getLast().segment().length())
+        : budgetBytes;
   }
 
   private void pinNewestSegment(int groupId, long index) {

@@ -73,6 +73,13 @@ public final class WriteAheadLog implements AutoCloseable {
     return liveSegments.getPinningGroups();
   }
 
+  /**
+   * Shrinks the budget while {@code spaceLow}, so that the log recycles segments and stops growing.
+   */
+  public void setSpaceLow(boolean spaceLow) {
+    liveSegments.setSpaceLow(spaceLow);
+  }
+
   /** Closes the active segment. The writer must be idle or stopped. */
   @Override
   public void close() {

@@ -1,0 +1,156 @@
+package com.rivanne.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.status.DiskCondition;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.Extent;
+import com.rivanne.storage.SnapshotStore;
+import com.rivanne.testkit.disk.FileDamage;
+import com.rivanne.testkit.disk.MemoryDisk;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CorruptionRepairTest {
+  private static final String VALUES_PATH = "shard-0/files/" + ListMachine.FILE_NAME;
+  private static final String SNAPSHOT_PATH = "shard-0/snapshot";
+
+  private final ListCluster cluster = new ListCluster();
+
+  @BeforeEach
+  void commitUntilEveryReplicaHasASnapshot() {
+    cluster.commitValues(500);
+    cluster.runUntilStable();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldHealEachFileOfAStoppedNode(FileDamage damage) {
+    MemoryDisk.Image image = cluster.disks[0].captureImage();
+    for (String path : image.contentsByPath().keySet()) {
+      cluster.cutPower(0);
+      cluster.disks[0].restoreImage(image);
+      damage.applyTo(cluster.disks[0], path);
+      cluster.startNode(0);
+
+      assertDisksAreIntact();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldFindColdCorruptionOnARunningLeader(FileDamage damage) {
+    long term = cluster.getStatus(0).raft().term();
+
+    damage.applyTo(cluster.disks[0], VALUES_PATH);
+
+    assertDisksAreIntact();
+    assertThat(cluster.getStatus(0).raft().term()).isGreaterThan(term);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldRewriteTheSnapshotOfARunningReplica(FileDamage damage) {
+    damage.applyTo(cluster.disks[1], SNAPSHOT_PATH);
+
+    assertDisksAreIntact();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldHealARetainedFileAndTheSnapshotTogether(FileDamage damage) {
+    damage.applyTo(cluster.disks[1], VALUES_PATH);
+    damage.applyTo(cluster.disks[1], SNAPSHOT_PATH);
+    cluster.machines[1].replica.reportCorruption(ListMachine.FILE_NAME);
+
+    assertDisksAreIntact();
+  }
+
+  @Test
+  void shouldAssembleAFileThatIsCorruptInADifferentExtentOnEachReplica() {
+    cluster.commitEntries(12, Extent.MAX_BYTES / ListMachine.RECORD_BYTES / 4);
+    cluster.runUntilStable();
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.cutPower(nodeId);
+      cluster.disks[nodeId].flipBit(VALUES_PATH, nodeId * Extent.MAX_BYTES + 9);
+      cluster.startNode(nodeId);
+    }
+
+    assertDisksAreIntact();
+  }
+
+  @Test
+  void shouldNeverStoreACorruptExtentOfASource() {
+    byte expectedByte = readValuesFile(0)[9];
+    cluster.cutPower(2);
+    cluster.disks[2].wipeFiles();
+    // The scrubber of node 0 would otherwise repair the file before node 2 asks for it.
+    cluster.startNode(2);
+    cluster.runUntil(() -> cluster.machines[2] != null && cluster.getStatus(2).caughtUp());
+    cluster.runUntil(() -> !cluster.getStatus(2).caughtUp());
+    cluster.disks[0].flipBit(VALUES_PATH, 9);
+
+    cluster.runUntil(() -> readValuesFile(2).length > 0);
+
+    assertThat(readValuesFile(2)[9]).isEqualTo(expectedByte);
+    assertDisksAreIntact();
+  }
+
+  @Test
+  void shouldRestoreWithoutPeersIfTheSnapshotIsIntact() {
+    cluster.cutPower(0);
+    cluster.cutPower(2);
+
+    cluster.machines[1].replica.reportCorruption(ListMachine.FILE_NAME);
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(1).caughtUp()).isTrue();
+    assertThat(cluster.machines[1].values).isEqualTo(cluster.committedValues);
+  }
+
+  @Test
+  void shouldReturnToTheLocalSnapshotIfNoPeerServesADownload() {
+    cluster.simulator.getNetwork().isolate(2);
+    cluster.commitValues(3000);
+    cluster.simulator.getNetwork().heal();
+    cluster.runUntil(() -> !cluster.getStatus(2).caughtUp());
+
+    cluster.cutPower(0);
+    cluster.cutPower(1);
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(2).caughtUp()).isTrue();
+  }
+
+  @Test
+  void shouldReportCorruptionUntilAnIntactPeerReturns() {
+    cluster.cutPower(2);
+    FileDamage.FLIP_BIT.applyTo(cluster.disks[0], VALUES_PATH);
+    FileDamage.FLIP_BIT.applyTo(cluster.disks[1], VALUES_PATH);
+    cluster.runUntilStable();
+    assertThat(cluster.getStatus(0).disk()).isEqualTo(DiskCondition.CORRUPT);
+
+    cluster.startNode(2);
+
+    assertDisksAreIntact();
+  }
+
+  private byte[] readValuesFile(int nodeId) {
+    return cluster.disks[nodeId].captureImage().contentsByPath().get(VALUES_PATH);
+  }
+
+  private void assertDisksAreIntact() {
+    cluster.assertReplicasConverge();
+    ByteWriter expected = new ByteWriter();
+    cluster.committedValues.forEach(value -> expected.writeBytes(ListMachine.encodeValue(value)));
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      assertThat(Arrays.mismatch(readValuesFile(nodeId), expected.toByteArray())).isNegative();
+      var store = new SnapshotStore(cluster.disks[nodeId].getRoot().openSubdirectory("shard-0"));
+      assertThat(store.loadSnapshot()).isNotNull();
+    }
+  }
+}

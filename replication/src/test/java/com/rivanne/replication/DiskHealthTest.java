@@ -1,0 +1,90 @@
+package com.rivanne.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.status.DiskCondition;
+import com.rivanne.storage.StorageException;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskHealthTest {
+  private final ListCluster cluster = new ListCluster();
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldHandOverLeadershipWhileWorkersAreStalled(WorkerKind kind) {
+    cluster.hosts[0].stallWorkers(kind);
+    cluster.commitValues(1);
+    cluster.machines[0].replica.createWorker("reader", WorkerKind.FOREGROUND).execute(() -> {});
+    cluster.runUntilStable();
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+    assertThat(cluster.getStatus(0).disk()).isEqualTo(DiskCondition.STALLED);
+
+    cluster.hosts[0].resumeWorkers();
+
+    cluster.assertReplicasConverge();
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+  }
+
+  @Test
+  void shouldCommitWithoutFillingTheDiskOfAMinority() {
+    setFreeBytes(0, 2400);
+
+    cluster.commitValues(3000);
+
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+    assertThat(cluster.getStatus(0).disk()).isEqualTo(DiskCondition.SPACE_LOW);
+    assertThat(cluster.machines).noneMatch(machine -> machine.replica.isDiskSpaceLow());
+
+    setFreeBytes(0, Integer.MAX_VALUE);
+
+    cluster.assertReplicasConverge();
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+  }
+
+  @Test
+  void shouldRefuseOrdersWhileBothFollowersLackSpace() {
+    setFreeBytes(1, 9000);
+    setFreeBytes(2, 9000);
+    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
+
+    setFreeBytes(2, Integer.MAX_VALUE);
+
+    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isFalse();
+  }
+
+  @Test
+  void shouldRefuseOrdersButCommitWhileOneFollowerIsDownAndTheOtherLacksSpace() {
+    cluster.cutPower(1);
+    setFreeBytes(2, 2400);
+
+    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
+    cluster.commitValues(1);
+  }
+
+  @Test
+  void shouldStopTheNodeAfterAFailedSync() {
+    List<Throwable> failures = new ArrayList<>();
+    cluster.hosts[1].setFailureHandler(failures::add);
+    cluster.disks[1].failNextSync();
+
+    cluster.commitValues(5);
+
+    assertThat(failures).singleElement().isInstanceOf(StorageException.class);
+    assertThat(cluster.hosts[1].isAlive()).isFalse();
+
+    cluster.disks[1].restartProcess();
+    cluster.startNode(1);
+
+    cluster.assertReplicasConverge();
+  }
+
+  private void setFreeBytes(int nodeId, long freeBytes) {
+    cluster.disks[nodeId].setCapacityBytes(cluster.disks[nodeId].getUsedBytes() + freeBytes);
+    cluster.runUntilStable();
+  }
+}

@@ -1,0 +1,49 @@
+package com.rivanne.storage.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a full file system look like a stalled one, so that a node continues by itself once space
+ * is freed. Only for operations that repeat their whole effect. A sync does not: the kernel may
+ * have dropped the pages that it failed to write.
+ */
+final class SpaceRetry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRetry.class);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** An idempotent operation that may allocate disk blocks. */
+  @FunctionalInterface
+  interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  private SpaceRetry() {}
+
+  /** Runs {@code operation} on {@code file}, and blocks for as long as it lacks space. */
+  static <T> T runOperation(Path file, Operation<T> operation) throws IOException {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      try {
+        return operation.run();
+      } catch (IOException e) {
+        if (!isOutOfSpace(e) || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        if (isFirstAttempt) {
+          LOGGER.warn("Waiting for disk space to write {}", file);
+        }
+        LockSupport.parkNanos(RETRY_DELAY_NS);
+      }
+    }
+  }
+
+  /** Java exposes ENOSPC and EDQUOT only as text. A translated text counts as any other error. */
+  private static boolean isOutOfSpace(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.endsWith("No space left on device") || message.endsWith("quota exceeded");
+  }
+}

@@ -1,0 +1,27 @@
+package com.rivanne.testkit.disk;
+
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.StorageFile;
+
+/** The ways in which one file of a {@link MemoryDisk} can be damaged durably. */
+public enum FileDamage {
+  FLIP_BIT,
+  TRUNCATE,
+  DELETE;
+
+  /** Damages the middle of the non-empty file at {@code path}. */
+  public void applyTo(MemoryDisk disk, String path) {
+    int nameOffset = path.lastIndexOf('/') + 1;
+    Directory directory = new MemoryDirectory(disk, path.substring(0, nameOffset));
+    try (StorageFile file = directory.openFile(path.substring(nameOffset))) {
+      int position = Math.toIntExact(file.getLength() / 2);
+      switch (this) {
+        case FLIP_BIT -> disk.flipBit(path, position);
+        case TRUNCATE -> file.truncate(position);
+        case DELETE -> directory.deleteFile(file.getName());
+      }
+      file.sync();
+    }
+    directory.sync();
+  }
+}
