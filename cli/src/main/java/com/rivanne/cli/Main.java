@@ -1,5 +1,6 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.demo.DemoCommand;
 import com.rivanne.cli.history.AuditCommand;
 import com.rivanne.cli.history.FillsCommand;
 import com.rivanne.cli.history.NetsCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:success", "1:failure", "2:bad usage or input"},
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       StatusCommand.class,

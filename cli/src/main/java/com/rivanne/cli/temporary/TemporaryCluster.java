@@ -36,7 +36,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Links links;
   private final ClusterDirectory directory;
   private final ProxyNetwork network;
-  private final ChildProcesses processes = new ChildProcesses(this::launchNode);
+  private final ChildProcesses processes = new ChildProcesses(this::createProcess);
   private final Thread shutdownHook = new Thread(this::deleteCluster, "rivanne-cleanup");
   private final OperatorConnection connection;
 
@@ -102,6 +102,11 @@ public final class TemporaryCluster implements AutoCloseable {
     createStarter(nodes).startUntilListening(START_TIMEOUT);
   }
 
+  /** Starts {@code node} if it is stopped, without waiting for it. */
+  public void launchNode(NodeConfig node) throws IOException {
+    processes.launchNode(node);
+  }
+
   /** Sends SIGKILL to all of {@code nodes} that run, and then waits until they have exited. */
   public void killNodes(Collection<NodeConfig> nodes) {
     processes.killNodes(nodes);
@@ -162,7 +167,7 @@ public final class TemporaryCluster implements AutoCloseable {
     return new ClusterStarter(directory, connection, processes, nodes, progress);
   }
 
-  private Process launchNode(NodeConfig node) throws IOException {
+  private Process createProcess(NodeConfig node) throws IOException {
     String ownerOption = "--owner-pid=" + ProcessHandle.current().pid();
     return new NodeProcesses(getView(node)).startNode(node, getConfig().nodes(), ownerOption);
   }
