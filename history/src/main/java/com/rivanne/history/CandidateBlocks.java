@@ -43,14 +43,10 @@ final class CandidateBlocks {
     if (recentBlocks.stream().anyMatch(search::searchBlock)) {
       return true;
     }
-    for (IndexSegment segment : segments) {
-      Set<Long> blocks = new TreeSet<>(Comparator.reverseOrder());
-      segment.findBlocks(hash, blocks::add);
-      if (blocks.stream().map(log::getStoredBlock).anyMatch(search::searchBlock)) {
-        return true;
-      }
-    }
-    return false;
+    return segments.stream()
+        .anyMatch(
+            segment ->
+                segment.searchBlocks(hash, block -> search.searchBlock(log.getStoredBlock(block))));
   }
 
   /** Compares the events of a block with the exact key. */

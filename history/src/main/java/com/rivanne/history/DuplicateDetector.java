@@ -7,39 +7,47 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides exactly whether a shard has seen a client order ID, without blocking its event loop,
- * which owns it.
+ * which owns it. It tries the firm's highest ID, the retry cache and the index's filters, and only
+ * then searches blocks.
  *
  * <p>A search that was started ahead of its request stays valid until its hash is next added to the
  * index, which discards it. So timing decides only when an answer is ready, never what it is.
  */
 final class DuplicateDetector {
   private static final long CURRENT_ENTRY = 0;
+  // Other prefetches wait on the loop, where a block cached meanwhile can make them unnecessary.
+  private static final int MAX_WORKER_TASKS_FOR_PREFETCH = 8;
 
-  private final int shard;
   private final int maxPrefetchCount;
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
+  private final RetryCache cache;
+  // Not this object, which the cache would keep reachable after a restore.
+  private final Object cacheOwner = new Object();
   private final KeyHasher hasher;
   private final HighestIds highestIds = new HighestIds();
-  private final Long2ObjectHashMap<List<StartedSearch>> searchesByHash = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<List<PendingSearch>> searchesByHash = new Long2ObjectHashMap<>();
   // In order of release. May hold searches that were discarded from searchesByHash.
-  private final Deque<StartedSearch> searches = new ArrayDeque<>();
-  private @Nullable RequestSearch lastSearch;
+  private final Deque<PendingSearch> searches = new ArrayDeque<>();
+  // The newest prefetches of searches, which have not been offered to the worker.
+  private final Deque<PendingSearch> queuedPrefetches = new ArrayDeque<>();
+  private final FirstUse cachedUse = new FirstUse();
+  private FirstUse foundUse = cachedUse;
+  private int workerTaskCount;
 
   DuplicateDetector(
-      int shard, HistoryConfig config, Workers workers, EventLog log, KeyIndex index) {
-    this.shard = shard;
+      HistoryConfig config, Workers workers, EventLog log, KeyIndex index, RetryCache cache) {
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.workers = workers;
     this.log = log;
     this.index = index;
+    this.cache = cache;
     this.hasher = new KeyHasher(config.layout().hashSeed());
   }
 
@@ -47,9 +55,9 @@ final class DuplicateDetector {
     return highestIds;
   }
 
-  /** Returns the search behind the last {@link Lookup#FOUND}. */
-  RequestSearch getLastSearch() {
-    return Objects.requireNonNull(lastSearch);
+  /** Returns the use behind a {@link Lookup#FOUND}, which is valid until the next call. */
+  FirstUse getFoundUse() {
+    return foundUse;
   }
 
   /** Notes that an event in the open block uses {@code id}, one of the IDs in {@code request}. */
@@ -63,37 +71,50 @@ final class DuplicateDetector {
   }
 
   /**
-   * Starts the search, if any, that {@link #findId} will need for the entry at {@code logIndex}.
+   * Queues the search, if any, that {@link #findId} will need for the entry at {@code logIndex}.
    */
   void prefetchId(long logIndex, OrderRequest request, ClientOrderId id) {
-    if (isSurelyNew(request, id)
-        || searches.size() >= maxPrefetchCount
-        || getStartedSearch(request, id) != null) {
+    if (searches.size() >= maxPrefetchCount
+        || findWithoutSearch(request, id) != Lookup.PENDING
+        || getSearch(request, id) != null) {
       return;
     }
-    StartedSearch started = registerSearch(logIndex, request, id);
-    searches.addLast(started);
-    searchOnWorker(started, new CandidateBlocks(log, index, started.hash));
+    PendingSearch pending = registerSearch(logIndex, request, id);
+    searches.addLast(pending);
+    queuedPrefetches.addLast(pending);
+    startQueuedPrefetches();
   }
 
   Lookup findId(OrderRequest request, ClientOrderId id) {
-    return isSurelyNew(request, id) ? Lookup.ABSENT : searchForId(request, id);
+    Lookup lookup = findWithoutSearch(request, id);
+    return lookup == Lookup.PENDING ? searchForId(request, id) : lookup;
   }
 
   /** Forgets the searches for entries through {@code appliedIndex}. */
   void releaseSearches(long appliedIndex) {
     while (!searches.isEmpty() && searches.getFirst().logIndex <= appliedIndex) {
-      StartedSearch released = searches.removeFirst();
-      List<StartedSearch> sameHash = searchesByHash.get(released.hash);
+      PendingSearch released = searches.removeFirst();
+      if (released.equals(queuedPrefetches.peekFirst())) {
+        queuedPrefetches.removeFirst();
+      }
+      List<PendingSearch> sameHash = searchesByHash.get(released.hash);
       if (sameHash != null && sameHash.remove(released) && sameHash.isEmpty()) {
         searchesByHash.remove(released.hash);
       }
     }
   }
 
-  private boolean isSurelyNew(OrderRequest request, ClientOrderId id) {
-    return highestIds.isAboveHighest(request.getFirm(), id)
-        || !index.mightContain(hashId(request, id));
+  /** Returns {@link Lookup#PENDING} if only a search can tell. Does not allocate. */
+  private Lookup findWithoutSearch(OrderRequest request, ClientOrderId id) {
+    if (highestIds.isAboveHighest(request.getFirm(), id)) {
+      return Lookup.ABSENT;
+    }
+    long hash = hashId(request, id);
+    if (cache.findUse(cacheOwner, hash, cachedUse) && cachedUse.matchesKey(request, id)) {
+      foundUse = cachedUse;
+      return Lookup.FOUND;
+    }
+    return index.mightContain(hash) ? Lookup.PENDING : Lookup.ABSENT;
   }
 
   private long hashId(OrderRequest request, ClientOrderId id) {
@@ -101,58 +122,104 @@ final class DuplicateDetector {
   }
 
   private Lookup searchForId(OrderRequest request, ClientOrderId id) {
-    StartedSearch started = getStartedSearch(request, id);
-    if (started == null) {
-      started = registerSearch(CURRENT_ENTRY, request, id);
-      searches.addFirst(started);
-      CandidateBlocks candidates = new CandidateBlocks(log, index, started.hash);
-      started.complete = candidates.searchMemory(started.search);
-      if (!started.complete) {
-        searchOnWorker(started, candidates);
+    PendingSearch pending = getSearch(request, id);
+    if (pending == null) {
+      pending = registerSearch(CURRENT_ENTRY, request, id);
+      searches.addFirst(pending);
+    }
+    if (!pending.started) {
+      CandidateBlocks candidates = startSearch(pending);
+      if (candidates.searchMemory(pending.search)) {
+        completeSearch(pending);
+      } else {
+        searchOnWorker(pending, candidates);
       }
     }
-    if (!started.complete) {
+    if (!pending.complete) {
       workers.suspendApply();
       return Lookup.PENDING;
     }
-    lastSearch = started.search;
-    return started.search.getResult() == null ? Lookup.ABSENT : Lookup.FOUND;
+    FirstUse use = pending.search.getFirstUse();
+    if (use == null) {
+      return Lookup.ABSENT;
+    }
+    foundUse = use;
+    return Lookup.FOUND;
   }
 
-  private @Nullable StartedSearch getStartedSearch(OrderRequest request, ClientOrderId id) {
-    for (StartedSearch started : searchesByHash.getOrDefault(hashId(request, id), List.of())) {
-      if (started.search.matchesKey(request, id)) {
-        return started;
+  private @Nullable PendingSearch getSearch(OrderRequest request, ClientOrderId id) {
+    for (PendingSearch pending : searchesByHash.getOrDefault(hashId(request, id), List.of())) {
+      if (pending.search.matchesKey(request, id)) {
+        return pending;
       }
     }
     return null;
   }
 
-  private StartedSearch registerSearch(long logIndex, OrderRequest request, ClientOrderId id) {
-    RequestSearch search =
-        new RequestSearch(shard, request.getFirm(), request.getInstrumentId(), id);
-    StartedSearch started = new StartedSearch(logIndex, hashId(request, id), search);
-    searchesByHash.computeIfAbsent(started.hash, (long _) -> new ArrayList<>(1)).add(started);
-    return started;
+  private PendingSearch registerSearch(long logIndex, OrderRequest request, ClientOrderId id) {
+    RequestSearch search = new RequestSearch(request.getFirm(), request.getInstrumentId(), id);
+    PendingSearch pending = new PendingSearch(logIndex, hashId(request, id), search);
+    searchesByHash.computeIfAbsent(pending.hash, (long _) -> new ArrayList<>(1)).add(pending);
+    return pending;
   }
 
-  private void searchOnWorker(StartedSearch started, CandidateBlocks candidates) {
+  private void startQueuedPrefetches() {
+    while (workerTaskCount < MAX_WORKER_TASKS_FOR_PREFETCH && !queuedPrefetches.isEmpty()) {
+      PendingSearch pending = queuedPrefetches.removeFirst();
+      if (!pending.started && !cache.findUse(cacheOwner, pending.hash, cachedUse)) {
+        searchOnWorker(pending, startSearch(pending));
+      }
+    }
+  }
+
+  private CandidateBlocks startSearch(PendingSearch pending) {
+    pending.started = true;
+    return new CandidateBlocks(log, index, pending.hash);
+  }
+
+  private void searchOnWorker(PendingSearch pending, CandidateBlocks candidates) {
+    runOnWorker(() -> candidates.searchAll(pending.search), () -> completeSearch(pending));
+  }
+
+  private void completeSearch(PendingSearch pending) {
+    pending.complete = true;
+    long blockNumber = pending.search.getBlockNumber();
+    if (pending.search.getFirstUse() != null
+        && blockNumber < log.getOpenBlockNumber()
+        && cache.countMiss(cacheOwner, blockNumber)) {
+      BlockRange block = log.captureRange(blockNumber, 1);
+      DecodedBlock decoded = new DecodedBlock(hasher);
+      if (block.isCached()) {
+        // A worker's result could not arrive before the current entry's other retries.
+        decoded.decodeBlock(block);
+        cache.addBlock(cacheOwner, decoded);
+      } else {
+        runOnWorker(() -> decoded.decodeBlock(block), () -> cache.addBlock(cacheOwner, decoded));
+      }
+    }
+  }
+
+  private void runOnWorker(Runnable task, Runnable onDone) {
+    workerTaskCount++;
     workers.runTask(
         workers.lookupWorker,
-        () -> candidates.searchAll(started.search),
+        task,
         () -> {
-          started.complete = true;
+          workerTaskCount--;
+          onDone.run();
+          startQueuedPrefetches();
           workers.resumeApply();
         });
   }
 
-  private static final class StartedSearch {
+  private static final class PendingSearch {
     final long logIndex;
     final long hash;
     final RequestSearch search;
+    boolean started;
     boolean complete;
 
-    StartedSearch(long logIndex, long hash, RequestSearch search) {
+    PendingSearch(long logIndex, long hash, RequestSearch search) {
       this.logIndex = logIndex;
       this.hash = hash;
       this.search = search;

@@ -51,7 +51,9 @@ final class Event {
 
   /** Returns whether this is a cancel that arrived before the order that it names. */
   boolean usesUpOriginalId() {
-    return reason == Reason.UNKNOWN_ORDER && request.getAction() == Action.CANCEL;
+    return reason == Reason.UNKNOWN_ORDER
+        && request.getAction() == Action.CANCEL
+        && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
   void setRejection(Reason rejectionReason) {

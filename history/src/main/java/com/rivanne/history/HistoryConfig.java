@@ -12,6 +12,7 @@ import com.rivanne.history.layout.HistoryLayout;
  * @param maxLoopScanBlockCount most blocks that one page decodes on the event loop
  * @param maxWorkerScanBlockCount most blocks that one page decodes on a worker
  * @param maxPrefetchCount most lookups kept for entries that are not applied yet
+ * @param retryCacheCapacity most requests in the {@link RetryCache} of an event loop
  */
 public record HistoryConfig(
     HistoryLayout layout,
@@ -20,16 +21,24 @@ public record HistoryConfig(
     int maxUnwrittenBlockCount,
     int maxLoopScanBlockCount,
     int maxWorkerScanBlockCount,
-    int maxPrefetchCount) {
+    int maxPrefetchCount,
+    int retryCacheCapacity) {
   public static final HistoryConfig DEFAULT =
       new HistoryConfig(
-          new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0), 8, 32, 4096, 8, 256, 16_384);
+          new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0),
+          8,
+          32,
+          4096,
+          8,
+          256,
+          16_384,
+          4 << 20);
 
   /**
    * Reaches cold reads, false positives, merges and back-pressure within a few hundred requests.
    */
   public static final HistoryConfig SMALL =
-      new HistoryConfig(new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8);
+      new HistoryConfig(new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8, 200);
 
   public HistoryConfig {
     if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {
@@ -56,6 +65,7 @@ public record HistoryConfig(
         maxUnwrittenBlockCount,
         maxLoopScanBlockCount,
         maxWorkerScanBlockCount,
-        maxPrefetchCount);
+        maxPrefetchCount,
+        retryCacheCapacity);
   }
 }

@@ -42,16 +42,19 @@ final class HistoryReader {
 
   void queryRequest(
       int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
-    RequestSearch search = new RequestSearch(shard, firm, instrumentId, id);
+    RequestSearch search = new RequestSearch(firm, instrumentId, id);
     CandidateBlocks candidates =
         new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id));
+    Runnable sendResult =
+        () -> {
+          FirstUse use = search.getFirstUse();
+          callback.accept(
+              use == null ? null : new DecidedRequest(use.getReason(), use.getOrderId(shard)));
+        };
     if (candidates.searchMemory(search)) {
-      callback.accept(search.getResult());
+      sendResult.run();
     } else {
-      workers.runTask(
-          workers.queryWorker,
-          () -> candidates.searchAll(search),
-          () -> callback.accept(search.getResult()));
+      workers.runTask(workers.queryWorker, () -> candidates.searchAll(search), sendResult);
     }
   }
 

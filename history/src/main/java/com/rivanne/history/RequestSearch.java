@@ -1,27 +1,18 @@
 package com.rivanne.history;
 
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the one event that used a client order ID: the request that carried it, or a cancel that
- * used it up. Used by one thread at a time.
- */
+/** Finds the {@link FirstUse} of a client order ID. Used by one thread at a time. */
 final class RequestSearch implements CandidateBlocks.BlockSearch {
-  private final int shard;
   private final int firm;
   private final int instrumentId;
   private final ClientOrderId id;
-  private @Nullable DecidedRequest result;
-  // Null if the ID is unused or was used up by a cancel.
-  private @Nullable OrderRequest firstRequest;
+  private @Nullable FirstUse firstUse;
+  private long blockNumber;
 
-  RequestSearch(int shard, int firm, int instrumentId, ClientOrderId id) {
-    this.shard = shard;
+  RequestSearch(int firm, int instrumentId, ClientOrderId id) {
     this.firm = firm;
     this.instrumentId = instrumentId;
     this.id = new ClientOrderId().copyFrom(id);
@@ -35,48 +26,30 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
   }
 
   /** Returns null if no block used the ID. */
-  @Nullable DecidedRequest getResult() {
-    return result;
+  @Nullable FirstUse getFirstUse() {
+    return firstUse;
   }
 
-  /** Returns whether a request with other content than {@code retry} carried the ID. */
-  boolean conflictsWith(OrderRequest retry) {
-    if (firstRequest == null) {
-      return false;
-    }
-    if (retry.getAction() != firstRequest.getAction()) {
-      return true;
-    }
-    boolean namesSameOrder =
-        retry.getAction() == Action.NEW
-            || retry.getOriginalClientOrderId().equals(firstRequest.getOriginalClientOrderId());
-    boolean hasSameTerms =
-        retry.getAction() == Action.CANCEL
-            || (retry.getAttributes() == firstRequest.getAttributes()
-                && retry.getPrice() == firstRequest.getPrice()
-                && retry.getQuantity() == firstRequest.getQuantity());
-    return !namesSameOrder || !hasSameTerms;
+  /** Returns the block of {@link #getFirstUse}. */
+  long getBlockNumber() {
+    return blockNumber;
   }
 
   @Override
   public boolean searchBlock(BlockRange block) {
+    blockNumber = block.firstBlock();
     block.visitEvents(this::visitEvent);
-    return result != null;
+    return firstUse != null;
   }
 
   private boolean visitEvent(Event event) {
     OrderRequest request = event.request;
     if (matchesKey(request, request.getClientOrderId())) {
-      firstRequest = new OrderRequest().copyFrom(request);
-      long orderId =
-          event.type == EventType.REJECTED
-              ? OrderIds.NONE
-              : OrderIds.createOrderId(shard, event.orderSequence);
-      result = new DecidedRequest(event.reason, orderId);
+      firstUse = new FirstUse().setToOwnId(event);
     } else if (event.usesUpOriginalId()
         && matchesKey(request, request.getOriginalClientOrderId())) {
-      result = new DecidedRequest(Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE);
+      firstUse = new FirstUse().setToUsedUpId(event);
     }
-    return result == null;
+    return firstUse == null;
   }
 }

@@ -20,7 +20,6 @@ import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.RetainedFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHistory {
   private static final int STATE_VERSION = 1;
-  private static final DecidedRequest CONFLICT =
-      new DecidedRequest(Reason.DUPLICATE_CLIENT_ORDER_ID, OrderIds.NONE);
 
   private final int shard;
   private final HistoryLayout layout;
@@ -47,15 +44,21 @@ public final class ShardHistory {
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
   private final HistoryReader reader;
-  private @Nullable DecidedRequest foundResult;
+  private Reason foundReason = Reason.NONE;
+  private long foundOrderId;
 
-  private ShardHistory(Replica replica, Executor loop, Directory directory, HistoryConfig config) {
+  private ShardHistory(
+      Replica replica,
+      Executor loop,
+      RetryCache retryCache,
+      Directory directory,
+      HistoryConfig config) {
     shard = replica.getGroupId();
     layout = config.layout();
     workers = new Workers(replica, loop);
     log = new EventLog(config, workers, directory);
     index = new KeyIndex(layout, workers, directory);
-    duplicates = new DuplicateDetector(shard, config, workers, log, index);
+    duplicates = new DuplicateDetector(config, workers, log, index, retryCache);
     recorder = new EventRecorder(layout, log, index, duplicates);
     reader = new HistoryReader(shard, config, workers, log, index, recorder);
   }
@@ -63,16 +66,18 @@ public final class ShardHistory {
   /**
    * Opens a history. Blocks, so call it on a worker.
    *
+   * @param retryCache the cache that the histories of {@code loop} share
    * @param directory holds exactly the retained files of the snapshot
    * @param state what {@link #captureSnapshot} wrote, or null for an empty shard
    */
   public static ShardHistory restore(
       Replica replica,
       Executor loop,
+      RetryCache retryCache,
       Directory directory,
       HistoryConfig config,
       @Nullable ByteReader state) {
-    ShardHistory history = new ShardHistory(replica, loop, directory, config);
+    ShardHistory history = new ShardHistory(replica, loop, retryCache, directory, config);
     try {
       if (state != null) {
         history.restoreState(state);
@@ -162,18 +167,20 @@ public final class ShardHistory {
     }
     Lookup lookup = duplicates.findId(request, request.getClientOrderId());
     if (lookup == Lookup.FOUND) {
-      RequestSearch search = duplicates.getLastSearch();
-      foundResult = search.conflictsWith(request) ? CONFLICT : search.getResult();
+      FirstUse use = duplicates.getFoundUse();
+      boolean conflicts = use.conflictsWith(request);
+      foundReason = conflicts ? Reason.DUPLICATE_CLIENT_ORDER_ID : use.getReason();
+      foundOrderId = conflicts ? OrderIds.NONE : use.getOrderId(shard);
     }
     return lookup;
   }
 
   public Reason getFoundReason() {
-    return Objects.requireNonNull(foundResult).reason();
+    return foundReason;
   }
 
   public long getFoundOrderId() {
-    return Objects.requireNonNull(foundResult).orderId();
+    return foundOrderId;
   }
 
   /** Looks up the ID that a cancel or a replace names. */

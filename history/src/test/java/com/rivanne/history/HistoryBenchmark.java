@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -28,9 +29,11 @@ import java.util.stream.Stream;
 
 /**
  * Measures eight histories on one event loop, with real files and worker threads. Each request has
- * one fill, and nothing is prefetched, so every false positive suspends.
+ * one fill, and nothing is prefetched, so every false positive suspends. Then one shard's last
+ * requests are all retried, in random order.
  *
- * <p>Arguments: a scratch directory, the requests per shard, and the percentage of random IDs.
+ * <p>Arguments: a scratch directory, the requests per shard, the percentage of random IDs, and the
+ * capacity of the retry cache.
  */
 final class HistoryBenchmark {
   private static final int SHARD_COUNT = 8;
@@ -38,6 +41,7 @@ final class HistoryBenchmark {
   private static final int INSTRUMENT_COUNT = 38;
   private static final int REQUESTS_PER_ENTRY = 50;
   private static final int SAMPLE_COUNT = 1 << 20;
+  private static final int RETRY_COUNT = 300_000;
 
   private final BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
   private final List<ExecutorService> workers = new ArrayList<>();
@@ -48,16 +52,19 @@ final class HistoryBenchmark {
   private final OrderRequest request = new OrderRequest();
   private final ClientOrderId passiveId = ClientOrderId.of(1);
   private final int randomIdPercent;
+  private final RetryCache retryCache;
   private long requestCount;
   private long suspensionCount;
 
-  private HistoryBenchmark(int randomIdPercent) {
+  private HistoryBenchmark(int randomIdPercent, int retryCacheCapacity) {
+    this.retryCache = new RetryCache(retryCacheCapacity);
     this.randomIdPercent = randomIdPercent;
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(Path.of(arguments[0]), "history");
-    HistoryBenchmark benchmark = new HistoryBenchmark(Integer.parseInt(arguments[2]));
+    HistoryBenchmark benchmark =
+        new HistoryBenchmark(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
     try {
       benchmark.measureCosts(LocalDirectory.open(directory), Long.parseLong(arguments[1]));
     } finally {
@@ -100,6 +107,7 @@ final class HistoryBenchmark {
         diskBytes / requestCount,
         heapBytes / requestCount,
         (double) suspensionCount / requestCount);
+    measureRetryStorm(replicas.getFirst());
     replicas.forEach(replica -> replica.history.stop());
   }
 
@@ -117,12 +125,7 @@ final class HistoryBenchmark {
         .setPrice(1_000_000 + 100L * random.nextInt(8))
         .setQuantity(100 + 100L * random.nextInt(8));
     ShardHistory history = replica.history;
-    if (history.findResult(request) == Lookup.PENDING) {
-      suspensionCount++;
-      do {
-        loopTasks.take().run();
-      } while (history.findResult(request) == Lookup.PENDING);
-    }
+    awaitLookup(history, request);
     long sequence = OrderIds.getReportSequence(history.beginOrder(request));
     long passiveOrderId =
         OrderIds.createOrderId(replica.shard, Math.max(1, sequence - random.nextInt(16_384)));
@@ -137,6 +140,34 @@ final class HistoryBenchmark {
         100L * random.nextInt(2));
     history.finishOrder(false);
     passiveId.copyFrom(request.getClientOrderId());
+  }
+
+  private void awaitLookup(ShardHistory history, OrderRequest request) throws InterruptedException {
+    if (history.findResult(request) == Lookup.PENDING) {
+      suspensionCount++;
+      do {
+        loopTasks.take().run();
+      } while (history.findResult(request) == Lookup.PENDING);
+    }
+  }
+
+  private void measureRetryStorm(ThreadedReplica replica) throws InterruptedException {
+    List<OrderRequest> retries = new ArrayList<>();
+    while (retries.size() < RETRY_COUNT) {
+      applyRequest(replica);
+      retries.add(new OrderRequest().copyFrom(request));
+    }
+    Collections.shuffle(retries, random);
+    long startNs = System.nanoTime();
+    for (int index = 0; index < RETRY_COUNT; index += REQUESTS_PER_ENTRY) {
+      List<OrderRequest> entry = retries.subList(index, index + REQUESTS_PER_ENTRY);
+      entry.forEach(retry -> replica.history.prefetchResult(1, retry));
+      for (OrderRequest retry : entry) {
+        awaitLookup(replica.history, retry);
+      }
+      replica.history.releaseLookups(1);
+    }
+    System.out.printf("per retry: %d ns elapsed%n", (System.nanoTime() - startNs) / RETRY_COUNT);
   }
 
   /** Draws log-uniform ranks from 1, which approximate Zipf 1.0. */
@@ -176,6 +207,7 @@ final class HistoryBenchmark {
           ShardHistory.restore(
               this,
               loopTasks::add,
+              retryCache,
               root.openSubdirectory("shard-" + shard),
               HistoryConfig.DEFAULT,
               null);

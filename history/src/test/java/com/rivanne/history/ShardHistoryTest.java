@@ -8,6 +8,7 @@ import com.rivanne.cluster.history.DigestRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.storage.CorruptDataException;
@@ -45,6 +46,33 @@ class ShardHistoryTest {
 
     assertThat(findOrderId(ids[0])).isEqualTo(lowerOrderId);
     assertThat(findOrderId(ids[1])).isEqualTo(higherOrderId);
+  }
+
+  @Test
+  void shouldReadEachBlockOnlyAFewTimesInARetryStorm() {
+    acceptOrders(replica, 1, 500);
+    replica.suspensionCount = 0;
+
+    // Six blocks, visited in turn as by interleaved clients.
+    for (long offset = 0; offset < 16; offset++) {
+      for (long id = 16 + offset; id < 112; id += 16) {
+        assertThat(findOrderId(id)).isEqualTo(OrderIds.createOrderId(TestReplica.SHARD, id));
+      }
+    }
+
+    assertThat(replica.suspensionCount).isLessThanOrEqualTo(6 * 3);
+  }
+
+  @Test
+  void shouldIgnoreCachedResultsFromBeforeARestore() {
+    acceptOrder(replica, createOrder(1000));
+    replica.saveSnapshot();
+    acceptOrders(replica, 1, 100);
+    LongStream.rangeClosed(1, 5).forEach(id -> assertThat(findOrderId(id)).isPositive());
+
+    replica.losePower();
+
+    acceptOrders(replica, 1, 100);
   }
 
   @Test
@@ -104,7 +132,13 @@ class ShardHistoryTest {
 
     assertThatThrownBy(
             () ->
-                ShardHistory.restore(replica, Runnable::run, replica.getDirectory(), config, state))
+                ShardHistory.restore(
+                    replica,
+                    Runnable::run,
+                    new RetryCache(0),
+                    replica.getDirectory(),
+                    config,
+                    state))
         .hasMessageContaining("hashSeed=9");
   }
 

@@ -38,6 +38,8 @@ final class TestReplica extends FollowerReplica {
   int suspensionCount;
 
   private final HistoryConfig config;
+  // Outlives each restore, as it does when a running node installs a snapshot.
+  private final RetryCache retryCache;
   private final RandomGenerator random;
   // The loop's queue, the writer's queue, and one for each other worker.
   private final List<Queue<Runnable>> queues = new ArrayList<>();
@@ -48,6 +50,7 @@ final class TestReplica extends FollowerReplica {
 
   TestReplica(HistoryConfig config, long seed) {
     this.config = config;
+    retryCache = new RetryCache(config.retryCacheCapacity());
     disk = new MemoryDisk(seed);
     store = new SnapshotStore(disk.getRoot());
     random = new SplittableRandom(seed);
@@ -143,7 +146,9 @@ final class TestReplica extends FollowerReplica {
     queues.addAll(List.of(new ArrayDeque<>(), new ArrayDeque<>()));
     store.restoreFiles(manifest);
     ByteReader state = snapshotState == null ? null : new ByteReader(snapshotState);
-    history = ShardHistory.restore(this, queues.getFirst()::add, getDirectory(), config, state);
+    history =
+        ShardHistory.restore(
+            this, queues.getFirst()::add, retryCache, getDirectory(), config, state);
     history.start();
   }
 

@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.ReportSink;
+import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
@@ -178,6 +179,7 @@ final class TestShard implements ReportSink {
         ShardHistory.restore(
             replica,
             host.getEventLoop(0),
+            new RetryCache(HistoryConfig.SMALL.retryCacheCapacity()),
             store.getFilesDirectory(),
             HistoryConfig.SMALL,
             snapshot);

@@ -57,14 +57,16 @@ public final class BlockReader implements AutoCloseable {
     long key = Math.max(startKey, segmentsByFirstKey.firstKey());
     BlockSegment extent = Objects.requireNonNull(segmentsByFirstKey.floorEntry(key)).getValue();
     OpenSegment segment = switchToSegment(extent);
-    int highIndex = extent.blockCount() - 1;
+    // Keys rise strictly, which bounds the index. With consecutive keys, the bound is the answer.
+    int highIndex = (int) Math.min(extent.blockCount() - 1, key - extent.firstKey());
+    int probeIndex = highIndex;
     while (nextBlockIndex < highIndex) {
-      int middleIndex = (nextBlockIndex + highIndex + 1) >>> 1;
-      if (IndexEntry.readFrom(segment.indexFile(), middleIndex).key() <= key) {
-        nextBlockIndex = middleIndex;
+      if (IndexEntry.readFrom(segment.indexFile(), probeIndex).key() <= key) {
+        nextBlockIndex = probeIndex;
       } else {
-        highIndex = middleIndex - 1;
+        highIndex = probeIndex - 1;
       }
+      probeIndex = (nextBlockIndex + highIndex + 1) >>> 1;
     }
     return segment;
   }

@@ -4,6 +4,7 @@ import com.rivanne.cli.ClusterCommand;
 import com.rivanne.cli.ExitCode;
 import com.rivanne.cli.InputException;
 import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.order.SymbolResolver;
 import com.rivanne.cli.output.FormatOption;
 import com.rivanne.cli.output.RowWriter;
 import com.rivanne.cluster.ClusterConfig;
@@ -84,8 +85,11 @@ public final class FillsCommand extends ClusterCommand {
     if (symbol == null) {
       return FillSelection.ANY;
     }
+    String listedSymbol =
+        new SymbolResolver(config.instruments().stream().map(InstrumentConfig::symbol).toList())
+            .resolveSymbol(symbol);
     return config.instruments().stream()
-        .filter(instrument -> instrument.symbol().equalsIgnoreCase(symbol))
+        .filter(instrument -> instrument.symbol().equals(listedSymbol))
         .findFirst()
         .orElseThrow(
             () -> new InputException("--instrument '" + symbol + "' is not a listed symbol"))

@@ -8,18 +8,20 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Maps a symbol typed in any letter case to the venue's spelling. */
-final class SymbolResolver {
+public final class SymbolResolver {
   private final Map<String, List<String>> symbolsByUpperCase;
 
   SymbolResolver(ReferenceData referenceData) {
+    this(referenceData.getInstruments().stream().map(Instrument::symbol).toList());
+  }
+
+  public SymbolResolver(List<String> symbols) {
     symbolsByUpperCase =
-        referenceData.getInstruments().stream()
-            .map(Instrument::symbol)
-            .collect(Collectors.groupingBy(symbol -> symbol.toUpperCase(Locale.ROOT)));
+        symbols.stream().collect(Collectors.groupingBy(symbol -> symbol.toUpperCase(Locale.ROOT)));
   }
 
   /** Returns the only symbol that equals {@code text} but for case, or else {@code text}. */
-  String resolveSymbol(String text) {
+  public String resolveSymbol(String text) {
     List<String> matches =
         symbolsByUpperCase.getOrDefault(text.toUpperCase(Locale.ROOT), List.of());
     return matches.size() == 1 ? matches.getFirst() : text;

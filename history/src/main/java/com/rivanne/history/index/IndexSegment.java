@@ -6,10 +6,12 @@ import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.PacedAppender;
 import com.rivanne.storage.RetainedFile;
 import com.rivanne.storage.StorageFile;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,19 +59,26 @@ public final class IndexSegment {
     return !KeyHasher.isRequestHash(hash) || filter.mightContain(hash);
   }
 
-  /** Passes the block of each entry with {@code hash} to {@code blocks}. */
-  public void findBlocks(long hash, LongConsumer blocks) {
-    for (IndexRun run : runs) {
+  /** Tests the blocks listed under {@code hash}, newest first, and returns whether one matched. */
+  public boolean searchBlocks(long hash, LongPredicate matchesBlock) {
+    Deque<Long> blocks = new ArrayDeque<>();
+    for (IndexRun run : runs.reversed()) {
       run.readPages(
           getFile(),
           run.getPage(hash),
           1,
           (entryHash, block) -> {
             if (entryHash == hash) {
-              blocks.accept(block);
+              blocks.push(block);
             }
           });
+      while (!blocks.isEmpty()) {
+        if (matchesBlock.test(blocks.pop())) {
+          return true;
+        }
+      }
     }
+    return false;
   }
 
   /** Opens the existing file, verifies all of it and rebuilds the filter. */

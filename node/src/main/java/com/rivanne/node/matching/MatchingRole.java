@@ -5,6 +5,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.HistoryConfig;
+import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
@@ -37,6 +38,7 @@ public final class MatchingRole implements StateMachineFactory {
   private final ShardService shardService;
   private final Sealer sealer;
   private final HistoryService historyService;
+  private final RetryCache retryCache;
   private final Map<Integer, ShardState> startedShards = new HashMap<>();
 
   public MatchingRole(
@@ -48,6 +50,8 @@ public final class MatchingRole implements StateMachineFactory {
     this.shardService = new ShardService(cluster);
     this.sealer = new Sealer(host, loopIndex, cluster, node);
     this.historyService = new HistoryService(host, loopIndex);
+    this.retryCache = new RetryCache(config.history().retryCacheCapacity());
+    loop.scheduleRepeating(RetryCache.EVICTION_INTERVAL.toNanos(), retryCache::evictOldGeneration);
     host.listen(loopIndex, ServiceId.SHARD, shardService);
   }
 
@@ -62,7 +66,8 @@ public final class MatchingRole implements StateMachineFactory {
       Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
     HistoryConfig historyConfig =
         config.history().withHashSeed(cluster.clusterId().getLeastSignificantBits());
-    ShardHistory history = ShardHistory.restore(replica, loop, retainedFiles, historyConfig, state);
+    ShardHistory history =
+        ShardHistory.restore(replica, loop, retryCache, retainedFiles, historyConfig, state);
     return new Shard(replica, new ShardState(history, state, hashSeed));
   }
 

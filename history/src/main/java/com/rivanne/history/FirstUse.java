@@ -1,0 +1,96 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+
+/**
+ * A reusable holder of the one use of a client order ID: the request that carried it, or a cancel
+ * that used it up. Not thread-safe.
+ */
+final class FirstUse {
+  // Always has the used ID as its own. For an ID that was used up, only the key is meaningful.
+  private final OrderRequest request = new OrderRequest();
+  private Reason reason = Reason.NONE;
+  private long orderSequence;
+
+  OrderRequest getRequest() {
+    return request;
+  }
+
+  Reason getReason() {
+    return reason;
+  }
+
+  long getOrderId(int shard) {
+    return reason == Reason.NONE ? OrderIds.createOrderId(shard, orderSequence) : OrderIds.NONE;
+  }
+
+  /** Takes the use of the ID that the request of {@code event} carried. */
+  FirstUse setToOwnId(Event event) {
+    request.copyFrom(event.request);
+    reason = event.reason;
+    orderSequence = event.orderSequence;
+    return this;
+  }
+
+  /** Takes the use of the ID that {@code event} used up. */
+  FirstUse setToUsedUpId(Event event) {
+    setToOwnId(event);
+    request.getClientOrderId().copyFrom(request.getOriginalClientOrderId());
+    reason = Reason.CANCELLED_BEFORE_ARRIVAL;
+    return this;
+  }
+
+  /** Returns whether this is the use of {@code id}, an ID in {@code other}. */
+  boolean matchesKey(OrderRequest other, ClientOrderId id) {
+    return other.getFirm() == request.getFirm()
+        && other.getInstrumentId() == request.getInstrumentId()
+        && id.equals(request.getClientOrderId());
+  }
+
+  /** Returns whether a request with other content than {@code retry} carried the ID. */
+  boolean conflictsWith(OrderRequest retry) {
+    if (reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
+      return false;
+    }
+    boolean namesSameOrder =
+        retry.getAction() == Action.NEW
+            || retry.getOriginalClientOrderId().equals(request.getOriginalClientOrderId());
+    boolean hasSameTerms =
+        retry.getAction() == Action.CANCEL
+            || (retry.getAttributes() == request.getAttributes()
+                && retry.getPrice() == request.getPrice()
+                && retry.getQuantity() == request.getQuantity());
+    return retry.getAction() != request.getAction() || !namesSameOrder || !hasSameTerms;
+  }
+
+  /** Writes a self-contained record, which is only ever kept in memory. */
+  void writeTo(ByteWriter writer) {
+    writer.writeByte(request.getAttributes());
+    writer.writeVarInt(request.getFirm());
+    writer.writeVarInt(request.getInstrumentId());
+    EventFormat.writeAmount(writer, request.getPrice());
+    EventFormat.writeAmount(writer, request.getQuantity());
+    request.getClientOrderId().writeTo(writer);
+    request.getOriginalClientOrderId().writeTo(writer);
+    writer.writeByte(reason.getCode());
+    writer.writeVarLong(orderSequence);
+  }
+
+  void readFrom(ByteReader reader) {
+    request
+        .setAttributes(reader.readByte())
+        .setFirm(reader.readVarInt())
+        .setInstrumentId(reader.readVarInt());
+    request.setPrice(EventFormat.readAmount(reader)).setQuantity(EventFormat.readAmount(reader));
+    request.getClientOrderId().readFrom(reader);
+    request.getOriginalClientOrderId().readFrom(reader);
+    reason = Reason.fromCode(reader.readByte());
+    orderSequence = reader.readVarLong();
+  }
+}
