@@ -6,6 +6,9 @@ import com.rivanne.cli.config.NodeAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -15,25 +18,44 @@ import java.util.concurrent.ThreadLocalRandom;
 final class PortAllocator {
   private static final String LOOPBACK_HOST = "127.0.0.1";
   private static final int MIN_PORT = 10_000;
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
-  private static final int PORT_COUNT = FIRST_EPHEMERAL_PORT - MIN_PORT;
+  private static final int MIN_PORT_COUNT = 1000;
+private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
 
-  private final int firstOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-  private int triedCount;
+private final int portCount;
+private final int firstOffset;
+private int triedCount;
+
+PortAllocator() {
+ this(Path.of("/proc/sys/net/ipv4/ip_local_port_range"));
+}
+
+PortAllocator(Path ephemeralRangeFile) {
+ portCount = Math.max(MIN_PORT_COUNT, readFirstEphemeralPort(ephemeralRangeFile) - MIN_PORT);
+ firstOffset = ThreadLocalRandom.current().nextInt(portCount);
+}
 
   NodeAddresses.Port allocatePort() {
-    while (triedCount < PORT_COUNT) {
-      int port = MIN_PORT + (firstOffset + triedCount++) % PORT_COUNT;
+    while (triedCount < portCount) {
+      int port = MIN_PORT + (firstOffset + triedCount++) % portCount;
       if (isFree(port)) {
         Address address = new Address(LOOPBACK_HOST, port);
         return new NodeAddresses.Port(address, address);
       }
     }
     throw new CommandException(
-        "no free loopback port from " + MIN_PORT + " to " + (FIRST_EPHEMERAL_PORT - 1));
+        "no free loopback port from " + MIN_PORT + " to " + (MIN_PORT + portCount - 1));
   }
 
-  private static boolean isFree(int port) {
+  private static int readFirstEphemeralPort(Path rangeFile) {
+ try (Scanner range = new Scanner(rangeFile, StandardCharsets.US_ASCII)) {
+  return range.nextInt();
+ } catch (IOException exception) {
+  // Only Linux has the file.
+  return DEFAULT_FIRST_EPHEMERAL_PORT;
+ }
+}
+
+private static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK_HOST))) {
       return true;
     } catch (IOException exception) {
