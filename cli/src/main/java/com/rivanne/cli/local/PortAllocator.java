@@ -19,20 +19,20 @@ final class PortAllocator {
   private static final String LOOPBACK_HOST = "127.0.0.1";
   private static final int MIN_PORT = 10_000;
   private static final int MIN_PORT_COUNT = 1000;
-private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
 
-private final int portCount;
-private final int firstOffset;
-private int triedCount;
+  private final int portCount;
+  private final int firstOffset;
+  private int triedCount;
 
-PortAllocator() {
- this(Path.of("/proc/sys/net/ipv4/ip_local_port_range"));
-}
+  PortAllocator() {
+    this(Path.of("/proc/sys/net/ipv4/ip_local_port_range"));
+  }
 
-PortAllocator(Path ephemeralRangeFile) {
- portCount = Math.max(MIN_PORT_COUNT, readFirstEphemeralPort(ephemeralRangeFile) - MIN_PORT);
- firstOffset = ThreadLocalRandom.current().nextInt(portCount);
-}
+  PortAllocator(Path ephemeralRangeFile) {
+    portCount = Math.max(MIN_PORT_COUNT, readFirstEphemeralPort(ephemeralRangeFile) - MIN_PORT);
+    firstOffset = ThreadLocalRandom.current().nextInt(portCount);
+  }
 
   NodeAddresses.Port allocatePort() {
     while (triedCount < portCount) {
@@ -47,15 +47,15 @@ PortAllocator(Path ephemeralRangeFile) {
   }
 
   private static int readFirstEphemeralPort(Path rangeFile) {
- try (Scanner range = new Scanner(rangeFile, StandardCharsets.US_ASCII)) {
-  return range.nextInt();
- } catch (IOException exception) {
-  // Only Linux has the file.
-  return DEFAULT_FIRST_EPHEMERAL_PORT;
- }
-}
+    try (Scanner range = new Scanner(rangeFile, StandardCharsets.US_ASCII)) {
+      return range.nextInt();
+    } catch (IOException exception) {
+      // Only Linux has the file.
+      return DEFAULT_FIRST_EPHEMERAL_PORT;
+    }
+  }
 
-private static boolean isFree(int port) {
+  private static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK_HOST))) {
       return true;
     } catch (IOException exception) {

@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * the real book is unknown. Used once.
  */
 final class InstrumentCheck {
+  private final RecordIndex index;
   private final Findings findings;
-  private final boolean recordFinished;
+
   private final List<RequestHistory> requests;
-  private final Map<RequestKey, List<RequestHistory>> requestsByReportKey;
+  private final Map<ReportKey, List<RequestHistory>> requestsByReportKey;
   private final List<Event.ReportReceived> receipts;
   private final List<Report> reports;
   private final ModelBook book;
@@ -35,12 +36,14 @@ final class InstrumentCheck {
   private long previousEpoch;
 
   InstrumentCheck(RecordIndex index, Instrument instrument, Findings findings) {
+    this.index = index;
     this.findings = findings;
-    recordFinished = index.isFinished();
+
     requests = index.getRequests(instrument.symbol());
     requestsByReportKey =
         requests.stream()
-            .collect(Collectors.groupingBy(history -> RequestKey.ofReport(history.getRequest())));
+            .collect(
+                Collectors.groupingBy(history -> ReportKey.ofFirstReport(history.getRequest())));
     receipts = index.getReferenceStream().getReceipts(instrument.symbol());
     reports = index.getReferenceStream().getReports(instrument.symbol());
     // An earlier recording may have traded the instrument.
@@ -62,7 +65,7 @@ final class InstrumentCheck {
         return;
       }
     }
-    if (recordFinished) {
+    if (index.isFinished()) {
       requests.stream().filter(RequestHistory::isAccepted).forEach(this::checkReported);
       linearizer.appendReadsEndingBefore(Long.MAX_VALUE);
     }
@@ -77,7 +80,7 @@ final class InstrumentCheck {
             new Operation(
                 history,
                 history.getStartNs(),
-                history.getDecision().timeNs(),
+                index.getFirstObservationNs(history),
                 history.isAccepted(),
                 () -> rules.permitsDecision(history));
         operationsByRequest.put(history, operation);
@@ -103,21 +106,21 @@ final class InstrumentCheck {
    * Returns the accepted request whose first report is {@code receipt}, or null if there is none.
    */
   private @Nullable RequestHistory findCause(Event.ReportReceived receipt) {
-    Report report = receipt.report();
-    RequestKey key = new RequestKey(report.firm(), report.instrument(), report.clientOrderId());
-    boolean cancellation = report.kind() == ReportKind.CANCELLED;
+
     List<RequestHistory> sent =
-        requestsByReportKey.getOrDefault(key, List.of()).stream()
-            .filter(history -> (history.getRequest().action() == Action.CANCEL) == cancellation)
-            .toList();
+        requestsByReportKey.getOrDefault(ReportKey.of(receipt.report()), List.of());
     List<RequestHistory> unrefused =
         sent.stream().filter(history -> history.getStartNs() < receipt.timeNs()).toList();
     RequestHistory cause =
         unrefused.stream().filter(RequestHistory::isAccepted).findFirst().orElse(null);
     boolean resultMissing =
-        !recordFinished && !unrefused.stream().allMatch(RequestHistory::isDecided);
+        !index.isFinished() && !unrefused.stream().allMatch(RequestHistory::isDecided);
     boolean valid =
         findings.checkThat(
+                Promise.MATCHING,
+                receipt.report().kind() != ReportKind.FILL,
+                () -> "expected no further fill, found " + receipt)
+            && findings.checkThat(
                 Promise.IDEMPOTENCE,
                 cause == null || !isApplied(cause),
                 () -> receipt + " is a second effect of " + sent)
@@ -144,7 +147,7 @@ final class InstrumentCheck {
     List<Report> actual =
         reports.subList(reportIndex, Math.min(reportIndex + expected.size(), reports.size()));
     reportIndex += expected.size();
-    return (recordFinished || reportIndex <= reports.size())
+    return (index.isFinished() || reportIndex <= reports.size())
         && findings.checkThat(
             Promise.MATCHING,
             expected.getFirst().orderId() == orderId

@@ -23,6 +23,7 @@ final class RecordIndex {
   private final Map<String, List<RequestHistory>> requestsByInstrument;
   private final Map<String, ReceivedStream> streamsByName = new LinkedHashMap<>();
   private final Map<Integer, ReceivedStream> streamsByClientId = new HashMap<>();
+  private final Map<ReportKey, Long> firstReceiptsNs = new HashMap<>();
 
   RecordIndex(List<Event> events) {
     if (events.isEmpty() || !(events.getFirst() instanceof Event.Started started)) {
@@ -66,6 +67,15 @@ final class RecordIndex {
     return requestsByInstrument.getOrDefault(symbol, List.of());
   }
 
+  /** Returns when any client first learned the request's outcome, from a result or a report. */
+  long getFirstObservationNs(RequestHistory history) {
+    long resultNs = history.getDecision().timeNs();
+    ReportKey key = ReportKey.ofFirstReport(history.getRequest());
+    return history.isAccepted()
+        ? Math.min(resultNs, firstReceiptsNs.getOrDefault(key, resultNs))
+        : resultNs;
+  }
+
   Collection<ReceivedStream> getStreams() {
     return streamsByName.values();
   }
@@ -106,6 +116,7 @@ final class RecordIndex {
         }
         case Event.ReportReceived received -> {
           getStream(received.clientId()).addReport(received);
+          firstReceiptsNs.putIfAbsent(ReportKey.of(received.report()), received.timeNs());
           if (received.report().kind() == ReportKind.FILL) {
             fillEpochsByClientId.merge(received.clientId(), received.report().epoch(), Math::max);
           }

@@ -1,18 +1,12 @@
 package com.rivanne.verification.check;
 
 import com.rivanne.client.Request;
-import com.rivanne.protocol.Action;
 import java.util.Objects;
 
 /** The identity of a request. */
 record RequestKey(int firm, String instrument, String clientOrderId) {
   static RequestKey of(Request request) {
     return new RequestKey(request.firm(), request.instrument(), request.clientOrderId());
-  }
-
-  /** Returns the key in the request's first report. A cancellation names the order's latest ID. */
-  static RequestKey ofReport(Request request) {
-    return request.action() == Action.CANCEL ? ofOriginal(request) : of(request);
   }
 
   /** Returns the key that a cancel or a replace names. */

@@ -1,0 +1,158 @@
+package com.rivanne.verification.check;
+
+import com.rivanne.client.Net;
+import com.rivanne.client.OrderQuery;
+import com.rivanne.client.OrderState;
+import com.rivanne.client.Report;
+import com.rivanne.client.Request;
+import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.Side;
+import com.rivanne.verification.event.Event;
+import com.rivanne.verification.event.Participant;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** Scripts a record of one instrument. Order number n has firm n, order ID n and quantity 5. */
+final class RecordBuilder {
+  static final String SYMBOL = "ABC";
+  static final int QUANTITY = 5;
+
+  final List<Event> events = new ArrayList<>();
+  // The client and the epoch of the next events.
+  int clientId;
+  long epoch = 1;
+  private long timeNs;
+
+  RecordBuilder() {
+    addEvent(now -> new Event.Started(now, 0, List.of(new Instrument(0, SYMBOL, 100, 0))));
+    connectClient(Participant.REFERENCE_NAME, ReportTopic.values());
+  }
+
+  static Request createOrder(int number, Side side, int price) {
+    return Request.createLimitOrder(
+        number,
+        "order-" + number,
+        SYMBOL,
+        side,
+        Prices.toDecimal(price * Prices.UNITS_PER_WHOLE),
+        QUANTITY);
+  }
+
+  long addEvent(LongFunction<Event> factory) {
+    events.add(factory.apply(++timeNs));
+    return timeNs;
+  }
+
+  void advanceTime(Duration duration) {
+    timeNs += duration.toNanos();
+  }
+
+  void connectClient(String name, ReportTopic... topics) {
+    clientId++;
+    addEvent(
+        now ->
+            new Event.Connected(
+                now, clientId, new Participant(name, 1, 9, List.of(topics), false)));
+  }
+
+  long sendRequest(Request request) {
+    return addEvent(now -> new Event.Sent(now, clientId, request));
+  }
+
+  void answerRequest(long sentNs, Reason reason, long orderId) {
+    addEvent(now -> new Event.Answered(now, sentNs, reason, orderId));
+  }
+
+  void submitRequest(Request request, Reason reason) {
+    answerRequest(sendRequest(request), reason, reason == Reason.NONE ? request.firm() : 0);
+  }
+
+  void acceptOrder(Request order) {
+    submitRequest(order, Reason.NONE);
+    reportAcceptance(order);
+  }
+
+  void reportAcceptance(Request order) {
+    addReport(ReportKind.ACCEPTED, order, QUANTITY, QUANTITY);
+  }
+
+  void addReport(ReportKind kind, Request order, long quantity, long remainingQuantity) {
+    addReport(
+        new Report(
+            kind,
+            epoch,
+            order.firm(),
+            SYMBOL,
+            order.firm(),
+            order.clientOrderId(),
+            order.side(),
+            order.price(),
+            quantity,
+            remainingQuantity,
+            0,
+            false));
+  }
+
+  void reportFill(Request resting, Request aggressor, long quantity, long fillSequence) {
+    for (Request order : List.of(resting, aggressor)) {
+      addReport(
+          new Report(
+              ReportKind.FILL,
+              epoch,
+              order.firm(),
+              SYMBOL,
+              order.firm(),
+              order.clientOrderId(),
+              order.side(),
+              resting.price(),
+              quantity,
+              0,
+              fillSequence,
+              order.equals(aggressor)));
+    }
+  }
+
+  void netFill(Request resting, Request aggressor, long quantity) {
+    for (Request order : List.of(resting, aggressor)) {
+      var position = BigDecimal.valueOf(order.side() == Side.BUY ? quantity : -quantity);
+      addNet(new Net(epoch, order.firm(), Net.CASH, position.multiply(resting.price()).negate()));
+      addNet(new Net(epoch, order.firm(), SYMBOL, position));
+    }
+  }
+
+  /** Accepts {@code aggressor}, and reports and nets its complete fill against {@code resting}. */
+  void tradeOrders(Request resting, Request aggressor, long fillSequence) {
+    acceptOrder(aggressor);
+    reportFill(resting, aggressor, QUANTITY, fillSequence);
+    netFill(resting, aggressor, QUANTITY);
+  }
+
+  void settleEpoch() {
+    addEvent(now -> new Event.EpochSettled(now, clientId, epoch));
+  }
+
+  void readLedger(long settledEpoch) {
+    long sentNs = ++timeNs;
+    addEvent(now -> new Event.LedgerRead(now, sentNs, settledEpoch));
+  }
+
+  void queryOrders(OrderQuery query, OrderState... matches) {
+    long sentNs = ++timeNs;
+    addEvent(now -> new Event.Queried(now, sentNs, query, List.of(matches)));
+  }
+
+  private void addReport(Report report) {
+    addEvent(now -> new Event.ReportReceived(now, clientId, report));
+  }
+
+  private void addNet(Net net) {
+    addEvent(now -> new Event.NetReceived(now, clientId, net));
+  }
+}
