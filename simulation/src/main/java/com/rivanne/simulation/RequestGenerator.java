@@ -15,17 +15,20 @@ import java.util.List;
  */
 final class RequestGenerator {
   static final String PROBE_ID = "probe";
+  private static final long MID_PRICE_TICKS = 1000;
   private static final List<TimeInForce> TIMES_IN_FORCE =
       List.of(TimeInForce.DAY, TimeInForce.DAY, TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK);
 
   private final ClusterConfig config;
   private final Choices choices;
   private final List<Request> requests = new ArrayList<>();
+  private final int priceRangeTicks;
   private int idCount;
 
   RequestGenerator(ClusterConfig config, Choices choices) {
     this.config = config;
     this.choices = choices;
+    priceRangeTicks = choices.pickOne(List.of(2, 2, 500));
     requests.add(createOrder(createKey()));
   }
 
@@ -62,7 +65,7 @@ final class RequestGenerator {
   }
 
   private Request createOrder(Request.Key key) {
-    Side side = choices.drawPercent(50) ? Side.BUY : Side.SELL;
+    Side side = drawSide();
     long price = choices.drawPercent(5) ? Prices.NONE : drawPrice();
     return new Request(
         key,
@@ -96,7 +99,7 @@ final class RequestGenerator {
         key,
         action,
         originalKey.clientOrderId(),
-        original.side(),
+        choices.drawPercent(10) ? drawSide() : original.side(),
         TimeInForce.DAY,
         false,
         drawPrice(),
@@ -120,11 +123,17 @@ final class RequestGenerator {
     };
   }
 
+  private Side drawSide() {
+    return choices.drawPercent(50) ? Side.BUY : Side.SELL;
+  }
+
   private long drawPrice() {
-    return choices.drawInt(98, 102) * SimulatedCluster.TICK_SIZE + (choices.drawPercent(2) ? 1 : 0);
+    long ticks = MID_PRICE_TICKS + choices.drawInt(-priceRangeTicks, priceRangeTicks);
+    return ticks * SimulatedCluster.TICK_SIZE + (choices.drawPercent(2) ? 1 : 0);
   }
 
   private long drawQuantity() {
-    return choices.drawInt(1, 20);
+    // Zero is invalid.
+    return choices.drawInt(0, choices.drawPercent(1) ? 1_000_000 : 20);
   }
 }

@@ -115,7 +115,8 @@ final class SimulatedNode {
               "all firms", SimulatedCluster.TOKEN, FirmSet.ofRange(1, cluster.firmCount()));
       Node.startGateway(host, cluster, List.of(credential), NodeSettings.SMALL);
     } else {
-      status = Node.startReplicas(host, cluster, getId(), disk.getRoot(), NodeSettings.SMALL);
+      NodeSettings settings = SettingsGenerator.drawSettings(choices, !dataLost);
+      status = Node.startReplicas(host, cluster, getId(), disk.getRoot(), settings);
     }
   }
 

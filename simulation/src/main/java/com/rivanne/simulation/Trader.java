@@ -61,7 +61,9 @@ final class Trader {
         });
   }
 
-  void queryRequest(Request.Key key, boolean asksAllShards) {
+  /** Asks by order ID, by client order ID and instrument, or by client order ID on all shards. */
+  void queryRequest(Request.Key key, Choices choices) {
+    long orderId = choices.drawPercent(30) ? history.findOrderId(key) : OrderIds.NONE;
     long startTimeNs = run.getTimeNs();
     long seenSequence =
         history.getSeenSequence(cluster.getConfig().instruments().get(key.instrumentId()).shard());
@@ -70,9 +72,9 @@ final class Trader {
         .getSession()
         .queryOrder(
             key.firm(),
-            asksAllShards ? Query.ANY_INSTRUMENT : key.instrumentId(),
-            OrderIds.NONE,
-            ClientOrderId.of(key.clientOrderId()),
+            choices.drawPercent(20) ? Query.ANY_INSTRUMENT : key.instrumentId(),
+            orderId,
+            orderId == OrderIds.NONE ? ClientOrderId.of(key.clientOrderId()) : new ClientOrderId(),
             result -> {
               unansweredCount--;
               run.coverage().countEvent("query " + result.reason());

@@ -78,7 +78,7 @@ final class Workload {
       run.coverage().countEvent("session resumed from a cursor");
       trader.getClient().restartSession();
     } else if (choices.drawPercent(20)) {
-      trader.queryRequest(generator.pickKey(), choices.drawPercent(20));
+      trader.queryRequest(generator.pickKey(), choices);
     } else {
       for (int count = choices.drawInt(1, choices.drawPercent(1) ? 200 : 3); count > 0; count--) {
         trader.submitRequest(generator.drawRequest());

@@ -1,5 +1,6 @@
 package com.rivanne.simulation.history;
 
+import com.rivanne.protocol.OrderIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -47,6 +48,11 @@ public final class History {
   /** Returns the submissions with {@code key}, in the order of their results. */
   public List<Submission> getSubmissions(Request.Key key) {
     return submissionsByKey.getOrDefault(key, List.of());
+  }
+
+  /** Returns the order ID that a result has given for {@code key}, or {@link OrderIds#NONE}. */
+  public long findOrderId(Request.Key key) {
+    return getSubmissions(key).stream().mapToLong(Submission::orderId).max().orElse(OrderIds.NONE);
   }
 
   public Collection<Request.Key> getKeys() {
