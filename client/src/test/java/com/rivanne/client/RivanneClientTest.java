@@ -1,5 +1,6 @@
 package com.rivanne.client;
 
+import java.util.stream.Stream;
 import static com.rivanne.client.ClientFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,18 @@ class RivanneClientTest {
 
   private final ClientFixture fixture = new ClientFixture(2);
   private final FakeVenue venue = fixture.venue;
+
+  @Test
+  void shouldFailCallsBeyondQueueLimitWhileItsThreadIsBlocked() {
+    ClientFixture blocked = new ClientFixture(1);
+    RivanneClient caller = blocked.connectClient(ClientOptions.DEFAULT);
+    Request request = ClientFixture.createOrder("1", "UNLISTED");
+    var futures = Stream.generate(() -> caller.submitRequest(request)).limit(RivanneClient.MAX_QUEUED_CALLS).toList();
+
+    assertThatThrownBy(() -> caller.submitRequest(request).getNow(null)).hasMessageContaining("not sent");
+    blocked.awaitValue(futures.getLast());
+    assertThat(blocked.awaitValue(caller.submitRequest(request)).isFinal()).isTrue();
+  }
 
   @Test
   void shouldNotRetryAnInvalidCredential() {

@@ -48,6 +48,14 @@ public final class FrameDecoder {
     return null;
   }
 
+  /** Shrinks the buffer to the incomplete frame. Call after {@link #pollFrame} returned null. */
+  public void trimBuffer() {
+    ByteWriter trimmed = new ByteWriter(buffer.getLength());
+    trimmed.writeBytes(buffer);
+    buffer = trimmed;
+    frame.wrap(buffer.getArray());
+  }
+
   private void discardConsumedBytes() {
     byte[] bytes = buffer.getArray();
     int remainingBytes = buffer.getLength() - frameOffset;

@@ -60,6 +60,11 @@ public final class FrameEncoder {
     writer.clear();
   }
 
+  /** Releases the buffer if it is empty. */
+  public void trimBuffer() {
+    if (writer.isEmpty()) { writer = new ByteWriter(); }
+  }
+
   private void requireNoOpenFrame() {
     if (headerOffset != NO_FRAME) {
       throw new IllegalStateException("beginFrame was not followed by endFrame");

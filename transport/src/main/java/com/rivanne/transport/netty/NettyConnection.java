@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A {@link Connection} over a Netty channel. Frames never enter the pipeline one by one: all frames
  * of an iteration leave as one buffer, and received frames are views of one array.
  */
-final class NettyConnection implements Connection {
+final class NettyConnection implements Connection, BufferBudget.Holder {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
   private final NettyEventLoop loop;
@@ -32,6 +32,8 @@ final class NettyConnection implements Connection {
   private boolean readingEnabled = true;
   // Handed to the channel but not yet accepted by the socket.
   private long unwrittenBytes;
+ // The buffer capacity that the loop's budget counts for this connection.
+ private int budgetedBytes;
 
   /** {@code channel} must be registered with {@code loop}. */
   NettyConnection(NettyEventLoop loop, Channel channel, PeerKind peerKind, int peerNodeId) {
@@ -101,9 +103,17 @@ final class NettyConnection implements Connection {
     }
   }
 
-  void closeWithReason(String reason) {
-    if (state != State.CLOSED) {
-      state = State.CLOSED;
+  @Override
+  public int trimBuffers() {
+    decoder.trimBuffer();
+    encoder.trimBuffer();
+    budgetedBytes = getRetainedBytes();
+    return budgetedBytes;
+  }
+
+  @Override
+  public void closeWithReason(String reason) { if (state != State.CLOSED) { state = State.CLOSED;
+   loop.getClientBuffers().removeHolder(this);
       Sockets.closeChannel(channel);
       loop.defer(() -> handler.onClose(this, reason));
     }
@@ -127,6 +137,19 @@ final class NettyConnection implements Connection {
                 onChannelFailure(write.cause());
               }
             });
+    }
+
+ /** Omits an output buffer that is in use, since senders bound {@link #getQueuedBytes}. */
+  private int getRetainedBytes() {
+    return decoder.getBuffer().getArray().length + (encoder.getLength() == 0 ? encoder.getArray().length : 0);
+  }
+
+  /** Reports grown buffers. Call only while no connection of the loop is delivering a frame. */
+ void updateBudget() {
+    if (peerKind == PeerKind.CLIENT && state == State.OPEN && getRetainedBytes() > budgetedBytes) {
+      budgetedBytes = getRetainedBytes();
+      loop.getClientBuffers().setHeldBytes(this, budgetedBytes);
+    }
   }
 
   private void onChannelFailure(Throwable failure) {
@@ -146,8 +169,8 @@ final class NettyConnection implements Connection {
       if (frame == null) {
         break;
       }
-      handler.onFrame(this, frame);
-    }
+      handler.onFrame(this, frame); }
+ updateBudget();
   }
 
   private final class ChannelEvents extends ChannelInboundHandlerAdapter {

@@ -20,7 +20,10 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread, which sleeps in the kernel while it has no work. */
 final class NettyEventLoop implements EventLoop {
-  private final Dialer dialer;
+  static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
+
+ private final BufferBudget clientBuffers = new BufferBudget(MAX_CLIENT_BUFFER_BYTES);
+private final Dialer dialer;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
@@ -97,7 +100,9 @@ final class NettyEventLoop implements EventLoop {
     return ioLoop;
   }
 
-  void requestFlush(NettyConnection connection) {
+  BufferBudget getClientBuffers() { return clientBuffers; }
+
+ void requestFlush(NettyConnection connection) {
     requireLoopThread();
     unflushedConnections.add(connection);
   }
@@ -120,7 +125,9 @@ final class NettyEventLoop implements EventLoop {
     while (!deferredTasks.isEmpty() || !unflushedConnections.isEmpty()) {
       try {
         if (deferredTasks.isEmpty()) {
-          unflushedConnections.remove().flushFrames();
+          NettyConnection connection = unflushedConnections.remove();
+ connection.flushFrames();
+ connection.updateBudget();
         } else {
           deferredTasks.remove().run();
         }

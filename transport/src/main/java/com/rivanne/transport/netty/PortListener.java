@@ -18,14 +18,18 @@ import java.util.function.Consumer;
 /** A listening socket that closes new connections beyond a limit. */
 @ChannelHandler.Sharable
 final class PortListener extends ChannelInboundHandlerAdapter {
-  private final PeerKind peerKind;
+  private static final int CONNECTIONS_PER_PENDING_HANDSHAKE = 4;
+
+private final PeerKind peerKind;
+ private final PendingHandshakes pendingHandshakes;
   private final Semaphore connectionPermits;
   private final Consumer<Channel> onAccept;
 
   PortListener(PeerKind peerKind, int maxConnectionCount, Consumer<Channel> onAccept) {
     this.peerKind = peerKind;
     connectionPermits = new Semaphore(maxConnectionCount);
-    this.onAccept = onAccept;
+    pendingHandshakes = new PendingHandshakes(maxConnectionCount / CONNECTIONS_PER_PENDING_HANDSHAKE);
+this.onAccept = onAccept;
   }
 
   /** Starts to accept on {@code listenerThread}, and returns the bound address. */
@@ -62,6 +66,7 @@ final class PortListener extends ChannelInboundHandlerAdapter {
     }
     channel.closeFuture().addListener(closing -> connectionPermits.release());
     Sockets.configureChannel(channel, peerKind);
-    onAccept.accept(channel);
+    pendingHandshakes.addChannel(channel);
+onAccept.accept(channel);
   }
 }

@@ -1,5 +1,10 @@
 package com.rivanne.transport.netty;
 
+import com.rivanne.codec.ByteReader;
+import java.io.IOException;
+import com.rivanne.codec.LittleEndian;
+import java.net.Socket;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.rivanne.transport.netty.RecordingHandler.TIMEOUT_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +13,9 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -245,6 +253,45 @@ class NettyHostTest implements NodeResolver {
   }
 
   @Test
+  void shouldRefuseClientWithoutCertificateOnNodePort() throws Exception {
+    try (Socket socket = openTlsSocket(server.getNodeAddress())) {
+      assertThatThrownBy(() -> socket.getInputStream().read()).hasMessageContaining("certificate_required");
+    }
+  }
+
+  @Test
+  void shouldCloseClientsWithLongestIncompleteFramesWhenBuffersAreFull() throws Exception {
+    BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+    server.listenForClients(0, _ -> new ConnectionHandler() {
+      @Override
+      public void onFrame(Connection connection, ByteReader frame) { sendFrame(connection, PAYLOAD); }
+
+      @Override
+      public void onClose(Connection connection, String reason) { closeReasons.add(reason); }
+    });
+    byte[] frame = new byte[PeerKind.CLIENT.getMaxFrameBytes()];
+    EventLoop clientLoop = startClientLoop();
+    RecordingHandler complete = connectAndSend(clientLoop, toClientPort(server.getClientAddress()), frame);
+    assertThat(complete.awaitFrame()).isEqualTo(PAYLOAD);
+
+    LittleEndian.putInt(frame, 0, frame.length);
+    for (int count = 0; count <= NettyEventLoop.MAX_CLIENT_BUFFER_BYTES / frame.length && closeReasons.isEmpty(); count++) {
+      Socket socket = openTlsSocket(server.getClientAddress());
+      resources.add(socket);
+      try {
+        socket.getOutputStream().write(frame);
+      } catch (IOException _) {
+        break; // This connection was among those closed.
+      }
+    }
+
+    assertThat(closeReasons.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).contains("incomplete frames");
+    Connection connection = complete.awaitOpen();
+    clientLoop.execute(() -> sendFrame(connection, PAYLOAD));
+    assertThat(complete.awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
   void shouldServeSocketsWhileTaskResubmitsItself() throws Exception {
     dialerLoop.execute(this::resubmitForever);
     assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
@@ -257,6 +304,24 @@ class NettyHostTest implements NodeResolver {
     List<Integer> order = new ArrayList<>();
     IntStream.range(0, 10_000).forEach(index -> worker.execute(() -> order.add(index)));
     assertThat(callOn(worker, () -> order)).hasSize(10_000).isSorted();
+  }
+
+  private EventLoop startClientLoop() throws Exception {
+    NettyEventLoops client = NettyEventLoops.createForClient("client", 1, certificates.issueCredential("other").authority(), failures::add);
+    resources.add(client);
+    return client.getEventLoops().get(0);
+  }
+
+  private static Endpoint toClientPort(InetSocketAddress address) {
+    return new Endpoint.ClientPort(address.getHostString(), address.getPort());
+  }
+
+  /** Connects with what a client credential holds for TLS: only the authority's certificate. */
+  private Socket openTlsSocket(InetSocketAddress address) throws Exception {
+    var context = (JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(certificates.issueCredential("other").authority()).build();
+    Socket socket = context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort());
+    socket.setSoTimeout((int) TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS));
+    return socket;
   }
 
   private void resubmitForever() {
