@@ -1,17 +1,43 @@
 package com.rivanne.gateway;
 
+import java.util.concurrent.TimeUnit;
 /**
  * What all sessions of one credential hold of a loop's shared limits. Shares go by credential so
  * that opening more connections gains a flooding client nothing. Loop-owned.
  */
 final class CredentialUsage {
+  private static final long WORK_BURST_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long LOGON_BURST_NS = TimeUnit.SECONDS.toNanos(4);
+
   private final int[] requestCounts;
+  private final int requestWindow;
+  private final int queryWindow;
+  private final RateLimiter workLimiter;
+  private final RateLimiter logonLimiter;
+  private int forwardedQueryCount;
   private int sessionCount;
   private int shardQueryCount;
 
-  CredentialUsage(int shardCount) {
-    requestCounts = new int[shardCount];
+  CredentialUsage(LoopContext context, Credential credential) {
+    CredentialLimits limits = context.limits().credential();
+    int weight = limits.computeWeight(credential.firms().getFirmCount(), context.cluster().firmCount());
+    long nowNs = context.loop().getTimeNs();
+    requestCounts = new int[context.cluster().getShardCount()];
+    requestWindow = weight * limits.requestWindow();
+    queryWindow = weight * limits.queryWindow();
+    workLimiter = new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs);
+    logonLimiter = new RateLimiter((long) weight * limits.logonsPerSecond(), LOGON_BURST_NS, nowNs);
   }
+
+  int getRequestWindow() { return requestWindow; }
+
+  RateLimiter getWorkLimiter() { return workLimiter; }
+
+  RateLimiter getLogonLimiter() { return logonLimiter; }
+
+  boolean canForwardQuery() { return forwardedQueryCount < queryWindow; }
+
+  void addForwardedQueryCount(int change) { forwardedQueryCount += change; }
 
   int getSessionCount() {
     return sessionCount;

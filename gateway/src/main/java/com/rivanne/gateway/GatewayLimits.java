@@ -14,6 +14,7 @@ package com.rivanne.gateway;
  * @param maxSessionOutputBytes unsent bytes beyond which a session's reports and nets wait
  * @param maxOutputBytes unsent bytes of all sessions, beyond which the largest holders are closed
  * @param pageBytes the size of one read of past reports or of nets
+ * @param credential the windows and rates of each credential
  */
 public record GatewayLimits(
     int maxSessions,
@@ -24,12 +25,12 @@ public record GatewayLimits(
     int maxShardQueries,
     int maxSessionOutputBytes,
     int maxOutputBytes,
-    int pageBytes) {
+    int pageBytes, CredentialLimits credential) {
   public static final GatewayLimits DEFAULT =
       new GatewayLimits(
-          32_768, 4_096, 524_288, 131_072, 16_384, 8_192, 4 << 20, 256 << 20, 64 << 10);
+          32_768, 4_096, 524_288, 131_072, 16_384, 8_192, 4 << 20, 256 << 20, 64 << 10, CredentialLimits.DEFAULT);
 
   /** Limits that a simulated workload reaches. */
   public static final GatewayLimits SMALL =
-      new GatewayLimits(64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512);
+      new GatewayLimits(64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512, CredentialLimits.SMALL);
 }

@@ -71,7 +71,9 @@ final class LedgerPoller {
         response -> callback.accept((NetsPage) response));
   }
 
-  void onTick() {
+  void cancelRequest() { pending = null; }
+
+ void onTick() {
     if (pending != null && ++waitingTicks >= RESPONSE_TIMEOUT_TICKS) {
       selectNextReplica();
     }

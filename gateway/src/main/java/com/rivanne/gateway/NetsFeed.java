@@ -1,5 +1,6 @@
 package com.rivanne.gateway;
 
+import java.util.Comparator;
 import com.rivanne.cluster.ledger.EpochSlice;
 import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
@@ -32,6 +33,7 @@ final class NetsFeed {
   private final LedgerPoller headPoller;
   private final LedgerPoller catchUpPoller;
   private final DeferredTask catchUpTask;
+  private final PageScheduler<NetsCursor> pageScheduler = new PageScheduler<>(cursor -> cursor.getSubscription().getSession(), cursor -> cursor.getPosition().epoch(), Comparator.comparing(NetsCursor::getPosition), MAX_SHARED_PAGE_EPOCHS);
   private final SubscriberIndex<NetsCursor> cursorsByFirm;
   // The one that has waited longest for a catch-up page comes first.
   private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();
@@ -94,6 +96,9 @@ final class NetsFeed {
     unresolved.forEach(this::addSubscription);
     unresolved.clear();
     pollHead(start);
+    // A poll started without a head may be for a cursor in the future, and would never end.
+    catchUpPoller.cancelRequest();
+    requestCatchUpPage();
   }
 
   private void pollHead(NetsPosition from) {
@@ -125,17 +130,7 @@ final class NetsFeed {
   }
 
   private List<NetsCursor> selectCatchUpMembers() {
-    List<NetsCursor> members = new ArrayList<>();
-    for (NetsCursor cursor : cursors.values()) {
-      NetsCursor first = members.isEmpty() ? cursor : members.getFirst();
-      if (isBehindHead(cursor)
-          && Math.abs(cursor.getPosition().epoch() - first.getPosition().epoch())
-              <= MAX_SHARED_PAGE_EPOCHS
-          && !cursor.getSubscription().getSession().checkCongestion()) {
-        members.add(cursor);
-      }
-    }
-    return members;
+    return pageScheduler.selectMembers(cursors.values().stream().filter(this::isBehindHead));
   }
 
   private boolean isBehindHead(NetsCursor cursor) {

@@ -1,5 +1,7 @@
 package com.rivanne.gateway;
 
+import java.util.ArrayDeque;
+import com.rivanne.transport.DeferredTask;
 import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.protocol.OrderIds;
@@ -18,16 +20,19 @@ import java.util.stream.IntStream;
 
 /**
  * Sends each query to the leaders of the shards that could hold the order, and merges their
- * answers. A query fails unless all of them answer. Loop-owned.
+ * answers. A query fails unless all of them answer. A credential's queries beyond its window wait here, where they delay no other client. Loop-owned.
  */
 final class QueryRouter {
   private static final int TIMEOUT_TICKS = 50;
   private static final int NOT_SENT = 0;
+ private static final int WORK_UNITS_PER_SHARD = 4;
 
   private final ReferenceData referenceData;
   private final int maxShardQueries;
   private final List<ShardLeader> leaders;
   private final Map<Long, PendingQuery> pendingQueries = new LinkedHashMap<>();
+  private final Map<CredentialUsage, ArrayDeque<PendingQuery>> backlogs = new LinkedHashMap<>();
+  private final DeferredTask drainTask;
   private long lastQueryId;
   private int shardQueryCount;
 
@@ -35,6 +40,7 @@ final class QueryRouter {
     referenceData = context.referenceData();
     maxShardQueries = context.limits().maxShardQueries();
     this.leaders = leaders;
+ drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
   }
 
   /** Starts {@code query} and returns {@link Reason#NONE}, or returns why it is refused. */
@@ -51,7 +57,9 @@ final class QueryRouter {
     pendingQueries.put(lastQueryId, pending);
     shardQueryCount += pending.shardCount;
     session.getUsage().addShardQueryCount(pending.shardCount);
-    pending.sendRequests();
+    session.chargeWork(WORK_UNITS_PER_SHARD * pending.shardCount);
+    backlogs.computeIfAbsent(session.getUsage(), _ -> new ArrayDeque<>()).addLast(pending);
+    drainTask.requestRun();
     return Reason.NONE;
   }
 
@@ -66,10 +74,16 @@ final class QueryRouter {
     for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
       if (++pending.ageTicks >= TIMEOUT_TICKS) {
         pending.finishQuery(Reason.TIMEOUT);
-      } else {
-        pending.sendRequests();
+      } else if (pending.forwarded) { pending.sendRequests();
       }
     }
+  }
+
+  private void drainBacklogs() {
+    backlogs.forEach((usage, backlog) -> {
+      while (!backlog.isEmpty() && usage.canForwardQuery()) { backlog.removeFirst().forwardUnlessExpired(); }
+    });
+    backlogs.values().removeIf(ArrayDeque::isEmpty);
   }
 
   private IntStream selectShards(Query query) {
@@ -91,6 +105,7 @@ final class QueryRouter {
     private final Map<Integer, Integer> askedGenerations = new TreeMap<>();
     private final List<QueryResult.Match> matches = new ArrayList<>();
     private int ageTicks;
+ private boolean forwarded;
 
     PendingQuery(Session session, Query original, long queryId) {
       this.session = session;
@@ -104,6 +119,14 @@ final class QueryRouter {
               original.clientOrderId());
       selectShards(query).forEach(shard -> askedGenerations.put(shard, NOT_SENT));
       shardCount = askedGenerations.size();
+    }
+
+    void forwardUnlessExpired() {
+      if (ageTicks < TIMEOUT_TICKS) {
+        forwarded = true;
+        session.getUsage().addForwardedQueryCount(1);
+        sendRequests();
+      }
     }
 
     void sendRequests() {
@@ -138,6 +161,7 @@ final class QueryRouter {
       pendingQueries.remove(query.queryId());
       shardQueryCount -= shardCount;
       session.getUsage().addShardQueryCount(-shardCount);
+ if (forwarded) { session.getUsage().addForwardedQueryCount(-1); drainTask.requestRun(); }
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
       session.sendQueryResult(
           new QueryResult(clientQueryId, reason, reason == Reason.NONE ? matches : List.of()));

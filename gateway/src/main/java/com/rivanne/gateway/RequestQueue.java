@@ -1,5 +1,7 @@
 package com.rivanne.gateway;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
@@ -14,9 +16,13 @@ import java.util.ArrayDeque;
  * The bounded queue of one shard's unanswered requests. The requests of a loop iteration leave as
  * one batch, and a new leader gets all unanswered batches again in their original order.
  * Loop-owned.
+ *
+ * <p>A shard serves requests in arrival order, so whatever is forwarded delays every other client.
+ * A credential's requests beyond its window therefore wait here, in a backlog of their own.
  */
 final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
+ private static final long NO_TICK = -1;
 
   // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
   private static final int MAX_IN_FLIGHT_BATCHES = 512;
@@ -34,6 +40,8 @@ final class RequestQueue {
   // timed out stays until the leader answers or changes, since it still takes memory there.
   private final ArrayDeque<PendingBatch> inFlightBatches = new ArrayDeque<>();
   private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
+  // Holds no empty backlog, so it is empty unless a credential has filled its window.
+  private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
   private long lastBatchNumber;
   private int inFlightRequestCount;
   private int requestCount;
@@ -57,11 +65,11 @@ final class RequestQueue {
     if (!hasQueueSpace(session)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
-    PendingBatch batch = unsentBatches.peekLast();
+    ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());
+PendingBatch batch = batches.peekLast();
     if (batch == null || !batch.canAppend(tick)) {
       batch = pool.acquireBatch(shard, tick);
-      unsentBatches.addLast(batch);
-      sendTask.requestRun();
+      batches.addLast(batch); sendTask.requestRun();
     }
     batch.appendRequest(session, request);
     requestCount++;
@@ -84,7 +92,7 @@ final class RequestQueue {
     }
     inFlightRequestCount -= batch.getRequestCount();
     releaseBatch(inFlightBatches.removeFirst());
-    if (!unsentBatches.isEmpty()) {
+    if (!unsentBatches.isEmpty() || !backlogs.isEmpty()) {
       sendTask.requestRun();
     }
   }
@@ -112,19 +120,40 @@ final class RequestQueue {
     tick++;
     long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
     for (PendingBatch batch : inFlightBatches) {
-      if (batch.getCreationTick() > expiredTick) {
-        break;
-      }
-      batch.answerRemainingRequests(Reason.TIMEOUT);
+      if (batch.getCreationTick() <= expiredTick) { batch.answerRemainingRequests(Reason.TIMEOUT); }
     }
     Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
-    while (!unsentBatches.isEmpty() && unsentBatches.getFirst().getCreationTick() <= expiredTick) {
+    drainBacklogs(expiredTick);
+    // A batch from a backlog can be older than those before it.
+    for (int remaining = unsentBatches.size(); remaining > 0; remaining--) {
       PendingBatch batch = unsentBatches.removeFirst();
-      batch.answerRemainingRequests(refusal);
-      releaseBatch(batch);
+      if (batch.getCreationTick() <= expiredTick) {
+        batch.answerRemainingRequests(refusal);
+        releaseBatch(batch);
+      } else {
+        unsentBatches.addLast(batch);
+      }
     }
-    // The leader's link may have become responsive again.
+// The leader's link may have become responsive again.
     sendBatches();
+  }
+
+  /** Returns the batches to which the next request of a credential must be appended. */
+  private ArrayDeque<PendingBatch> selectBatches(CredentialUsage usage) {
+    RequestBacklog backlog = backlogs.isEmpty() ? null : backlogs.get(usage);
+    if (backlog == null) {
+      if (usage.getRequestCount(shard) < usage.getRequestWindow()) { return unsentBatches; }
+      backlog = new RequestBacklog(usage, shard);
+      backlogs.put(usage, backlog);
+    }
+    return backlog.reserveRequest();
+  }
+
+  private void drainBacklogs(long expiredTick) {
+    if (!backlogs.isEmpty()) {
+      backlogs.values().forEach(backlog -> backlog.moveBatches(unsentBatches, expiredTick));
+      backlogs.values().removeIf(RequestBacklog::isEmpty);
+    }
   }
 
   private boolean hasQueueSpace(Session session) {
@@ -139,7 +168,7 @@ final class RequestQueue {
     return leader.isLatestLink(source) && reply.getTerm() == leader.getTerm();
   }
 
-  private void sendBatches() {
+  private void sendBatches() { drainBacklogs(NO_TICK);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();

@@ -1,5 +1,7 @@
 package com.rivanne.gateway;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
@@ -16,14 +18,17 @@ import java.util.concurrent.TimeUnit;
 /** One client connection: its identity, its share of the limits and its output. Loop-owned. */
 final class Session {
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+ private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int[] NO_COUNTS = {};
+ // Longer than any request or query of this protocol version.
+ private static final int FRAME_BYTES_PER_WORK_UNIT = 256;
 
   private final EventLoop loop;
   private final MessageEncoder encoder;
   private final Connection connection;
   private final int maxOutputBytes;
   private boolean loggedOn;
-  private CredentialUsage usage = new CredentialUsage(0);
+  private @Nullable CredentialUsage usage;
   private FirmSet permittedFirms = FirmSet.EMPTY;
   private long streamId;
   private int[] requestCounts = NO_COUNTS;
@@ -32,6 +37,10 @@ final class Session {
   private long highestReportEpoch;
   private Runnable drainListener = () -> {};
   private boolean congested;
+ // Reading pauses while either flag is set.
+ private boolean outputFull;
+ private boolean throttled;
+ private long throttleEndNs;
   private boolean closed;
 
   Session(LoopContext context, Connection connection) {
@@ -59,7 +68,7 @@ final class Session {
   }
 
   CredentialUsage getUsage() {
-    return usage;
+    return Objects.requireNonNull(usage, "session has not logged on");
   }
 
   FirmSet getPermittedFirms() {
@@ -76,21 +85,25 @@ final class Session {
 
   void addRequestCount(int shard, int change) {
     requestCounts[shard] += change;
-    usage.addRequestCount(shard, change);
+    getUsage().addRequestCount(shard, change);
   }
 
   /**
    * Accounts for a received frame. Answers cannot be deferred as reports can, so reading stops
    * while the client leaves too many of them unread.
    */
-  void recordFrame() {
-    if (loggedOn) {
-      silentSweepCount = 0;
+  void recordFrame(int frameBytes) { if (loggedOn) { silentSweepCount = 0;
+ if (frameBytes >= FRAME_BYTES_PER_WORK_UNIT) { chargeWork(frameBytes / FRAME_BYTES_PER_WORK_UNIT); }
     }
     if (connection.getQueuedBytes() > 2L * maxOutputBytes) {
-      connection.setReadingEnabled(false);
-      enterCongestion();
-    }
+      outputFull = true; updateReading(); enterCongestion(); } }
+
+  /** Counts work against the credential's rate, and pauses reading until the rate covers it. */
+  void chargeWork(int unitCount) {
+    long nowNs = loop.getTimeNs();
+    long delayNs = getUsage().getWorkLimiter().acquireUnits(unitCount, nowNs);
+    throttleEndNs = nowNs + delayNs;
+    if (delayNs > 0 && !throttled) { pollThrottle(); }
   }
 
   /** Counts a sweep, and returns their number since the last frame or, before logon, the start. */
@@ -176,6 +189,15 @@ final class Session {
     return closed;
   }
 
+  private void pollThrottle() {
+    long remainingNs = throttleEndNs - loop.getTimeNs();
+    throttled = remainingNs > 0 && !closed;
+    updateReading();
+    if (throttled) { loop.schedule(Math.max(remainingNs, MIN_THROTTLE_NS), this::pollThrottle); }
+  }
+
+  private void updateReading() { connection.setReadingEnabled(!outputFull && !throttled); }
+
   private void enterCongestion() {
     if (!congested) {
       congested = true;
@@ -188,7 +210,7 @@ final class Session {
       return;
     }
     if (connection.getQueuedBytes() <= 3L * maxOutputBytes / 2) {
-      connection.setReadingEnabled(true);
+      outputFull = false; updateReading();
     }
     if (connection.getQueuedBytes() > maxOutputBytes / 4) {
       loop.schedule(DRAIN_POLL_NS, this::pollOutput);

@@ -30,6 +30,7 @@ final class SessionProtocol {
   private static final int TRADING_DAY = 0;
   private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FILL_EPOCH_POLLS = 150;
+  private static final int MAX_HEARTBEATS_BEFORE_LOGON = 32;
 
   private final LoopContext context;
   private final SessionRegistry registry;
@@ -54,6 +55,7 @@ final class SessionProtocol {
   private final class SessionHandler implements ConnectionHandler {
     private final Session session;
     private boolean logonReceived;
+ private int earlyHeartbeatCount;
     private @Nullable Subscription subscription;
 
     SessionHandler(Session session) {
@@ -62,7 +64,7 @@ final class SessionProtocol {
 
     @Override
     public void onFrame(Connection connection, ByteReader frame) {
-      session.recordFrame();
+      session.recordFrame(frame.getRemaining());
       try {
         dispatchMessage(decoder.wrap(frame));
       } catch (MalformedDataException e) {
@@ -84,7 +86,7 @@ final class SessionProtocol {
       if (session.isLoggedOn()) {
         switch (type) {
           case REQUEST -> handleRequest();
-          case HEARTBEAT -> session.sendHeartbeat();
+          case HEARTBEAT -> { session.chargeWork(1); session.sendHeartbeat(); }
           case SUBSCRIBE -> handleSubscribe(decoder.readSubscribe());
           case QUERY -> handleQuery(decoder.readQuery());
           default -> throw new MalformedDataException("unexpected " + type + " after logon");
@@ -94,6 +96,8 @@ final class SessionProtocol {
         handleLogon(decoder.readLogon());
       } else if (type != MessageType.HEARTBEAT) {
         throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
+      } else if (++earlyHeartbeatCount > MAX_HEARTBEATS_BEFORE_LOGON) {
+        throw new MalformedDataException("more than " + MAX_HEARTBEATS_BEFORE_LOGON + " heartbeats before LOGON_ACCEPTED");
       }
     }
 
@@ -133,10 +137,6 @@ final class SessionProtocol {
             usage,
             logon,
             new LogonAccepted(TRADING_DAY, credential.firms(), context.referenceData()));
-      } else {
-        session.closeWithError(
-            SessionError.Code.UNAVAILABLE,
-            "credential '" + credential.name() + "' has too many sessions on this gateway");
       }
     }
 
@@ -145,7 +145,7 @@ final class SessionProtocol {
       long sequence = decoder.readRequest(request);
       ReferenceData referenceData = context.referenceData();
       if (!referenceData.hasInstrument(request.getInstrumentId())) {
-        session.sendResult(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT, OrderIds.NONE);
+        refuseRequest(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT);
         return;
       }
       int shard = referenceData.getShard(request.getInstrumentId());
@@ -156,11 +156,17 @@ final class SessionProtocol {
         refusal = router.getRequestQueue(shard).offerRequest(session, requestRecord);
       }
       if (refusal != Reason.NONE) {
-        session.sendResult(shard, sequence, refusal, OrderIds.NONE);
+        refuseRequest(shard, sequence, refusal);
       }
     }
 
+    private void refuseRequest(int shard, long sequence, Reason reason) {
+      session.chargeWork(1);
+      session.sendResult(shard, sequence, reason, OrderIds.NONE);
+    }
+
     private void handleQuery(Query query) {
+      session.chargeWork(1);
       boolean anyFirm = query.firm() == Query.ANY_FIRM && query.orderId() != OrderIds.NONE;
       Reason refusal = anyFirm ? Reason.NONE : authorizeFirm(query.firm());
       if (refusal == Reason.NONE) {

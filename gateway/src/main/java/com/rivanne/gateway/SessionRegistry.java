@@ -20,14 +20,14 @@ final class SessionRegistry {
   private static final int IDLE_TIMEOUT_SECONDS = 15;
 
   private final GatewayLimits limits;
-  private final int shardCount;
+  private final LoopContext context;
   private final SequencedSet<Session> pendingLogons = new LinkedHashSet<>();
   private final SequencedSet<Session> sessions = new LinkedHashSet<>();
   private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
 
   SessionRegistry(LoopContext context) {
     limits = context.limits();
-    shardCount = context.cluster().getShardCount();
+    this.context = context;
   }
 
   void addConnection(Session session) {
@@ -41,12 +41,17 @@ final class SessionRegistry {
     pendingLogons.add(session);
   }
 
-  /** Counts {@code session} as logged on, or returns null if {@code credential} has too many. */
+  /** Counts {@code session} as logged on, or closes it and returns null if {@code credential} is at a limit. */
   @Nullable CredentialUsage tryAdmitSession(Session session, Credential credential) {
     CredentialUsage usage =
         usageByTokenHash.computeIfAbsent(
-            credential.tokenSha256(), _ -> new CredentialUsage(shardCount));
+            credential.tokenSha256(), _ -> new CredentialUsage(context, credential));
     if (!FairShare.canAcquire(usage.getSessionCount(), sessions.size(), limits.maxSessions())) {
+      refuseLogon(session, credential, "has too many sessions on this gateway");
+      return null;
+    }
+    if (!usage.getLogonLimiter().tryAcquireUnit(context.loop().getTimeNs())) {
+      refuseLogon(session, credential, "exceeds its logon rate on this gateway");
       return null;
     }
     usage.addSessionCount(1);
@@ -80,6 +85,10 @@ final class SessionRegistry {
     if (outputBytes > limits.maxOutputBytes()) {
       closeSlowestReaders(outputBytes - limits.maxOutputBytes());
     }
+  }
+
+  private static void refuseLogon(Session session, Credential credential, String cause) {
+    session.closeWithError(SessionError.Code.UNAVAILABLE, "credential '" + credential.name() + "' " + cause);
   }
 
   private void closeSlowestReaders(long excessBytes) {

@@ -1,5 +1,7 @@
 package com.rivanne.gateway;
 
+import java.util.Comparator;
+import java.util.function.ToLongFunction;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ReportSelection;
@@ -36,6 +38,7 @@ final class ShardFeed {
   private final ShardLeader leader;
   private final ReportSubscribers subscribers;
   private final DeferredTask pageTask;
+ private final PageScheduler<Subscription> pageScheduler;
   // In order of filter version.
   private final SequencedSet<Subscription> joining = new LinkedHashSet<>();
   // The one that has waited longest for a page comes first.
@@ -54,6 +57,8 @@ final class ShardFeed {
     this.leader = leader;
     this.subscribers = subscribers;
     pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
+    ToLongFunction<Subscription> cursorGetter = subscription -> subscription.getCursor(shard);
+    pageScheduler = new PageScheduler<>(Subscription::getSession, cursorGetter, Comparator.comparingLong(cursorGetter), MAX_SHARED_PAGE_DISTANCE);
   }
 
   /** Returns the report sequence through which the feed has been delivered. */
@@ -244,7 +249,7 @@ final class ShardFeed {
     if (connection == null || !pageMembers.isEmpty()) {
       return;
     }
-    selectPageMembers();
+    pageMembers.addAll(pageScheduler.selectMembers(lagging.stream()));
     if (pageMembers.isEmpty()) {
       return;
     }
@@ -263,13 +268,4 @@ final class ShardFeed {
         .send(connection);
   }
 
-  private void selectPageMembers() {
-    for (Subscription subscription : lagging) {
-      Subscription first = pageMembers.isEmpty() ? subscription : pageMembers.getFirst();
-      long distance = Math.abs(subscription.getCursor(shard) - first.getCursor(shard));
-      if (distance <= MAX_SHARED_PAGE_DISTANCE && !subscription.getSession().checkCongestion()) {
-        pageMembers.add(subscription);
-      }
-    }
-  }
 }

@@ -27,13 +27,16 @@ final class GatewayFixture {
   static final FirmSet ALL_FIRMS = FirmSet.ofRange(1, FIRM_COUNT);
 
   final Simulator simulator;
-  final SimulatedHost gatewayHost;
+  
   final List<FakeShard> shards = List.of(new FakeShard(0), new FakeShard(1));
   final List<FakeMatchingNode> matchingNodes = new ArrayList<>();
   final List<FakeLedgerNode> ledgerNodes = new ArrayList<>();
-  long settledEpoch;
+  SimulatedHost gatewayHost;
+ long settledEpoch;
 
   private final EventLoop clientLoop;
+ private final ClusterConfig cluster;
+ private final List<Credential> credentials = new ArrayList<>( );
   private long lastStreamId;
 
   GatewayFixture() {
@@ -57,7 +60,7 @@ final class GatewayFixture {
       }
     }
     nodes.add(new NodeConfig(GATEWAY_ID, "gateway", Role.GATEWAY, loopCount));
-    ClusterConfig cluster =
+    cluster =
         new ClusterConfig(
             new UUID(0, seed),
             nodes,
@@ -65,18 +68,19 @@ final class GatewayFixture {
             List.of(new InstrumentConfig(0, "A", 100, 0), new InstrumentConfig(1, "B", 100, 1)),
             FIRM_COUNT,
             500);
-    List<Credential> credentials = new ArrayList<>();
     credentials.add(Credential.forToken("bureau", "bureau", ALL_FIRMS));
     for (int firm = 1; firm <= FIRM_COUNT; firm++) {
       credentials.add(Credential.forToken("firm-" + firm, "firm-" + firm, FirmSet.of(firm)));
     }
-    gatewayHost = simulator.startNode(GATEWAY_ID, loopCount);
-    Gateway.start(gatewayHost, cluster, credentials, limits);
+    startGateway(limits);
     clientLoop = simulator.startClient(1).getEventLoop(0);
     runForMs(50);
   }
 
-  TestClient connectClient() {
+  void startGateway(GatewayLimits limits) {
+ gatewayHost = simulator.startNode(GATEWAY_ID, cluster.getNode(GATEWAY_ID).eventLoopCount()); Gateway.start(gatewayHost, cluster, credentials, limits); }
+
+ TestClient connectClient() {
     return new TestClient(clientLoop, simulator.getClientPort(GATEWAY_ID));
   }
 

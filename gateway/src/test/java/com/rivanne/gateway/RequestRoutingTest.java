@@ -199,7 +199,7 @@ class RequestRoutingTest {
     large.matchingNodes.get(0).stopLeading(0);
     List<TestClient> clients = new ArrayList<>();
     for (int firm = 1; firm <= 3; firm++) {
-      clients.add(large.logOn("firm-" + firm));
+      clients.add(large.logOn("bureau"));
       clients.getLast().sendOrders(firm, 0, firm * 100_000L + 1, firm * 100_000L + 12_000);
     }
     large.runForMs(100);

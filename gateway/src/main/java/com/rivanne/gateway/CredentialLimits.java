@@ -1,0 +1,24 @@
+package com.rivanne.gateway;
+
+/**
+ * What a credential of weight 1 may use on one event loop. Each limit is multiplied by the weight,
+ * which follows from the configuration alone, so it also protects the clients of other gateways.
+ *
+ * @param maxWeight the weight of a credential for all firms; others get their proportion, rounded up
+ * @param requestWindow requests forwarded to one shard and unanswered, beyond which requests wait
+ * @param queryWindow queries forwarded and unanswered, beyond which queries wait
+ * @param workUnitsPerSecond the rate of work that no window bounds, beyond which reading pauses;
+ *     answering a heartbeat or refusing a request is one unit
+ * @param logonsPerSecond the rate beyond which logons are refused
+ */
+public record CredentialLimits(
+    int maxWeight, int requestWindow, int queryWindow, int workUnitsPerSecond, int logonsPerSecond) {
+  public static final CredentialLimits DEFAULT = new CredentialLimits(128, 256, 16, 100_000, 50);
+
+  /** Windows that a simulated workload fills. */
+  public static final CredentialLimits SMALL = new CredentialLimits(2, 8, 2, 100_000, 50);
+
+  int computeWeight(int permittedFirmCount, int firmCount) {
+    return Math.clamp(Math.ceilDiv((long) maxWeight * permittedFirmCount, firmCount), 1, maxWeight);
+  }
+}

@@ -1,0 +1,159 @@
+package com.rivanne.gateway;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Firm 2 floods and firm 1 is quiet. Simulated work takes no time, so the tests count work. */
+class FloodIsolationTest {
+  private static final CredentialLimits LIMITS = CredentialLimits.DEFAULT;
+  private static final int WEIGHT = LIMITS.computeWeight(1, GatewayFixture.FIRM_COUNT);
+  private static final int MAX_FORWARDED_COUNT = WEIGHT * LIMITS.requestWindow() + RequestBatch.MAX_REQUEST_COUNT;
+
+  private final GatewayFixture fixture = new GatewayFixture(1, 1, GatewayLimits.DEFAULT);
+  private final FakeShard shard = fixture.shards.get(0);
+  private final FakeMatchingNode leader = fixture.matchingNodes.get(0);
+  private final TestClient quiet = fixture.logOn("firm-1");
+  private final TestClient flooder = fixture.logOn("firm-2");
+
+  @Test
+  void shouldForwardQuietRequestAheadOfBacklogOfManySessions() {
+    List<TestClient> flooders = List.of(flooder, fixture.logOn("firm-2"), fixture.logOn("firm-2"));
+    leader.host.pause();
+    for (int index = 0; index < flooders.size(); index++) {
+      flooders.get(index).sendOrders(2, 0, index * 5_000L + 1, index * 5_000L + 5_000);
+      fixture.runForMs(10);
+    }
+    quiet.sendOrder(1, 0, 20_000);
+    fixture.runForMs(10);
+    leader.host.resume();
+    fixture.runForMs(100);
+
+    List<Long> sequences = shard.appliedRequests.stream().map(RequestRecord::getSequence).toList();
+    assertThat(sequences.indexOf(20_000L)).isBetween(0, MAX_FORWARDED_COUNT);
+    assertThat(sequences.stream().filter(sequence -> sequence != 20_000)).hasSize(15_000).isSorted();
+  }
+
+  @Test
+  void shouldNotHoldBackCredentialForAllFirms() {
+    leader.droppingResults = true;
+    fixture.logOn("bureau").sendOrders(3, 0, 1, 16_000);
+    fixture.runForMs(10);
+    assertThat(shard.appliedRequests).hasSize(16_000);
+  }
+
+  @Test
+  void shouldAnswerBusyForExpiredBacklog() {
+    leader.droppingResults = true;
+    flooder.sendOrders(2, 0, 1, 10_000);
+    fixture.runForMs(5_200);
+
+    assertThat(flooder.results).hasSize(10_000);
+    assertThat(shard.appliedRequests).hasSizeLessThan(MAX_FORWARDED_COUNT);
+    for (TestClient.Result result : flooder.results) {
+      boolean applied = result.sequence() <= shard.appliedRequests.size();
+      assertThat(result.reason()).isEqualTo(applied ? Reason.TIMEOUT : Reason.GATEWAY_QUEUE_FULL);
+    }
+  }
+
+  @Test
+  void shouldForwardQuietQueryAheadOfBacklog() {
+    leader.host.pause();
+    for (int id = 1; id <= 2_000; id++) {
+      flooder.sendQuery(2, 0, OrderIds.NONE, ClientOrderId.of(id));
+    }
+    fixture.runForMs(10);
+    quiet.sendQuery(1, 0, OrderIds.NONE, ClientOrderId.of(1));
+    fixture.runForMs(10);
+    leader.host.resume();
+    fixture.runForMs(100);
+
+    assertThat(leader.queryFirms.indexOf(1)).isEqualTo(WEIGHT * LIMITS.queryWindow());
+    assertThat(flooder.queryResults).hasSize(2_000).allMatch(result -> result.reason() == Reason.NONE);
+  }
+
+  @Test
+  void shouldPaceRefusalsAndHeartbeatsOfOneCredential() {
+    GatewayFixture small = new GatewayFixture();
+    TestClient refused = small.logOn("firm-2");
+    TestClient heartbeating = small.logOn("firm-2");
+    small.simulator.getNetwork().setSocketBufferBytes(8 << 20);
+    refused.sendOrders(3, 0, 1, 30_000);
+    IntStream.range(0, 30_000).forEach(_ -> heartbeating.sendHeartbeat());
+    small.runForMs(100);
+    // The burst and 100 ms of the rate.
+    assertThat(refused.results.size() + heartbeating.heartbeatCount).isBetween(29_000, 31_000);
+
+    TestClient other = small.logOn("firm-1");
+    other.sendHeartbeat();
+    small.runForMs(1);
+    assertThat(other.heartbeatCount).isOne();
+    small.runUntil(() -> refused.results.size() + heartbeating.heartbeatCount == 60_000);
+  }
+
+  @Test
+  void shouldLimitLogonRateOfOneCredential() {
+    GatewayFixture small = new GatewayFixture();
+    TestClient last = small.logOn("firm-2");
+    for (int count = 0; count < 300 && last.loggedOn; count++) {
+      last.connection.close();
+      last = small.logOn("firm-2");
+    }
+    assertThat(last.errorMessage).contains("logon rate");
+    assertThat(small.logOn("firm-1").loggedOn).isTrue();
+    small.runForMs(20);
+    assertThat(small.logOn("firm-2").loggedOn).isTrue();
+  }
+
+  @Test
+  void shouldCloseConnectionThatFloodsBeforeLogon() {
+    TestClient anonymous = fixture.connectClient();
+    IntStream.range(0, 100).forEach(_ -> anonymous.sendHeartbeat());
+    fixture.runForMs(10);
+    assertThat(anonymous.errorMessage).contains("more than 32 heartbeats");
+  }
+
+  @Test
+  void shouldAdvanceLaggingCursorWhileAnotherCredentialKeepsSubscribingFromOlderOnes() {
+    GatewayFixture small = new GatewayFixture();
+    for (int index = 0; index < 5_100; index++) {
+      small.publishReport(0, index < 5_000 ? 2 : 1, ReportKind.FILL);
+    }
+    small.runForMs(10);
+    TestClient reader = small.logOn("firm-1");
+    int topicMask = ReportTopic.FILLS.getMask();
+    for (int count = 0; count < 25; count++) {
+      small.logOn("firm-2").sendSubscribe(FirmSet.of(2), topicMask, 0, 0, 0);
+      if (count == 5) {
+        reader.sendSubscribe(FirmSet.of(1), topicMask, 0, 5_000, 0);
+      }
+    }
+    assertThat(reader.reports).hasSize(100);
+  }
+
+  @Test
+  void shouldServePastNetsAfterFutureCursorArrivedBeforeLedgerAnswered() {
+    fixture.runEpochs(3);
+    fixture.gatewayHost.kill();
+    fixture.ledgerNodes.forEach(node -> node.host.pause());
+    fixture.startGateway(GatewayLimits.DEFAULT);
+    fixture.runForMs(50);
+    fixture.logOn("firm-2").sendSubscribe(FirmSet.of(2), ReportTopic.NETS.getMask(), 1_000_000, 0, 0);
+    fixture.runForMs(10);
+    fixture.ledgerNodes.forEach(node -> node.host.resume());
+    fixture.runEpochs(3);
+
+    TestClient reader = fixture.logOn("firm-1");
+    reader.sendSubscribe(FirmSet.of(1), ReportTopic.NETS.getMask(), 0, 0, 0);
+    fixture.runEpochs(3);
+    assertThat(reader.settledEpoch).isEqualTo(fixture.settledEpoch);
+  }
+}
