@@ -28,6 +28,7 @@
     <module>verification</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>fuzz-tests</module>
   </modules>
 
   <properties>

@@ -4,6 +4,7 @@ import com.rivanne.transport.Endpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -51,6 +52,8 @@ public record ClientCredential(
               .toList(),
           parseCertificate(getProperty(properties, "ca_certificate")),
           getProperty(properties, "token"));
+    } catch (CharacterCodingException e) {
+      throw new IOException("invalid credential file " + file + ": it is not UTF-8 text", e);
     } catch (IllegalArgumentException | CertificateException e) {
       throw new IOException("invalid credential file " + file + ": " + e.getMessage(), e);
     }

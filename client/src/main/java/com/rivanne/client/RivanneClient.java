@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // The actions attached to futures here cannot fail.
 public final class RivanneClient implements AutoCloseable {
   /** The most calls that may wait for the client's thread. */
- static final int MAX_QUEUED_CALLS = 1 << 18;
+  static final int MAX_QUEUED_CALLS = 1 << 18;
 
- private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
-private final EventLoop loop;
+  private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
+  private final EventLoop loop;
   private final FutureAdapter adapter;
   // Failed at termination, because a stopped loop discards the tasks that would complete them.
   private final Map<Long, CompletableFuture<?>> incompleteFutures = new ConcurrentHashMap<>();
@@ -84,7 +84,8 @@ private final EventLoop loop;
 
   /**
    * Sends {@code request}. One thread's requests for one instrument apply in call order. Refusals
-   * and timeouts are results; the future fails only if the client has terminated, or if 262,144 calls are waiting for its thread.
+   * and timeouts are results; the future fails only if the client has terminated, or if 262,144
+   * calls are waiting for its thread.
    */
   public CompletableFuture<Result> submitRequest(Request request) {
     return runOnLoop(future -> adapter.submitRequest(request, future));
@@ -140,10 +141,16 @@ private final EventLoop loop;
       return future;
     }
     if (!queuePermits.tryAcquire()) {
-      future.completeExceptionally(new ClientException(MAX_QUEUED_CALLS + " calls are waiting for the client's thread; this one was not sent"));
+      future.completeExceptionally(
+          new ClientException(
+              MAX_QUEUED_CALLS
+                  + " calls are waiting for the client's thread; this one was not sent"));
       return future;
     }
-    loop.execute( () -> { queuePermits.release(); try {
+    loop.execute(
+        () -> {
+          queuePermits.release();
+          try {
             operation.accept(future);
           } catch (RuntimeException e) {
             future.completeExceptionally(e);

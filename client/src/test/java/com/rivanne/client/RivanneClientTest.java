@@ -1,6 +1,5 @@
 package com.rivanne.client;
 
-import java.util.stream.Stream;
 import static com.rivanne.client.ClientFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RivanneClientTest {
@@ -23,9 +23,13 @@ class RivanneClientTest {
     ClientFixture blocked = new ClientFixture(1);
     RivanneClient caller = blocked.connectClient(ClientOptions.DEFAULT);
     Request request = ClientFixture.createOrder("1", "UNLISTED");
-    var futures = Stream.generate(() -> caller.submitRequest(request)).limit(RivanneClient.MAX_QUEUED_CALLS).toList();
+    var futures =
+        Stream.generate(() -> caller.submitRequest(request))
+            .limit(RivanneClient.MAX_QUEUED_CALLS)
+            .toList();
 
-    assertThatThrownBy(() -> caller.submitRequest(request).getNow(null)).hasMessageContaining("not sent");
+    assertThatThrownBy(() -> caller.submitRequest(request).getNow(null))
+        .hasMessageContaining("not sent");
     blocked.awaitValue(futures.getLast());
     assertThat(blocked.awaitValue(caller.submitRequest(request)).isFinal()).isTrue();
   }

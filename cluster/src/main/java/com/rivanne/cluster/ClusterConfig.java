@@ -20,6 +20,7 @@ public record ClusterConfig(
     int firmCount,
     int electionTimeoutMs) {
   public static final int MAX_SHARD_COUNT = 1024;
+  public static final int MAX_FIRM_COUNT = 1_000_000;
 
   /** The Raft group of the ledger. A shard's group ID is its shard number. */
   public static final int LEDGER_GROUP_ID = MAX_SHARD_COUNT;

@@ -4,7 +4,8 @@ package com.rivanne.gateway;
  * What a credential of weight 1 may use on one event loop. Each limit is multiplied by the weight,
  * which follows from the configuration alone, so it also protects the clients of other gateways.
  *
- * @param maxWeight the weight of a credential for all firms; others get their proportion, rounded up
+ * @param maxWeight the weight of a credential for all firms; others get their proportion, rounded
+ *     up
  * @param requestWindow requests forwarded to one shard and unanswered, beyond which requests wait
  * @param queryWindow queries forwarded and unanswered, beyond which queries wait
  * @param workUnitsPerSecond the rate of work that no window bounds, beyond which reading pauses;
@@ -12,7 +13,11 @@ package com.rivanne.gateway;
  * @param logonsPerSecond the rate beyond which logons are refused
  */
 public record CredentialLimits(
-    int maxWeight, int requestWindow, int queryWindow, int workUnitsPerSecond, int logonsPerSecond) {
+    int maxWeight,
+    int requestWindow,
+    int queryWindow,
+    int workUnitsPerSecond,
+    int logonsPerSecond) {
   public static final CredentialLimits DEFAULT = new CredentialLimits(128, 256, 16, 100_000, 50);
 
   /** Windows that a simulated workload fills. */

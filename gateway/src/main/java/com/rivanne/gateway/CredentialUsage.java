@@ -1,6 +1,7 @@
 package com.rivanne.gateway;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * What all sessions of one credential hold of a loop's shared limits. Shares go by credential so
  * that opening more connections gains a flooding client nothing. Loop-owned.
@@ -20,24 +21,36 @@ final class CredentialUsage {
 
   CredentialUsage(LoopContext context, Credential credential) {
     CredentialLimits limits = context.limits().credential();
-    int weight = limits.computeWeight(credential.firms().getFirmCount(), context.cluster().firmCount());
+    int weight =
+        limits.computeWeight(credential.firms().getFirmCount(), context.cluster().firmCount());
     long nowNs = context.loop().getTimeNs();
     requestCounts = new int[context.cluster().getShardCount()];
     requestWindow = weight * limits.requestWindow();
     queryWindow = weight * limits.queryWindow();
-    workLimiter = new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs);
+    workLimiter =
+        new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs);
     logonLimiter = new RateLimiter((long) weight * limits.logonsPerSecond(), LOGON_BURST_NS, nowNs);
   }
 
-  int getRequestWindow() { return requestWindow; }
+  int getRequestWindow() {
+    return requestWindow;
+  }
 
-  RateLimiter getWorkLimiter() { return workLimiter; }
+  RateLimiter getWorkLimiter() {
+    return workLimiter;
+  }
 
-  RateLimiter getLogonLimiter() { return logonLimiter; }
+  RateLimiter getLogonLimiter() {
+    return logonLimiter;
+  }
 
-  boolean canForwardQuery() { return forwardedQueryCount < queryWindow; }
+  boolean canForwardQuery() {
+    return forwardedQueryCount < queryWindow;
+  }
 
-  void addForwardedQueryCount(int change) { forwardedQueryCount += change; }
+  void addForwardedQueryCount(int change) {
+    forwardedQueryCount += change;
+  }
 
   int getSessionCount() {
     return sessionCount;

@@ -25,10 +25,20 @@ public record GatewayLimits(
     int maxShardQueries,
     int maxSessionOutputBytes,
     int maxOutputBytes,
-    int pageBytes, CredentialLimits credential) {
+    int pageBytes,
+    CredentialLimits credential) {
   public static final GatewayLimits DEFAULT =
       new GatewayLimits(
-          32_768, 4_096, 524_288, 131_072, 16_384, 8_192, 4 << 20, 256 << 20, 64 << 10, CredentialLimits.DEFAULT);
+          32_768,
+          4_096,
+          524_288,
+          131_072,
+          16_384,
+          8_192,
+          4 << 20,
+          256 << 20,
+          64 << 10,
+          CredentialLimits.DEFAULT);
 
   /** Limits that a simulated workload reaches. */
   public static final GatewayLimits SMALL =

@@ -71,9 +71,11 @@ final class LedgerPoller {
         response -> callback.accept((NetsPage) response));
   }
 
-  void cancelRequest() { pending = null; }
+  void cancelRequest() {
+    pending = null;
+  }
 
- void onTick() {
+  void onTick() {
     if (pending != null && ++waitingTicks >= RESPONSE_TIMEOUT_TICKS) {
       selectNextReplica();
     }

@@ -1,6 +1,5 @@
 package com.rivanne.gateway;
 
-import java.util.Comparator;
 import com.rivanne.cluster.ledger.EpochSlice;
 import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
@@ -10,6 +9,7 @@ import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +33,12 @@ final class NetsFeed {
   private final LedgerPoller headPoller;
   private final LedgerPoller catchUpPoller;
   private final DeferredTask catchUpTask;
-  private final PageScheduler<NetsCursor> pageScheduler = new PageScheduler<>(cursor -> cursor.getSubscription().getSession(), cursor -> cursor.getPosition().epoch(), Comparator.comparing(NetsCursor::getPosition), MAX_SHARED_PAGE_EPOCHS);
+  private final PageScheduler<NetsCursor> pageScheduler =
+      new PageScheduler<>(
+          cursor -> cursor.getSubscription().getSession(),
+          cursor -> cursor.getPosition().epoch(),
+          Comparator.comparing(NetsCursor::getPosition),
+          MAX_SHARED_PAGE_EPOCHS);
   private final SubscriberIndex<NetsCursor> cursorsByFirm;
   // The one that has waited longest for a catch-up page comes first.
   private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();

@@ -2,12 +2,13 @@ package com.rivanne.gateway;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
 /**
  * Selects the lagging cursors that share the next page of reports or nets. Credentials take turns,
  * and the page starts at a cursor of the one whose turn it is. So neither the number nor the age of
@@ -26,7 +27,11 @@ final class PageScheduler<T> {
    * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
    * maxDistance}. {@code order} must be consistent with the positions, and may be finer.
    */
-  PageScheduler(Function<T, Session> sessionGetter, ToLongFunction<T> positionGetter, Comparator<T> order, long maxDistance) {
+  PageScheduler(
+      Function<T, Session> sessionGetter,
+      ToLongFunction<T> positionGetter,
+      Comparator<T> order,
+      long maxDistance) {
     this.sessionGetter = sessionGetter;
     this.positionGetter = positionGetter;
     this.order = order;
@@ -35,16 +40,25 @@ final class PageScheduler<T> {
 
   /** Returns the page's members among {@code lagging}, which starts with the longest wait. */
   List<T> selectMembers(Stream<T> lagging) {
-    List<T> ready = lagging.filter(cursor -> !sessionGetter.apply(cursor).checkCongestion()).toList();
+    List<T> ready =
+        lagging.filter(cursor -> !sessionGetter.apply(cursor).checkCongestion()).toList();
     if (ready.isEmpty()) {
       return ready;
     }
-    T first = Collections.min(ready, Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
+    T first =
+        Collections.min(
+            ready,
+            Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
     CredentialUsage owner = getUsage(first);
     lastTurns.put(owner, ++turn);
     long position = positionGetter.applyAsLong(first);
-    List<T> nearby = ready.stream().filter(cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance).toList();
-    T start = nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
+    List<T> nearby =
+        ready.stream()
+            .filter(
+                cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
+            .toList();
+    T start =
+        nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
     return nearby.stream().filter(cursor -> order.compare(cursor, start) >= 0).toList();
   }
 

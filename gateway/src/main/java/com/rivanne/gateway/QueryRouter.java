@@ -1,7 +1,5 @@
 package com.rivanne.gateway;
 
-import java.util.ArrayDeque;
-import com.rivanne.transport.DeferredTask;
 import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.protocol.OrderIds;
@@ -10,6 +8,8 @@ import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,12 +20,13 @@ import java.util.stream.IntStream;
 
 /**
  * Sends each query to the leaders of the shards that could hold the order, and merges their
- * answers. A query fails unless all of them answer. A credential's queries beyond its window wait here, where they delay no other client. Loop-owned.
+ * answers. A query fails unless all of them answer. A credential's queries beyond its window wait
+ * here, where they delay no other client. Loop-owned.
  */
 final class QueryRouter {
   private static final int TIMEOUT_TICKS = 50;
   private static final int NOT_SENT = 0;
- private static final int WORK_UNITS_PER_SHARD = 4;
+  private static final int WORK_UNITS_PER_SHARD = 4;
 
   private final ReferenceData referenceData;
   private final int maxShardQueries;
@@ -40,7 +41,7 @@ final class QueryRouter {
     referenceData = context.referenceData();
     maxShardQueries = context.limits().maxShardQueries();
     this.leaders = leaders;
- drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
+    drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
   }
 
   /** Starts {@code query} and returns {@link Reason#NONE}, or returns why it is refused. */
@@ -74,15 +75,19 @@ final class QueryRouter {
     for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
       if (++pending.ageTicks >= TIMEOUT_TICKS) {
         pending.finishQuery(Reason.TIMEOUT);
-      } else if (pending.forwarded) { pending.sendRequests();
+      } else if (pending.forwarded) {
+        pending.sendRequests();
       }
     }
   }
 
   private void drainBacklogs() {
-    backlogs.forEach((usage, backlog) -> {
-      while (!backlog.isEmpty() && usage.canForwardQuery()) { backlog.removeFirst().forwardUnlessExpired(); }
-    });
+    backlogs.forEach(
+        (usage, backlog) -> {
+          while (!backlog.isEmpty() && usage.canForwardQuery()) {
+            backlog.removeFirst().forwardUnlessExpired();
+          }
+        });
     backlogs.values().removeIf(ArrayDeque::isEmpty);
   }
 
@@ -105,7 +110,7 @@ final class QueryRouter {
     private final Map<Integer, Integer> askedGenerations = new TreeMap<>();
     private final List<QueryResult.Match> matches = new ArrayList<>();
     private int ageTicks;
- private boolean forwarded;
+    private boolean forwarded;
 
     PendingQuery(Session session, Query original, long queryId) {
       this.session = session;
@@ -161,7 +166,10 @@ final class QueryRouter {
       pendingQueries.remove(query.queryId());
       shardQueryCount -= shardCount;
       session.getUsage().addShardQueryCount(-shardCount);
- if (forwarded) { session.getUsage().addForwardedQueryCount(-1); drainTask.requestRun(); }
+      if (forwarded) {
+        session.getUsage().addForwardedQueryCount(-1);
+        drainTask.requestRun();
+      }
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
       session.sendQueryResult(
           new QueryResult(clientQueryId, reason, reason == Reason.NONE ? matches : List.of()));

@@ -1,6 +1,7 @@
 package com.rivanne.gateway;
 
 import java.util.concurrent.TimeUnit;
+
 /** A token bucket, stored as the time at which it is full again. Loop-owned. */
 final class RateLimiter {
   private final long unitNs;
@@ -14,7 +15,9 @@ final class RateLimiter {
     fullAtNs = nowNs;
   }
 
-  /** Takes {@code unitCount} units even if they are missing, and returns the time to refill those. */
+  /**
+   * Takes {@code unitCount} units even if they are missing, and returns the time to refill those.
+   */
   long acquireUnits(int unitCount, long nowNs) {
     long refillNs = Math.max(0, fullAtNs - nowNs) + unitCount * unitNs;
     fullAtNs = nowNs + refillNs;

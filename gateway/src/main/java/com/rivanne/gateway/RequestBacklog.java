@@ -1,7 +1,10 @@
 package com.rivanne.gateway;
 
 import java.util.ArrayDeque;
-/** The requests of one credential for one shard that wait for its window, oldest first. Loop-owned. */
+
+/**
+ * The requests of one credential for one shard that wait for its window, oldest first. Loop-owned.
+ */
 final class RequestBacklog {
   private final ArrayDeque<PendingBatch> batches = new ArrayDeque<>();
   private final CredentialUsage usage;
@@ -24,8 +27,8 @@ final class RequestBacklog {
   }
 
   /**
-   * Moves whole batches to {@code target} while the window has space. Batches created through {@code
-   * expiredTick} move in any case, for the caller to refuse.
+   * Moves whole batches to {@code target} while the window has space. Batches created through
+   * {@code expiredTick} move in any case, for the caller to refuse.
    */
   void moveBatches(ArrayDeque<PendingBatch> target, long expiredTick) {
     while (!batches.isEmpty()

@@ -1,7 +1,5 @@
 package com.rivanne.gateway;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
@@ -11,6 +9,8 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The bounded queue of one shard's unanswered requests. The requests of a loop iteration leave as
@@ -22,7 +22,7 @@ import java.util.ArrayDeque;
  */
 final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
- private static final long NO_TICK = -1;
+  private static final long NO_TICK = -1;
 
   // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
   private static final int MAX_IN_FLIGHT_BATCHES = 512;
@@ -66,10 +66,11 @@ final class RequestQueue {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());
-PendingBatch batch = batches.peekLast();
+    PendingBatch batch = batches.peekLast();
     if (batch == null || !batch.canAppend(tick)) {
       batch = pool.acquireBatch(shard, tick);
-      batches.addLast(batch); sendTask.requestRun();
+      batches.addLast(batch);
+      sendTask.requestRun();
     }
     batch.appendRequest(session, request);
     requestCount++;
@@ -120,7 +121,9 @@ PendingBatch batch = batches.peekLast();
     tick++;
     long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
     for (PendingBatch batch : inFlightBatches) {
-      if (batch.getCreationTick() <= expiredTick) { batch.answerRemainingRequests(Reason.TIMEOUT); }
+      if (batch.getCreationTick() <= expiredTick) {
+        batch.answerRemainingRequests(Reason.TIMEOUT);
+      }
     }
     Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
     drainBacklogs(expiredTick);
@@ -134,7 +137,7 @@ PendingBatch batch = batches.peekLast();
         unsentBatches.addLast(batch);
       }
     }
-// The leader's link may have become responsive again.
+    // The leader's link may have become responsive again.
     sendBatches();
   }
 
@@ -142,7 +145,9 @@ PendingBatch batch = batches.peekLast();
   private ArrayDeque<PendingBatch> selectBatches(CredentialUsage usage) {
     RequestBacklog backlog = backlogs.isEmpty() ? null : backlogs.get(usage);
     if (backlog == null) {
-      if (usage.getRequestCount(shard) < usage.getRequestWindow()) { return unsentBatches; }
+      if (usage.getRequestCount(shard) < usage.getRequestWindow()) {
+        return unsentBatches;
+      }
       backlog = new RequestBacklog(usage, shard);
       backlogs.put(usage, backlog);
     }
@@ -168,7 +173,8 @@ PendingBatch batch = batches.peekLast();
     return leader.isLatestLink(source) && reply.getTerm() == leader.getTerm();
   }
 
-  private void sendBatches() { drainBacklogs(NO_TICK);
+  private void sendBatches() {
+    drainBacklogs(NO_TICK);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();

@@ -1,7 +1,5 @@
 package com.rivanne.gateway;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
@@ -13,15 +11,17 @@ import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One client connection: its identity, its share of the limits and its output. Loop-owned. */
 final class Session {
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
- private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int[] NO_COUNTS = {};
- // Longer than any request or query of this protocol version.
- private static final int FRAME_BYTES_PER_WORK_UNIT = 256;
+  // Longer than any request or query of this protocol version.
+  private static final int FRAME_BYTES_PER_WORK_UNIT = 256;
 
   private final EventLoop loop;
   private final MessageEncoder encoder;
@@ -37,10 +37,10 @@ final class Session {
   private long highestReportEpoch;
   private Runnable drainListener = () -> {};
   private boolean congested;
- // Reading pauses while either flag is set.
- private boolean outputFull;
- private boolean throttled;
- private long throttleEndNs;
+  // Reading pauses while either flag is set.
+  private boolean outputFull;
+  private boolean throttled;
+  private long throttleEndNs;
   private boolean closed;
 
   Session(LoopContext context, Connection connection) {
@@ -92,18 +92,28 @@ final class Session {
    * Accounts for a received frame. Answers cannot be deferred as reports can, so reading stops
    * while the client leaves too many of them unread.
    */
-  void recordFrame(int frameBytes) { if (loggedOn) { silentSweepCount = 0;
- if (frameBytes >= FRAME_BYTES_PER_WORK_UNIT) { chargeWork(frameBytes / FRAME_BYTES_PER_WORK_UNIT); }
+  void recordFrame(int frameBytes) {
+    if (loggedOn) {
+      silentSweepCount = 0;
+      if (frameBytes >= FRAME_BYTES_PER_WORK_UNIT) {
+        chargeWork(frameBytes / FRAME_BYTES_PER_WORK_UNIT);
+      }
     }
     if (connection.getQueuedBytes() > 2L * maxOutputBytes) {
-      outputFull = true; updateReading(); enterCongestion(); } }
+      outputFull = true;
+      updateReading();
+      enterCongestion();
+    }
+  }
 
   /** Counts work against the credential's rate, and pauses reading until the rate covers it. */
   void chargeWork(int unitCount) {
     long nowNs = loop.getTimeNs();
     long delayNs = getUsage().getWorkLimiter().acquireUnits(unitCount, nowNs);
     throttleEndNs = nowNs + delayNs;
-    if (delayNs > 0 && !throttled) { pollThrottle(); }
+    if (delayNs > 0 && !throttled) {
+      pollThrottle();
+    }
   }
 
   /** Counts a sweep, and returns their number since the last frame or, before logon, the start. */
@@ -193,10 +203,14 @@ final class Session {
     long remainingNs = throttleEndNs - loop.getTimeNs();
     throttled = remainingNs > 0 && !closed;
     updateReading();
-    if (throttled) { loop.schedule(Math.max(remainingNs, MIN_THROTTLE_NS), this::pollThrottle); }
+    if (throttled) {
+      loop.schedule(Math.max(remainingNs, MIN_THROTTLE_NS), this::pollThrottle);
+    }
   }
 
-  private void updateReading() { connection.setReadingEnabled(!outputFull && !throttled); }
+  private void updateReading() {
+    connection.setReadingEnabled(!outputFull && !throttled);
+  }
 
   private void enterCongestion() {
     if (!congested) {
@@ -210,7 +224,8 @@ final class Session {
       return;
     }
     if (connection.getQueuedBytes() <= 3L * maxOutputBytes / 2) {
-      outputFull = false; updateReading();
+      outputFull = false;
+      updateReading();
     }
     if (connection.getQueuedBytes() > maxOutputBytes / 4) {
       loop.schedule(DRAIN_POLL_NS, this::pollOutput);

@@ -55,7 +55,7 @@ final class SessionProtocol {
   private final class SessionHandler implements ConnectionHandler {
     private final Session session;
     private boolean logonReceived;
- private int earlyHeartbeatCount;
+    private int earlyHeartbeatCount;
     private @Nullable Subscription subscription;
 
     SessionHandler(Session session) {
@@ -86,7 +86,10 @@ final class SessionProtocol {
       if (session.isLoggedOn()) {
         switch (type) {
           case REQUEST -> handleRequest();
-          case HEARTBEAT -> { session.chargeWork(1); session.sendHeartbeat(); }
+          case HEARTBEAT -> {
+            session.chargeWork(1);
+            session.sendHeartbeat();
+          }
           case SUBSCRIBE -> handleSubscribe(decoder.readSubscribe());
           case QUERY -> handleQuery(decoder.readQuery());
           default -> throw new MalformedDataException("unexpected " + type + " after logon");
@@ -97,7 +100,8 @@ final class SessionProtocol {
       } else if (type != MessageType.HEARTBEAT) {
         throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
       } else if (++earlyHeartbeatCount > MAX_HEARTBEATS_BEFORE_LOGON) {
-        throw new MalformedDataException("more than " + MAX_HEARTBEATS_BEFORE_LOGON + " heartbeats before LOGON_ACCEPTED");
+        throw new MalformedDataException(
+            "more than " + MAX_HEARTBEATS_BEFORE_LOGON + " heartbeats before LOGON_ACCEPTED");
       }
     }
 

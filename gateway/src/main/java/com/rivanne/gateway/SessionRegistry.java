@@ -41,7 +41,10 @@ final class SessionRegistry {
     pendingLogons.add(session);
   }
 
-  /** Counts {@code session} as logged on, or closes it and returns null if {@code credential} is at a limit. */
+  /**
+   * Counts {@code session} as logged on, or closes it and returns null if {@code credential} is at
+   * a limit.
+   */
   @Nullable CredentialUsage tryAdmitSession(Session session, Credential credential) {
     CredentialUsage usage =
         usageByTokenHash.computeIfAbsent(
@@ -88,7 +91,8 @@ final class SessionRegistry {
   }
 
   private static void refuseLogon(Session session, Credential credential, String cause) {
-    session.closeWithError(SessionError.Code.UNAVAILABLE, "credential '" + credential.name() + "' " + cause);
+    session.closeWithError(
+        SessionError.Code.UNAVAILABLE, "credential '" + credential.name() + "' " + cause);
   }
 
   private void closeSlowestReaders(long excessBytes) {

@@ -1,7 +1,5 @@
 package com.rivanne.gateway;
 
-import java.util.Comparator;
-import java.util.function.ToLongFunction;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ReportSelection;
@@ -12,9 +10,11 @@ import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.ToLongFunction;
 
 /**
  * Delivers one shard's reports to a loop's subscriptions, in order and without gap or repeat.
@@ -38,7 +38,7 @@ final class ShardFeed {
   private final ShardLeader leader;
   private final ReportSubscribers subscribers;
   private final DeferredTask pageTask;
- private final PageScheduler<Subscription> pageScheduler;
+  private final PageScheduler<Subscription> pageScheduler;
   // In order of filter version.
   private final SequencedSet<Subscription> joining = new LinkedHashSet<>();
   // The one that has waited longest for a page comes first.
@@ -58,7 +58,12 @@ final class ShardFeed {
     this.subscribers = subscribers;
     pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
     ToLongFunction<Subscription> cursorGetter = subscription -> subscription.getCursor(shard);
-    pageScheduler = new PageScheduler<>(Subscription::getSession, cursorGetter, Comparator.comparingLong(cursorGetter), MAX_SHARED_PAGE_DISTANCE);
+    pageScheduler =
+        new PageScheduler<>(
+            Subscription::getSession,
+            cursorGetter,
+            Comparator.comparingLong(cursorGetter),
+            MAX_SHARED_PAGE_DISTANCE);
   }
 
   /** Returns the report sequence through which the feed has been delivered. */
@@ -267,5 +272,4 @@ final class ShardFeed {
     new PageRequest(shard, ++pageId, afterSequence, context.limits().pageBytes(), selection)
         .send(connection);
   }
-
 }

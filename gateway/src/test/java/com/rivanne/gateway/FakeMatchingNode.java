@@ -35,7 +35,7 @@ final class FakeMatchingNode {
   boolean droppingResults;
 
   boolean droppingFeedFrames;
- final List<Integer> queryFirms = new ArrayList<>();
+  final List<Integer> queryFirms = new ArrayList<>();
 
   private final List<FakeShard> shards;
   // Zero where this node does not lead.
@@ -103,7 +103,7 @@ final class FakeMatchingNode {
         }
         case QUERY_REQUEST -> {
           QueryRequest request = QueryRequest.readFrom(frame);
- queryFirms.add(request.query().firm());
+          queryFirms.add(request.query().firm());
           shards.get(request.shard()).answerQuery(request.query()).send(connection);
         }
         default -> throw new AssertionError("unexpected " + type);

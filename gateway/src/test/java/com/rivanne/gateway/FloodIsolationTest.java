@@ -1,22 +1,25 @@
 package com.rivanne.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
-import java.util.stream.IntStream;
-import java.util.List;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
-import com.rivanne.cluster.shard.RequestBatch;
-import com.rivanne.cluster.shard.RequestRecord;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Firm 2 floods and firm 1 is quiet. Simulated work takes no time, so the tests count work. */
 class FloodIsolationTest {
   private static final CredentialLimits LIMITS = CredentialLimits.DEFAULT;
   private static final int WEIGHT = LIMITS.computeWeight(1, GatewayFixture.FIRM_COUNT);
-  private static final int MAX_FORWARDED_COUNT = WEIGHT * LIMITS.requestWindow() + RequestBatch.MAX_REQUEST_COUNT;
+  private static final int MAX_FORWARDED_COUNT =
+      WEIGHT * LIMITS.requestWindow() + RequestBatch.MAX_REQUEST_COUNT;
 
   private final GatewayFixture fixture = new GatewayFixture(1, 1, GatewayLimits.DEFAULT);
   private final FakeShard shard = fixture.shards.get(0);
@@ -39,7 +42,9 @@ class FloodIsolationTest {
 
     List<Long> sequences = shard.appliedRequests.stream().map(RequestRecord::getSequence).toList();
     assertThat(sequences.indexOf(20_000L)).isBetween(0, MAX_FORWARDED_COUNT);
-    assertThat(sequences.stream().filter(sequence -> sequence != 20_000)).hasSize(15_000).isSorted();
+    assertThat(sequences.stream().filter(sequence -> sequence != 20_000))
+        .hasSize(15_000)
+        .isSorted();
   }
 
   @Test
@@ -77,7 +82,9 @@ class FloodIsolationTest {
     fixture.runForMs(100);
 
     assertThat(leader.queryFirms.indexOf(1)).isEqualTo(WEIGHT * LIMITS.queryWindow());
-    assertThat(flooder.queryResults).hasSize(2_000).allMatch(result -> result.reason() == Reason.NONE);
+    assertThat(flooder.queryResults)
+        .hasSize(2_000)
+        .allMatch(result -> result.reason() == Reason.NONE);
   }
 
   @Test
@@ -146,7 +153,9 @@ class FloodIsolationTest {
     fixture.ledgerNodes.forEach(node -> node.host.pause());
     fixture.startGateway(GatewayLimits.DEFAULT);
     fixture.runForMs(50);
-    fixture.logOn("firm-2").sendSubscribe(FirmSet.of(2), ReportTopic.NETS.getMask(), 1_000_000, 0, 0);
+    fixture
+        .logOn("firm-2")
+        .sendSubscribe(FirmSet.of(2), ReportTopic.NETS.getMask(), 1_000_000, 0, 0);
     fixture.runForMs(10);
     fixture.ledgerNodes.forEach(node -> node.host.resume());
     fixture.runEpochs(3);

@@ -27,16 +27,16 @@ final class GatewayFixture {
   static final FirmSet ALL_FIRMS = FirmSet.ofRange(1, FIRM_COUNT);
 
   final Simulator simulator;
-  
+
   final List<FakeShard> shards = List.of(new FakeShard(0), new FakeShard(1));
   final List<FakeMatchingNode> matchingNodes = new ArrayList<>();
   final List<FakeLedgerNode> ledgerNodes = new ArrayList<>();
   SimulatedHost gatewayHost;
- long settledEpoch;
+  long settledEpoch;
 
   private final EventLoop clientLoop;
- private final ClusterConfig cluster;
- private final List<Credential> credentials = new ArrayList<>( );
+  private final ClusterConfig cluster;
+  private final List<Credential> credentials = new ArrayList<>();
   private long lastStreamId;
 
   GatewayFixture() {
@@ -78,9 +78,11 @@ final class GatewayFixture {
   }
 
   void startGateway(GatewayLimits limits) {
- gatewayHost = simulator.startNode(GATEWAY_ID, cluster.getNode(GATEWAY_ID).eventLoopCount()); Gateway.start(gatewayHost, cluster, credentials, limits); }
+    gatewayHost = simulator.startNode(GATEWAY_ID, cluster.getNode(GATEWAY_ID).eventLoopCount());
+    Gateway.start(gatewayHost, cluster, credentials, limits);
+  }
 
- TestClient connectClient() {
+  TestClient connectClient() {
     return new TestClient(clientLoop, simulator.getClientPort(GATEWAY_ID));
   }
 

@@ -96,7 +96,10 @@ class SubscriptionTest {
   @Test
   void shouldCloseSlowestReaderWhenTotalOutputIsFull() {
     GatewayFixture tight =
-        new GatewayFixture(1, 1, new GatewayLimits(8, 8, 8, 8, 8, 8, 64 << 10, 32 << 10, 512, CredentialLimits.SMALL));
+        new GatewayFixture(
+            1,
+            1,
+            new GatewayLimits(8, 8, 8, 8, 8, 8, 64 << 10, 32 << 10, 512, CredentialLimits.SMALL));
     TestClient slow = tight.logOn("firm-1");
     TestClient fast = tight.logOn("firm-1");
     slow.subscribeFromNow(FIRM_ONE);

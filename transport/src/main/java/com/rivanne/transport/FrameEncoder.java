@@ -62,7 +62,9 @@ public final class FrameEncoder {
 
   /** Releases the buffer if it is empty. */
   public void trimBuffer() {
-    if (writer.isEmpty()) { writer = new ByteWriter(); }
+    if (writer.isEmpty()) {
+      writer = new ByteWriter();
+    }
   }
 
   private void requireNoOpenFrame() {

@@ -19,7 +19,6 @@ import java.util.UUID;
 
 /** Reads and validates {@code cluster.toml} and the instrument file beside it. */
 public final class ClusterFileReader {
-  public static final int MAX_FIRM_COUNT = 1_000_000;
 
   static final int VERSION = 1;
 
@@ -46,7 +45,7 @@ public final class ClusterFileReader {
             List.copyOf(reader.nodesByName.values()),
             shardReplicas,
             InstrumentFile.readInstruments(directory.getInstrumentFile(), shardReplicas.size()),
-            root.getInt("firm_count", 1, MAX_FIRM_COUNT),
+            root.getInt("firm_count", 1, ClusterConfig.MAX_FIRM_COUNT),
             root.getInt("election_timeout_ms", MIN_ELECTION_TIMEOUT_MS, MAX_ELECTION_TIMEOUT_MS));
     checkRoles(root, config);
     return new Deployment(config, List.copyOf(reader.addresses));

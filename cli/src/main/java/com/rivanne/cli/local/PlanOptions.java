@@ -1,7 +1,6 @@
 package com.rivanne.cli.local;
 
 import com.rivanne.cli.InputException;
-import com.rivanne.cli.config.ClusterFileReader;
 import com.rivanne.cli.config.InstrumentFile;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
@@ -58,7 +57,7 @@ public final class PlanOptions {
     checkRange("--shards", shards, 1, ClusterConfig.MAX_SHARD_COUNT);
     checkRange("--matching-nodes", matchingNodes, replicaCount, replicaCount * shards);
     checkRange("--gateways", gateways, 1, MAX_GATEWAY_COUNT);
-    checkRange("--firms", firms, 1, ClusterFileReader.MAX_FIRM_COUNT);
+    checkRange("--firms", firms, 1, ClusterConfig.MAX_FIRM_COUNT);
     return new ClusterPlan(
         shards,
         matchingNodes,

@@ -1,25 +1,28 @@
 package com.rivanne.cli.flood;
 
+import com.rivanne.client.ClientCredential;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.client.ClientCredential;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
-import com.rivanne.protocol.FirmSet;
-import com.rivanne.protocol.wire.Logon;
-import com.rivanne.protocol.wire.MessageEncoder;
-import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.wire.Query;
-import com.rivanne.protocol.ReportTopic;
-import com.rivanne.protocol.wire.Subscribe;
-import com.rivanne.protocol.TimeInForce;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** One connection of firm 2 that sends one kind of flood until its loop stops. Owned by its event loop. */
+/**
+ * One connection of firm 2 that sends one kind of flood until its loop stops. Owned by its event
+ * loop.
+ */
 final class Flooder implements ConnectionHandler {
   private static final int FIRM = 2;
   private static final int MAX_QUEUED_BYTES = 128 << 10;
@@ -30,26 +33,41 @@ final class Flooder implements ConnectionHandler {
   private final Kind kind;
   private final LongSupplier newIds;
   private final MessageEncoder encoder = new MessageEncoder();
-  private final OrderRequest request = new OrderRequest().setFirm(FIRM).setTimeInForce(TimeInForce.IOC).setPrice(100).setQuantity(1);
+  private final OrderRequest request =
+      new OrderRequest().setFirm(FIRM).setTimeInForce(TimeInForce.IOC).setPrice(100).setQuantity(1);
   private Connection connection;
   private boolean answered;
   private long sequence;
 
   enum Kind {
-    NONE(0), ORDERS(4), QUERIES(4), HEARTBEATS(4), NOT_READING(4), OLD_CURSORS(32), RECONNECTS(32), DUPLICATES(4);
+    NONE(0),
+    ORDERS(4),
+    QUERIES(4),
+    HEARTBEATS(4),
+    NOT_READING(4),
+    OLD_CURSORS(32),
+    RECONNECTS(32),
+    DUPLICATES(4);
 
     final int connectionCount;
 
-    Kind(int connectionCount) { this.connectionCount = connectionCount; }
+    Kind(int connectionCount) {
+      this.connectionCount = connectionCount;
+    }
   }
 
   Flooder(EventLoop loop, ClientCredential credential, Kind kind, LongSupplier newIds) {
-    this.loop = loop; this.credential = credential; this.kind = kind; this.newIds = newIds;
+    this.loop = loop;
+    this.credential = credential;
+    this.kind = kind;
+    this.newIds = newIds;
   }
 
   void startFlood() {
     openConnection();
-    if (kind != Kind.OLD_CURSORS && kind != Kind.RECONNECTS) { loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(1), this::fillSendQueue); }
+    if (kind != Kind.OLD_CURSORS && kind != Kind.RECONNECTS) {
+      loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(1), this::fillSendQueue);
+    }
   }
 
   @Override
@@ -66,15 +84,20 @@ final class Flooder implements ConnectionHandler {
   }
 
   @Override
-  public void onClose(Connection source, String reason) { loop.execute(this::openConnection); }
+  public void onClose(Connection source, String reason) {
+    loop.execute(this::openConnection);
+  }
 
   private void openConnection() {
     answered = false;
     connection = loop.connect(credential.gateways().getFirst(), this);
-    encoder.writeLogon(connection.beginFrame(), new Logon(credential.token(), loop.getRandom().nextLong(), 0, 0));
+    encoder.writeLogon(
+        connection.beginFrame(), new Logon(credential.token(), loop.getRandom().nextLong(), 0, 0));
     connection.endFrame();
     if (kind == Kind.OLD_CURSORS || kind == Kind.NOT_READING) {
-      encoder.writeSubscribe(connection.beginFrame(), new Subscribe(FirmSet.of(FIRM), ReportTopic.ALL_MASK, new long[1], 0));
+      encoder.writeSubscribe(
+          connection.beginFrame(),
+          new Subscribe(FirmSet.of(FIRM), ReportTopic.ALL_MASK, new long[1], 0));
       connection.endFrame();
     }
   }
@@ -94,7 +117,8 @@ final class Flooder implements ConnectionHandler {
     long oldId = loop.getRandom().nextInt(1, OLD_ID_COUNT);
     switch (kind) {
       case HEARTBEATS -> encoder.writeHeartbeat(frame);
-      case QUERIES -> encoder.writeQuery(frame, new Query(1, FIRM, 0, OrderIds.NONE, ClientOrderId.of(oldId)));
+      case QUERIES ->
+          encoder.writeQuery(frame, new Query(1, FIRM, 0, OrderIds.NONE, ClientOrderId.of(oldId)));
       default -> {
         request.getClientOrderId().setNumber(kind == Kind.DUPLICATES ? oldId : newIds.getAsLong());
         encoder.writeRequest(frame, request, ++sequence, false);

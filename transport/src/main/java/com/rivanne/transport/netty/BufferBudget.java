@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+
 /**
  * Bounds the memory that the client connections of one event loop keep between reads and writes.
  * Above the limit, spare capacity is released, and then the connections with the longest incomplete
@@ -22,14 +23,18 @@ final class BufferBudget {
     void closeWithReason(String reason);
   }
 
-  BufferBudget(long maxBytes) { this.maxBytes = maxBytes; }
+  BufferBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** Records what {@code holder} keeps now. No holder may be delivering a frame. */
   void setHeldBytes(Holder holder, int byteCount) {
     removeHolder(holder);
     bytesByHolder.put(holder, byteCount);
     totalBytes += byteCount;
-    if (totalBytes > maxBytes) { reclaimMemory(); }
+    if (totalBytes > maxBytes) {
+      reclaimMemory();
+    }
   }
 
   void removeHolder(Holder holder) {
@@ -40,8 +45,12 @@ final class BufferBudget {
   private void reclaimMemory() {
     bytesByHolder.replaceAll((holder, byteCount) -> holder.trimBuffers());
     totalBytes = bytesByHolder.values().stream().mapToLong(Integer::longValue).sum();
-    Iterator<Holder> largestFirst = bytesByHolder.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder())).map(Map.Entry::getKey).toList().iterator();
+    Iterator<Holder> largestFirst =
+        bytesByHolder.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(Map.Entry::getKey)
+            .toList()
+            .iterator();
     while (totalBytes > maxBytes / 2) {
       Holder holder = largestFirst.next();
       removeHolder(holder);

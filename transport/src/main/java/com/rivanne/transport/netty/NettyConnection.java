@@ -32,8 +32,8 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private boolean readingEnabled = true;
   // Handed to the channel but not yet accepted by the socket.
   private long unwrittenBytes;
- // The buffer capacity that the loop's budget counts for this connection.
- private int budgetedBytes;
+  // The buffer capacity that the loop's budget counts for this connection.
+  private int budgetedBytes;
 
   /** {@code channel} must be registered with {@code loop}. */
   NettyConnection(NettyEventLoop loop, Channel channel, PeerKind peerKind, int peerNodeId) {
@@ -112,8 +112,10 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   }
 
   @Override
-  public void closeWithReason(String reason) { if (state != State.CLOSED) { state = State.CLOSED;
-   loop.getClientBuffers().removeHolder(this);
+  public void closeWithReason(String reason) {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      loop.getClientBuffers().removeHolder(this);
       Sockets.closeChannel(channel);
       loop.defer(() -> handler.onClose(this, reason));
     }
@@ -137,15 +139,16 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
                 onChannelFailure(write.cause());
               }
             });
-    }
+  }
 
- /** Omits an output buffer that is in use, since senders bound {@link #getQueuedBytes}. */
+  /** Omits an output buffer that is in use, since senders bound {@link #getQueuedBytes}. */
   private int getRetainedBytes() {
-    return decoder.getBuffer().getArray().length + (encoder.getLength() == 0 ? encoder.getArray().length : 0);
+    return decoder.getBuffer().getArray().length
+        + (encoder.getLength() == 0 ? encoder.getArray().length : 0);
   }
 
   /** Reports grown buffers. Call only while no connection of the loop is delivering a frame. */
- void updateBudget() {
+  void updateBudget() {
     if (peerKind == PeerKind.CLIENT && state == State.OPEN && getRetainedBytes() > budgetedBytes) {
       budgetedBytes = getRetainedBytes();
       loop.getClientBuffers().setHeldBytes(this, budgetedBytes);
@@ -169,8 +172,9 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       if (frame == null) {
         break;
       }
-      handler.onFrame(this, frame); }
- updateBudget();
+      handler.onFrame(this, frame);
+    }
+    updateBudget();
   }
 
   private final class ChannelEvents extends ChannelInboundHandlerAdapter {

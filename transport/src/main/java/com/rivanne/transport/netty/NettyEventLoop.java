@@ -22,8 +22,8 @@ import java.util.random.RandomGenerator;
 final class NettyEventLoop implements EventLoop {
   static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
 
- private final BufferBudget clientBuffers = new BufferBudget(MAX_CLIENT_BUFFER_BYTES);
-private final Dialer dialer;
+  private final BufferBudget clientBuffers = new BufferBudget(MAX_CLIENT_BUFFER_BYTES);
+  private final Dialer dialer;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
@@ -100,9 +100,11 @@ private final Dialer dialer;
     return ioLoop;
   }
 
-  BufferBudget getClientBuffers() { return clientBuffers; }
+  BufferBudget getClientBuffers() {
+    return clientBuffers;
+  }
 
- void requestFlush(NettyConnection connection) {
+  void requestFlush(NettyConnection connection) {
     requireLoopThread();
     unflushedConnections.add(connection);
   }
@@ -126,8 +128,8 @@ private final Dialer dialer;
       try {
         if (deferredTasks.isEmpty()) {
           NettyConnection connection = unflushedConnections.remove();
- connection.flushFrames();
- connection.updateBudget();
+          connection.flushFrames();
+          connection.updateBudget();
         } else {
           deferredTasks.remove().run();
         }

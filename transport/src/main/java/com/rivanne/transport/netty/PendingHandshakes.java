@@ -1,11 +1,11 @@
 package com.rivanne.transport.netty;
 
 import io.netty.channel.Channel;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * The accepted channels of one port that have not completed TLS. The oldest is closed to admit a
@@ -15,7 +15,9 @@ final class PendingHandshakes {
   private final int maxCount;
   private final Set<Channel> channels = new LinkedHashSet<>();
 
-  PendingHandshakes(int maxCount) { this.maxCount = maxCount; }
+  PendingHandshakes(int maxCount) {
+    this.maxCount = maxCount;
+  }
 
   /** Tracks {@code channel}, whose TLS handler is added later at the start of its pipeline. */
   synchronized void addChannel(Channel channel) {
@@ -29,7 +31,9 @@ final class PendingHandshakes {
     channel.pipeline().addLast(new CompletionListener());
   }
 
-  private synchronized void removeChannel(Channel channel) { channels.remove(channel); }
+  private synchronized void removeChannel(Channel channel) {
+    channels.remove(channel);
+  }
 
   private final class CompletionListener extends ChannelInboundHandlerAdapter {
     @Override

@@ -20,16 +20,17 @@ import java.util.function.Consumer;
 final class PortListener extends ChannelInboundHandlerAdapter {
   private static final int CONNECTIONS_PER_PENDING_HANDSHAKE = 4;
 
-private final PeerKind peerKind;
- private final PendingHandshakes pendingHandshakes;
+  private final PeerKind peerKind;
+  private final PendingHandshakes pendingHandshakes;
   private final Semaphore connectionPermits;
   private final Consumer<Channel> onAccept;
 
   PortListener(PeerKind peerKind, int maxConnectionCount, Consumer<Channel> onAccept) {
     this.peerKind = peerKind;
     connectionPermits = new Semaphore(maxConnectionCount);
-    pendingHandshakes = new PendingHandshakes(maxConnectionCount / CONNECTIONS_PER_PENDING_HANDSHAKE);
-this.onAccept = onAccept;
+    pendingHandshakes =
+        new PendingHandshakes(maxConnectionCount / CONNECTIONS_PER_PENDING_HANDSHAKE);
+    this.onAccept = onAccept;
   }
 
   /** Starts to accept on {@code listenerThread}, and returns the bound address. */
@@ -67,6 +68,6 @@ this.onAccept = onAccept;
     channel.closeFuture().addListener(closing -> connectionPermits.release());
     Sockets.configureChannel(channel, peerKind);
     pendingHandshakes.addChannel(channel);
-onAccept.accept(channel);
+    onAccept.accept(channel);
   }
 }

@@ -1,13 +1,11 @@
 package com.rivanne.transport.netty;
 
-import com.rivanne.codec.ByteReader;
-import java.io.IOException;
-import com.rivanne.codec.LittleEndian;
-import java.net.Socket;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.rivanne.transport.netty.RecordingHandler.TIMEOUT_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.LittleEndian;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
@@ -16,8 +14,10 @@ import com.rivanne.transport.WorkerKind;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -255,27 +255,38 @@ class NettyHostTest implements NodeResolver {
   @Test
   void shouldRefuseClientWithoutCertificateOnNodePort() throws Exception {
     try (Socket socket = openTlsSocket(server.getNodeAddress())) {
-      assertThatThrownBy(() -> socket.getInputStream().read()).hasMessageContaining("certificate_required");
+      assertThatThrownBy(() -> socket.getInputStream().read())
+          .hasMessageContaining("certificate_required");
     }
   }
 
   @Test
   void shouldCloseClientsWithLongestIncompleteFramesWhenBuffersAreFull() throws Exception {
     BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
-    server.listenForClients(0, _ -> new ConnectionHandler() {
-      @Override
-      public void onFrame(Connection connection, ByteReader frame) { sendFrame(connection, PAYLOAD); }
+    server.listenForClients(
+        0,
+        _ ->
+            new ConnectionHandler() {
+              @Override
+              public void onFrame(Connection connection, ByteReader frame) {
+                sendFrame(connection, PAYLOAD);
+              }
 
-      @Override
-      public void onClose(Connection connection, String reason) { closeReasons.add(reason); }
-    });
+              @Override
+              public void onClose(Connection connection, String reason) {
+                closeReasons.add(reason);
+              }
+            });
     byte[] frame = new byte[PeerKind.CLIENT.getMaxFrameBytes()];
     EventLoop clientLoop = startClientLoop();
-    RecordingHandler complete = connectAndSend(clientLoop, toClientPort(server.getClientAddress()), frame);
+    RecordingHandler complete =
+        connectAndSend(clientLoop, toClientPort(server.getClientAddress()), frame);
     assertThat(complete.awaitFrame()).isEqualTo(PAYLOAD);
 
     LittleEndian.putInt(frame, 0, frame.length);
-    for (int count = 0; count <= NettyEventLoop.MAX_CLIENT_BUFFER_BYTES / frame.length && closeReasons.isEmpty(); count++) {
+    for (int count = 0;
+        count <= NettyEventLoop.MAX_CLIENT_BUFFER_BYTES / frame.length && closeReasons.isEmpty();
+        count++) {
       Socket socket = openTlsSocket(server.getClientAddress());
       resources.add(socket);
       try {
@@ -307,7 +318,9 @@ class NettyHostTest implements NodeResolver {
   }
 
   private EventLoop startClientLoop() throws Exception {
-    NettyEventLoops client = NettyEventLoops.createForClient("client", 1, certificates.issueCredential("other").authority(), failures::add);
+    NettyEventLoops client =
+        NettyEventLoops.createForClient(
+            "client", 1, certificates.issueCredential("other").authority(), failures::add);
     resources.add(client);
     return client.getEventLoops().get(0);
   }
@@ -318,8 +331,14 @@ class NettyHostTest implements NodeResolver {
 
   /** Connects with what a client credential holds for TLS: only the authority's certificate. */
   private Socket openTlsSocket(InetSocketAddress address) throws Exception {
-    var context = (JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(certificates.issueCredential("other").authority()).build();
-    Socket socket = context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort());
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(certificates.issueCredential("other").authority())
+                .build();
+    Socket socket =
+        context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort());
     socket.setSoTimeout((int) TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS));
     return socket;
   }

@@ -1,12 +1,13 @@
 package com.rivanne.transport.netty;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 
 class PendingHandshakesTest {
   @Test

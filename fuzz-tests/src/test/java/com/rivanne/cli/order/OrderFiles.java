@@ -1,0 +1,13 @@
+package com.rivanne.cli.order;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Gives fuzz targets access to a package-private parser. */
+public final class OrderFiles {
+  private OrderFiles() {}
+
+  public static void readRequests(Path file) throws IOException {
+    OrderFile.open(file).readRequests(_ -> {});
+  }
+}
