@@ -29,6 +29,7 @@
     <module>cli</module>
     <module>simulation</module>
     <module>fuzz-tests</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>

@@ -1,0 +1,119 @@
+package com.rivanne.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The direction of module dependencies, and what keeps the simulation deterministic. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("com.rivanne");
+
+  /** Everything that a node runs, but for the real network and disk behind their interfaces. */
+  private static final JavaClasses DETERMINISTIC =
+      PRODUCT.that(
+          resideOutsideOfPackages(
+              "com.rivanne.cli..",
+              "com.rivanne.client..",
+              "com.rivanne.load..",
+              "com.rivanne.verification..",
+              "com.rivanne.storage.local..",
+              "com.rivanne.transport.netty.."));
+
+  @Test
+  void shouldHaveNoCycleBetweenModules() {
+    slices().matching("com.rivanne.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  /** In particular, the audit in {@code operator} can share no code with netting. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          codec,       codec
+          transport,   codec
+          protocol,    codec
+          raft,        codec
+          storage,     codec
+          client,      codec|protocol|transport
+          cluster,     codec|protocol|transport
+          load,        codec|protocol|transport|client
+          gateway,     codec|protocol|transport|cluster
+          operator,    codec|protocol|transport|cluster
+          settlement,  codec|protocol|cluster|storage
+          replication, codec|transport|cluster|storage|raft
+          history,     codec|protocol|transport|cluster|storage|replication
+          matching,    codec|protocol|transport|cluster|storage|replication|history|settlement
+          """)
+  void shouldDependOnlyOnLowerModules(String module, String allowedModules) {
+    noClasses()
+        .that()
+        .resideInAPackage("com.rivanne." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("com\\.rivanne\\.(?!(" + module + "|" + allowedModules + ")\\.).*")
+        .check(PRODUCT);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          clock,      java.time.(Clock|InstantSource)|java.util.(Date|Calendar)
+          thread,     java.lang.Thread|java.util.Timer|java.util.concurrent.locks.LockSupport
+          thread,     java.util.concurrent.(Executors|ForkJoinPool|.*ThreadPoolExecutor)
+          socket,     (java.net|javax.net|java.nio.channels|io.netty)[.].*
+          file,       java.nio.file.(?!.*Exception).*|java.io.(File.*|RandomAccessFile)
+          randomness, java.util.concurrent.ThreadLocalRandom|java.security.SecureRandom
+          """)
+  void shouldUseNoSystemResourceInDeterministicCode(String resource, String classPattern) {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(classPattern)
+        .because("the simulator must control every " + resource + " API")
+        .check(DETERMINISTIC);
+  }
+
+  @Test
+  void shouldCallNoNondeterministicMethodInDeterministicCode() {
+    Set<String> methodNames =
+        Set.of(
+            "nanoTime",
+            "currentTimeMillis",
+            "now",
+            "random",
+            "randomUUID",
+            "identityHashCode",
+            "parallel",
+            "parallelStream",
+            "orTimeout",
+            "delayedExecutor");
+    noClasses()
+        .should()
+        .accessTargetWhere(
+            describe(
+                "a JDK method in " + methodNames,
+                access ->
+                    access.getTargetOwner().getName().startsWith("java.")
+                        && methodNames.contains(access.getName())))
+        .check(DETERMINISTIC);
+  }
+
+  @Test
+  void shouldHaveNoMutableStaticFieldInDeterministicCode() {
+    fields().that().areStatic().should().beFinal().check(DETERMINISTIC);
+  }
+}
