@@ -13,6 +13,8 @@ import com.rivanne.cli.local.UpCommand;
 import com.rivanne.cli.order.OrderCommand;
 import com.rivanne.cli.order.ReplayCommand;
 import com.rivanne.cli.output.StandardOutput;
+import com.rivanne.cli.recovery.RecoverCommand;
+import com.rivanne.cli.recovery.ReplaceNodeCommand;
 import com.rivanne.cli.security.CredentialCommand;
 import com.rivanne.cli.status.StatusCommand;
 import com.rivanne.cli.status.TrustCommand;
@@ -47,6 +49,8 @@ import picocli.CommandLine.ScopeType;
       FormatCommand.class,
       NodeCommand.class,
       TrustCommand.class,
+      ReplaceNodeCommand.class,
+      RecoverCommand.class,
       CredentialCommand.class,
       LoadCommand.class,
       FaultTestCommand.class,

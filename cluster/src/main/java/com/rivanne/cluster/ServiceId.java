@@ -26,5 +26,11 @@ public final class ServiceId {
   /** The operator's status requests, on loop 0 of every node. */
   public static final int STATUS = 8;
 
+  /** The operator's steps for a group that has lost its majority. */
+  public static final int RECOVERY = 9;
+
+  /** The operator's announcements of replaced nodes, on loop 0 of every node. */
+  public static final int REPLACEMENT = 10;
+
   private ServiceId() {}
 }

@@ -39,7 +39,7 @@ final class DecodedBlock {
         event -> {
           switch (event.type) {
             case ACCEPTED, REPLACED, CANCELLED, REJECTED -> addUse(use.setToOwnId(event));
-            case FILL, EXPIRED, CONTINUATION -> {}
+            case FILL, EXPIRED, CONTINUATION, GAP -> {}
           }
           if (event.usesUpOriginalId()) {
             addUse(use.setToUsedUpId(event));

@@ -64,6 +64,10 @@ final class EventDecoder {
       return EventType.FILL;
     }
     return switch (tag) {
+      case EventFormat.GAP_TAG -> {
+        event.orderSequence = 0;
+        yield EventType.GAP;
+      }
       case EventFormat.EXPIRED_TAG -> EventType.EXPIRED;
       case EventFormat.REJECTED_TAG -> {
         event.setRejection(Reason.fromCode(block.readByte()));

@@ -12,6 +12,7 @@ final class EventFormat {
   static final int EXPIRED_TAG = 0x81;
   static final int CONTINUATION_TAG = 0x82;
   static final int EPOCH_TAG = 0x83;
+  static final int GAP_TAG = 0x84;
 
   // A fill's tag has a flag for each field that differs from its default.
   static final int FILL_TAG = 0xC0;

@@ -23,6 +23,7 @@ final class EventRecorder {
   private final KeyHasher hasher;
   private final Event event = new Event();
   private @Nullable ReportGenerator liveReports;
+  private SequenceGaps gaps = SequenceGaps.NONE;
   private long lastSequence;
   private boolean orderInProgress;
 
@@ -54,6 +55,19 @@ final class EventRecorder {
           "epoch " + epoch + " is below the open epoch " + event.epoch);
     }
     event.epoch = epoch;
+  }
+
+  /** Returns the number of the block with the event that starts at {@code sequence}. */
+  long getBlockNumber(long sequence) {
+    return layout.getBlockNumber(gaps.toDenseSequence(sequence));
+  }
+
+  void skipSequences() {
+    checkOrderInProgress(false);
+    startEvent(EventType.GAP);
+    event.orderSequence = 0;
+    gaps = gaps.withGap(event.sequence);
+    publishEvent();
   }
 
   void setLiveReports(@Nullable ReportGenerator generator) {
@@ -138,10 +152,12 @@ final class EventRecorder {
     long sequence = lastSequence;
     long epoch = event.epoch;
     long fillCount = event.fillCount;
+    SequenceGaps capturedGaps = gaps;
     return state -> {
       state.writeVarLong(sequence);
       state.writeVarLong(epoch);
       state.writeVarLong(fillCount);
+      capturedGaps.writeTo(state);
     };
   }
 
@@ -149,6 +165,7 @@ final class EventRecorder {
     lastSequence = state.readVarLong();
     event.epoch = state.readVarLong();
     event.fillCount = state.readVarLong();
+    gaps = SequenceGaps.readFrom(state);
   }
 
   private void startRequest(EventType type, OrderRequest request) {
@@ -160,7 +177,7 @@ final class EventRecorder {
 
   private void startEvent(EventType type) {
     event.sequence = lastSequence + 1;
-    if (layout.getBlockNumber(event.sequence) != log.getOpenBlockNumber()) {
+    if (getBlockNumber(event.sequence) != log.getOpenBlockNumber()) {
       startNextBlock();
     }
     event.type = type;

@@ -12,15 +12,17 @@ enum EventType {
   /** The unfilled remainder of an order did not rest. */
   EXPIRED(1),
   /** Restates the current request at the start of a block, so that each block decodes alone. */
-  CONTINUATION(0);
+  CONTINUATION(0),
+  /** Has no report, and takes the sequences that a forced recovery skips. */
+  GAP(1 + SequenceGaps.SKIPPED_SEQUENCE_COUNT);
 
-  private final int sequenceCount;
+  private final long sequenceCount;
 
-  EventType(int sequenceCount) {
+  EventType(long sequenceCount) {
     this.sequenceCount = sequenceCount;
   }
 
-  int getSequenceCount() {
+  long getSequenceCount() {
     return sequenceCount;
   }
 }

@@ -137,6 +137,6 @@ final class HistoryReader {
   }
 
   private long getBlockNumber(long sequence) {
-    return config.layout().getBlockNumber(sequence);
+    return recorder.getBlockNumber(sequence);
   }
 }

@@ -41,7 +41,7 @@ final class ReportGenerator {
         case REPLACED -> emitOwnReport(event, ReportKind.REPLACED, totalQuantity, remaining);
         case CANCELLED, EXPIRED -> emitOwnReport(event, ReportKind.CANCELLED, remaining, 0);
         case FILL -> emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
-        case REJECTED, CONTINUATION -> {}
+        case REJECTED, CONTINUATION, GAP -> {}
       }
     }
     if (event.getLastSequence() > throughSequence) {

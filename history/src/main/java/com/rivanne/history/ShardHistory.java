@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * queries and pages in flight.
  */
 public final class ShardHistory {
-  private static final int STATE_VERSION = 1;
+  private static final int STATE_VERSION = 2;
 
   private final int shard;
   private final HistoryLayout layout;
@@ -136,6 +136,11 @@ public final class ShardHistory {
 
   public long getEpoch() {
     return recorder.getEpoch();
+  }
+
+  /** Skips every report sequence that lost log entries could have been given. */
+  public void skipSequences() {
+    recorder.skipSequences();
   }
 
   /** Sets the epoch of later events. It starts at 1 and never falls. */
@@ -307,7 +312,7 @@ public final class ShardHistory {
 
   private void verifyBlockCount() {
     long firstSequence = new EventDecoder(log.copyOpenBlock()).getNextSequence();
-    long expectedCount = layout.getBlockNumber(firstSequence);
+    long expectedCount = recorder.getBlockNumber(firstSequence);
     if (log.getOpenBlockNumber() != expectedCount) {
       throw new CorruptDataException(
           EventLog.NAME,

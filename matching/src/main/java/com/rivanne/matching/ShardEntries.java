@@ -10,6 +10,7 @@ import com.rivanne.codec.ByteWriter;
  * entry = 0 config
  *       | 1 diskFull:u8 fillEpoch:varint requestRecord*
  *       | 2 throughEpoch:varint settledEpoch:varint
+ *       | 3
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -21,7 +22,8 @@ public final class ShardEntries {
   enum Type {
     CONFIGURE,
     REQUESTS,
-    SEAL_EPOCH
+    SEAL_EPOCH,
+    SKIP_SEQUENCES
   }
 
   private ShardEntries() {}
@@ -53,6 +55,11 @@ public final class ShardEntries {
     entry.writeVarLong(throughEpoch);
     entry.writeVarLong(settledEpoch);
     return entry.toByteArray();
+  }
+
+  /** Encodes the entry that keeps a forced recovery from reusing order IDs and report sequences. */
+  public static byte[] encodeSkipSequences() {
+    return beginEntry(Type.SKIP_SEQUENCES, 0).toByteArray();
   }
 
   static Type readType(ByteReader entry) {

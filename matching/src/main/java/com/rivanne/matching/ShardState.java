@@ -102,6 +102,7 @@ public final class ShardState {
   public boolean applyEntry(long index, byte[] payload, ResultListener results) {
     switch (ShardEntries.readType(entry.wrap(payload))) {
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
+      case SKIP_SEQUENCES -> history.skipSequences();
       case SEAL_EPOCH -> sealEpochs(entry.readVarLong(), entry.readVarLong());
       case REQUESTS -> {
         if (!applyRequests(results)) {

@@ -26,4 +26,8 @@ public record NodeSettings(
           MatchingConfig.SMALL,
           LedgerConfig.SMALL,
           GatewayLimits.SMALL);
+
+  public NodeSettings withReplication(ReplicationConfig config) {
+    return new NodeSettings(config, matching, ledger, gateway);
+  }
 }

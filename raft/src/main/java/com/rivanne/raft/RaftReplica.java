@@ -19,6 +19,8 @@ public final class RaftReplica {
   public static final int NO_LEADER = -1;
   public static final long NOT_ACCEPTED = -1;
 
+  private static final long FORCED_TERM_INCREMENT = 1_000_000;
+
   private final RaftConfig config;
   private final RaftLog log;
   private final WriteTracker writes;
@@ -165,15 +167,26 @@ public final class RaftReplica {
    */
   public boolean trust() {
     if (local.getReportedTrust() != Trust.DAMAGED) {
-      acceptDataLoss();
+      ensureStarted();
+      local.becomeTrusted();
+      skipHandshake();
     }
     return local.isTrusted();
   }
 
-  /** Like {@link #trust}, but also for damaged storage. The last resort after a majority's loss. */
-  public void acceptDataLoss() {
+  /**
+   * Becomes the leader without an election, which discards committed entries that this log lacks.
+   * Only for one replica of a group whose majority is damaged, after {@link #skipHandshake} on all.
+   * The new term exceeds any that the lost storage could have reached.
+   */
+  public void forceLeadership() {
+    skipHandshake();
+    roles.forceLeadership(getTerm() + FORCED_TERM_INCREMENT);
+  }
+
+  /** Lets the replica vote and follow without a handshake quorum. Its trust does not change. */
+  public void skipHandshake() {
     ensureStarted();
-    local.becomeTrusted();
     if (!handshaker.isComplete()) {
       handshaker.skipQuorum();
       roles.onHandshakeComplete();

@@ -83,6 +83,12 @@ final class RoleMachine {
     }
   }
 
+  void forceLeadership(long term) {
+    observeTerm(term);
+    elector.spendVote();
+    becomeLeader();
+  }
+
   void flush() {
     if (leader != null) {
       leader.flush();
@@ -289,12 +295,16 @@ final class RoleMachine {
 
   private void advanceCampaign() {
     if (elector.hasWonElection()) {
-      elector.abandonCampaign();
-      local.becomeTrusted();
-      leader = new Leader(context);
+      becomeLeader();
     } else if (elector.hasWonPreVote()) {
       startElection();
     }
+  }
+
+  private void becomeLeader() {
+    elector.abandonCampaign();
+    local.becomeTrusted();
+    leader = new Leader(context);
   }
 
   private void resetElectionTimer() {

@@ -119,7 +119,12 @@ class RecoveryTest {
     group.settle();
     assertThat(group.getLeaderIds()).isEmpty();
 
-    group.getReplica(1).acceptDataLoss();
+    group.getReplica(1).skipHandshake();
+    group.getReplica(2).skipHandshake();
+    group.settle();
+    assertThat(group.getLeaderIds()).isEmpty();
+
+    group.getReplica(0).forceLeadership();
     group.settle();
     group.assertConverged("a");
   }

@@ -57,6 +57,10 @@ final class HostedReplica {
     return groupId;
   }
 
+  RaftReplica getRaft() {
+    return raft;
+  }
+
   StateMachineLifecycle getLifecycle() {
     return lifecycle;
   }
@@ -81,6 +85,10 @@ final class HostedReplica {
   }
 
   void onMessage(int peerId, Message message) {
+    if (lifecycle.isInDryRun()) {
+      return;
+    }
+
     // The leader sends dropped entries again, so a slow disk or state machine bounds memory.
     if (message.isBulk()
         && (context.disk().isCongested()
@@ -140,13 +148,12 @@ final class HostedReplica {
   }
 
   void driveStateMachine() {
-    StateMachineDriver driver = lifecycle.getDriver();
-    if (driver != null && driver.deliverEvents()) {
+    if (lifecycle.driveMachine()) {
       context.loop().schedule(0, this::requestFlush);
     }
   }
 
-  private void requestFlush() {
+  void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
       flushQueue.accept(this);
@@ -181,7 +188,9 @@ final class HostedReplica {
   }
 
   private boolean isCaughtUp() {
-    return lifecycle.getDriver() != null && getBacklogBytes() <= MAX_CAUGHT_UP_BACKLOG_BYTES;
+    return lifecycle.getDriver() != null
+        && !lifecycle.isInDryRun()
+        && getBacklogBytes() <= MAX_CAUGHT_UP_BACKLOG_BYTES;
   }
 
   /** Returns the size of the committed entries that are not applied yet. */

@@ -55,6 +55,7 @@ public final class ReplicaHost {
     snapshots = new SnapshotScheduler(node.getLog(), disk, replicas);
     new Scrubber(context, replicas).startScrubbing();
     host.listen(loopIndex, ServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, this::getReplica));
+    host.listen(loopIndex, ServiceId.RECOVERY, _ -> new RecoveryService(replicaByGroupId));
     loop.scheduleRepeating(TICK_NS, this::onTick);
     if (config.trustRestartedDisk()) {
       trustDisk();

@@ -1,5 +1,8 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.recovery.SettlementPosition;
+import java.util.List;
+
 /**
  * The application of one replica. Every method runs on the replica's event loop, and never from
  * inside a call to {@link Replica}.
@@ -9,6 +12,12 @@ package com.rivanne.replication;
  */
 public interface StateMachine {
   void onStart();
+
+  /**
+   * Replaces {@link #onStart} for an instance that applies uncommitted entries and is then
+   * discarded. It must reveal its state only through {@link #getSettlementPosition}.
+   */
+  default void onDryRunStart() {}
 
   /** Announces an entry that will probably be applied soon, so that cold data can be prefetched. */
   default void onAppend(long index, byte[] payload) {}
@@ -30,6 +39,16 @@ public interface StateMachine {
 
   /** Copies the live state as of the last applied entry. Must not stall the event loop. */
   CapturedSnapshot captureSnapshot();
+
+  /** Returns the applied position, by which an operator checks that a forced recovery is safe. */
+  default SettlementPosition getSettlementPosition() {
+    return SettlementPosition.NONE;
+  }
+
+  /** Returns the entries that must follow a log from which committed entries may be missing. */
+  default List<byte[]> createDataLossEntries(long settledEpoch) {
+    return List.of();
+  }
 
   /** Stops serving and submitting tasks to workers. Later worker results must be ignored. */
   void onStop();

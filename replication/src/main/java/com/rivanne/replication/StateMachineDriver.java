@@ -13,6 +13,7 @@ final class StateMachineDriver {
   private final StateMachine machine;
   private final ReplicaHandle handle;
   private final RaftReplica raft;
+  private final boolean dryRun;
   private long appliedIndex;
   private long announcedIndex;
   private boolean entryPartlyApplied;
@@ -21,7 +22,12 @@ final class StateMachineDriver {
   private long reportedTerm;
 
   StateMachineDriver(
-      StateMachine machine, ReplicaHandle handle, RaftReplica raft, long appliedIndex) {
+      StateMachine machine,
+      ReplicaHandle handle,
+      RaftReplica raft,
+      long appliedIndex,
+      boolean dryRun) {
+    this.dryRun = dryRun;
     this.machine = machine;
     this.handle = handle;
     this.raft = raft;
@@ -47,6 +53,10 @@ final class StateMachineDriver {
 
   /** Delivers what has happened since the last call, and returns whether work remains. */
   boolean deliverEvents() {
+    if (dryRun) {
+      applyEntries();
+      return canApply();
+    }
     // A lost leadership is reported before the entries of the successor.
     reportLeadership();
     announceEntries();
@@ -60,7 +70,8 @@ final class StateMachineDriver {
   }
 
   private boolean canApply() {
-    return appliedIndex < raft.getCommitIndex() && !handle.isSuspended();
+    return appliedIndex < (dryRun ? raft.getLastIndex() : raft.getCommitIndex())
+        && !handle.isSuspended();
   }
 
   private void announceEntries() {

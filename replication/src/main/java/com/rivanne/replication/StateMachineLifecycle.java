@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.RaftReplica;
@@ -36,7 +37,11 @@ final class StateMachineLifecycle {
   private long snapshotIndex;
   private boolean savingSnapshot;
   private boolean repairing;
+  private boolean inDryRun;
+  private @Nullable DryRunResult dryRunResult;
   private long downloadRequestTimeNs;
+
+  private record DryRunResult(long term, long lastIndex, SettlementPosition position) {}
 
   StateMachineLifecycle(
       LoopContext context,
@@ -78,7 +83,7 @@ final class StateMachineLifecycle {
   }
 
   long getAppliedIndex() {
-    return driver == null ? snapshotIndex : driver.getAppliedIndex();
+    return driver == null || inDryRun ? snapshotIndex : driver.getAppliedIndex();
   }
 
   long getLogBytesSinceSnapshot() {
@@ -86,13 +91,13 @@ final class StateMachineLifecycle {
   }
 
   boolean isSavingSnapshot() {
-    return savingSnapshot;
+    return savingSnapshot && driver != null;
   }
 
   /** Starts to save a snapshot, and returns false if that is not possible now. */
   boolean saveSnapshot() {
     StateMachineDriver current = driver;
-    if (current == null || savingSnapshot || !current.isAtEntryBoundary()) {
+    if (current == null || inDryRun || savingSnapshot || !current.isAtEntryBoundary()) {
       return false;
     }
     savingSnapshot = true;
@@ -107,6 +112,42 @@ final class StateMachineLifecycle {
   void requestDownload(int leaderId) {
     downloadRequestTimeNs = context.loop().getTimeNs();
     stopMachine(() -> prepareDownload(leaderId));
+  }
+
+  /** Returns whether the log must stay unchanged, because a dry run is applying all of it. */
+  boolean isInDryRun() {
+    return inDryRun;
+  }
+
+  /** Returns the position after the whole log, or null until a dry run has computed it. */
+  @Nullable SettlementPosition pollDryRun() {
+    DryRunResult result = dryRunResult;
+    if (result != null
+        && result.term() == raft.getTerm()
+        && result.lastIndex() == raft.getLastIndex()) {
+      return result.position();
+    }
+    if (driver != null && !inDryRun) {
+      inDryRun = true;
+      restartMachine();
+    }
+    return null;
+  }
+
+  /** Delivers events to the state machine, if one runs, and returns whether work remains. */
+  boolean driveMachine() {
+    StateMachineDriver current = driver;
+    if (current == null) {
+      return false;
+    }
+    boolean hasWork = current.deliverEvents();
+    if (inDryRun && current.getAppliedIndex() == raft.getLastIndex()) {
+      SettlementPosition position = current.getMachine().getSettlementPosition();
+      dryRunResult = new DryRunResult(raft.getTerm(), raft.getLastIndex(), position);
+      inDryRun = false;
+      restartMachine();
+    }
+    return hasWork;
   }
 
   /** Stops the state machine, if one runs, and repairs all of its files. */
@@ -154,6 +195,10 @@ final class StateMachineLifecycle {
     requestFlush.run();
   }
 
+  private void restartMachine() {
+    stopMachine(() -> context.loop().execute(this::restoreMachine));
+  }
+
   /** Runs {@code onClosed} on the file worker once the state machine has closed its files. */
   private void stopMachine(Runnable onClosed) {
     StateMachineDriver stopped = driver;
@@ -180,7 +225,7 @@ final class StateMachineLifecycle {
   }
 
   private void startDownload(int preferredSourceId, @Nullable Snapshot stored) {
-    savingSnapshot = false;
+    inDryRun = false;
     if (repairing && snapshotIndex == 0) {
       // The whole log is at hand, so applying it again rebuilds every file.
       fileWorker.execute(store::deleteSnapshot);
@@ -213,6 +258,7 @@ final class StateMachineLifecycle {
   }
 
   private void restoreMachine() {
+    savingSnapshot = false;
     download = null;
     long expectedIndex = snapshotIndex;
     var handle = new ReplicaHandle(context, groupId, raft, requestFlush, this::onCorruption);
@@ -242,9 +288,13 @@ final class StateMachineLifecycle {
   }
 
   private void startMachine(StateMachine machine, ReplicaHandle handle) {
-    driver = new StateMachineDriver(machine, handle, raft, snapshotIndex);
+    driver = new StateMachineDriver(machine, handle, raft, snapshotIndex, inDryRun);
     repairing = false;
-    machine.onStart();
+    if (inDryRun) {
+      machine.onDryRunStart();
+    } else {
+      machine.onStart();
+    }
     requestFlush.run();
   }
 }

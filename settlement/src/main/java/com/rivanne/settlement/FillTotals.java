@@ -1,6 +1,7 @@
 package com.rivanne.settlement;
 
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
@@ -19,6 +20,10 @@ public record FillTotals(long fillCount, long digest) {
   FillRange getRangeTo(int shard, FillTotals later) {
     int addedFillCount = Math.toIntExact(later.fillCount - fillCount);
     return new FillRange(shard, fillCount + 1, addedFillCount, later.digest - digest);
+  }
+
+  SettlementPosition.Totals toPositionTotals(int shard, long epoch) {
+    return new SettlementPosition.Totals(shard, epoch, fillCount, digest);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -5,8 +5,10 @@ import com.rivanne.cluster.ListCodec;
 import com.rivanne.cluster.ledger.EpochHash;
 import com.rivanne.cluster.ledger.EpochSummary;
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -42,6 +44,13 @@ public final class Ledger {
   /** Returns the hash of the last settled epoch with fills. */
   public EpochHash getHash() {
     return hash;
+  }
+
+  public SettlementPosition getPosition() {
+    List<SettlementPosition.Totals> listed = new ArrayList<>();
+    totalsByShard.forEach(
+        (shard, totals) -> listed.add(totals.toPositionTotals(shard, settledEpoch)));
+    return new SettlementPosition(settledEpoch, settledEpoch, listed);
   }
 
   /** Returns the totals of the settled fills of {@code shard}. */

@@ -1,9 +1,12 @@
 package com.rivanne.settlement;
 
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -70,6 +73,13 @@ public final class SealHistory {
       totalsByEpoch.put(epoch, getTotals(epoch));
       totalsByEpoch.headMap(epoch).clear();
     }
+  }
+
+  /** Returns the position of {@code shard}, given that this history starts at its settled epoch. */
+  public SettlementPosition toPosition(int shard) {
+    List<SettlementPosition.Totals> listed = new ArrayList<>();
+    totalsByEpoch.forEach((epoch, totals) -> listed.add(totals.toPositionTotals(shard, epoch)));
+    return new SettlementPosition(getFirstEpoch(), sealedEpoch, listed);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -14,7 +14,7 @@ public record Address(String host, int port) {
       Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+]):(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
 
-  static Address parse(String text) {
+  public static Address parse(String text) {
     Matcher matcher = SYNTAX.matcher(text.strip());
     int port = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
     if (port < 1 || port > MAX_PORT) {

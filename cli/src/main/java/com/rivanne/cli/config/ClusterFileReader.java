@@ -35,7 +35,15 @@ public final class ClusterFileReader {
 
   public static Deployment readDeployment(ClusterDirectory directory) throws IOException {
     TomlTable root = TomlTable.readFile(directory.requireCluster().getConfigFile(), VERSION);
-    root.allowKeys("version", "cluster_id", "firm_count", "election_timeout_ms", "shards", "nodes");
+    root.allowKeys(
+        "version",
+        "cluster_id",
+        "firm_count",
+        "election_timeout_ms",
+        "min_free_disk_mib",
+        "trust_restarted_disk",
+        "shards",
+        "nodes");
     ClusterFileReader reader = new ClusterFileReader();
     root.getTables("nodes").forEach(reader::addNode);
     List<List<Integer>> shardReplicas = reader.readShards(root);
@@ -48,7 +56,7 @@ public final class ClusterFileReader {
             root.getInt("firm_count", 1, ClusterConfig.MAX_FIRM_COUNT),
             root.getInt("election_timeout_ms", MIN_ELECTION_TIMEOUT_MS, MAX_ELECTION_TIMEOUT_MS));
     checkRoles(root, config);
-    return new Deployment(config, List.copyOf(reader.addresses));
+    return new Deployment(config, List.copyOf(reader.addresses), StorageOptions.readFrom(root));
   }
 
   private void addNode(TomlTable table) {
@@ -58,6 +66,7 @@ public final class ClusterFileReader {
         "event_loops",
         "address",
         "listen_address",
+        "incarnation",
         "client_address",
         "client_listen_address");
     String name = table.parseString("name", ClusterDirectory::checkName);
@@ -75,7 +84,9 @@ public final class ClusterFileReader {
     nodesByName.put(name, new NodeConfig(nodesByName.size(), name, role, loopCount));
     addresses.add(
         new NodeAddresses(
-            readPort(table, ""), role == Role.GATEWAY ? readPort(table, "client_") : null));
+            readPort(table, ""),
+            role == Role.GATEWAY ? readPort(table, "client_") : null,
+            table.hasKey("incarnation") ? table.getInt("incarnation", 0, Integer.MAX_VALUE) : 0));
   }
 
   private Port readPort(TomlTable table, String keyPrefix) {

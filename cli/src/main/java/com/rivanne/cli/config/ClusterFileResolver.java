@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,7 @@ public final class ClusterFileResolver implements NodeResolver {
   private final ClusterDirectory directory;
   private final Deployment initialDeployment;
   private final List<String> nodeNames;
-  private List<NodeAddresses> addresses;
+  private volatile List<NodeAddresses> addresses;
   private FileTime modificationTime;
 
   public ClusterFileResolver(ClusterDirectory directory) throws IOException {
@@ -39,19 +40,35 @@ public final class ClusterFileResolver implements NodeResolver {
   }
 
   @Override
-  public synchronized InetSocketAddress findAddress(int nodeId) {
+  public int getIncarnation(int nodeId) {
+    return addresses.get(nodeId).incarnation();
+  }
+
+  @Override
+  public InetSocketAddress findAddress(int nodeId) {
+    reloadIfEdited();
+    return addresses.get(nodeId).nodePort().advertised().toSocketAddress();
+  }
+
+  /** Reads the file again if it has changed. Blocks. */
+  public synchronized void reloadIfEdited() {
     FileTime currentTime = readModificationTime();
     if (!currentTime.equals(modificationTime)) {
       modificationTime = currentTime;
       reloadAddresses();
     }
-    return addresses.get(nodeId).nodePort().advertised().toSocketAddress();
   }
 
   private void reloadAddresses() {
     try {
       Deployment edited = ClusterFileReader.readDeployment(directory);
-      addresses = nodeNames.stream().map(edited::getNode).map(edited::getAddresses).toList();
+      List<NodeAddresses> merged = new ArrayList<>();
+      for (int nodeId = 0; nodeId < nodeNames.size(); nodeId++) {
+        NodeAddresses listed = edited.getAddresses(edited.getNode(nodeNames.get(nodeId)));
+        // An outdated copy of the file must not readmit a replaced process.
+        merged.add(listed.incarnation() < getIncarnation(nodeId) ? addresses.get(nodeId) : listed);
+      }
+      addresses = merged;
     } catch (InputException | IOException exception) {
       LOGGER.warn("Keeping the previous node addresses: {}", exception.getMessage());
     }

@@ -30,6 +30,10 @@ public final class ClusterFileWriter {
 
       # How long a follower waits for a silent leader.
       election_timeout_ms = %s
+      # New orders are refused once a majority of a group has less free disk space than this.
+      min_free_disk_mib = %s
+      # Set to true only where no disk is ever restored from a backup; see docs/recovery.md.
+      trust_restarted_disk = %s
 
       # The first replica is the preferred leader. cluster-instruments.csv lists the instruments.
       shards = [
@@ -44,6 +48,8 @@ public final class ClusterFileWriter {
             config.clusterId(),
             config.firmCount(),
             config.electionTimeoutMs(),
+            deployment.storage().minFreeDiskMib(),
+            deployment.storage().trustRestartedDisk(),
             formatShards(config),
             formatNodes(deployment));
   }
@@ -69,6 +75,9 @@ public final class ClusterFileWriter {
       text.append("event_loops = ").append(node.eventLoopCount()).append('\n');
       NodeAddresses addresses = deployment.getAddresses(node);
       appendPort(text, "", addresses.nodePort());
+      if (addresses.incarnation() > 0) {
+        text.append("incarnation = ").append(addresses.incarnation()).append('\n');
+      }
       if (addresses.clientPort() != null) {
         appendPort(text, "client_", addresses.clientPort());
       }

@@ -11,7 +11,12 @@ import java.util.stream.Stream;
  *
  * @param addresses indexed by node ID
  */
-public record Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
+public record Deployment(
+    ClusterConfig config, List<NodeAddresses> addresses, StorageOptions storage) {
+  public Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
+    this(config, addresses, StorageOptions.DEFAULT);
+  }
+
   public NodeAddresses getAddresses(NodeConfig node) {
     return addresses.get(node.id());
   }
@@ -55,7 +60,8 @@ public record Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
             config.instruments(),
             config.firmCount(),
             config.electionTimeoutMs()),
-        addresses);
+        addresses,
+        storage);
   }
 
   /** Returns the addresses that clients dial. */

@@ -72,6 +72,10 @@ public final class TomlTable {
     return getValue(key, isInRange, "an integer from " + min + " to " + max).intValue();
   }
 
+  public boolean getBoolean(String key) {
+    return getValue(key, JsonNode::isBoolean, "true or false").booleanValue();
+  }
+
   public String getString(String key) {
     return getValue(key, JsonNode::isTextual, "a quoted string").textValue();
   }

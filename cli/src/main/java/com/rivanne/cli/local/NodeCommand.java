@@ -8,6 +8,7 @@ import com.rivanne.cli.config.ClusterDirectory;
 import com.rivanne.cli.config.ClusterFileResolver;
 import com.rivanne.cli.config.Deployment;
 import com.rivanne.cli.config.NodeAddresses;
+import com.rivanne.cli.recovery.ReplacementService;
 import com.rivanne.cli.security.CertificateFiles;
 import com.rivanne.cli.security.ClientRegistry;
 import com.rivanne.cluster.NodeConfig;
@@ -20,6 +21,8 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -29,6 +32,8 @@ import picocli.CommandLine.Parameters;
 /** {@code rivanne node}. There is no shutdown procedure: every stop is handled as a crash. */
 @Command(name = "node", description = "Run one node of cluster.toml in the foreground.")
 public final class NodeCommand extends ClusterCommand {
+  private static final long FILE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   @Parameters(paramLabel = "NAME", description = "The node's name.")
   String nodeName = "";
 
@@ -51,6 +56,7 @@ public final class NodeCommand extends ClusterCommand {
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
+        var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));
         var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info(
@@ -58,6 +64,8 @@ public final class NodeCommand extends ClusterCommand {
               nodeName,
               host.getNodeAddress(),
               host.getProcessId());
+      ReplacementService.startListening(host, directory);
+      watchClusterFile(resolver, node);
       startRole(host, resolver.getDeployment(), node);
       waitForOwnerExit();
     }
@@ -72,6 +80,20 @@ public final class NodeCommand extends ClusterCommand {
       ProcessHandle.of(ownerProcessId).ifPresent(owner -> owner.onExit().join());
       Runtime.getRuntime().halt(ExitCode.SUCCESS);
     }
+  }
+
+  /** Keeps the peers' incarnations current, and ends this process once it has been replaced. */
+  private static void watchClusterFile(ClusterFileResolver resolver, NodeConfig node) {
+    int incarnation = resolver.getDeployment().getAddresses(node).incarnation();
+    Runnable watcher =
+        () -> {
+          while (resolver.getIncarnation(node.id()) == incarnation) {
+            LockSupport.parkNanos(FILE_POLL_INTERVAL_NS);
+            resolver.reloadIfEdited();
+          }
+          FatalErrors.haltProcess(new CommandException(node.name() + " has been replaced"));
+        };
+    Thread.ofPlatform().daemon().name("cluster-file").start(watcher);
   }
 
   private HostSettings createSettings(ClusterFileResolver resolver, NodeConfig node)
@@ -93,7 +115,12 @@ public final class NodeCommand extends ClusterCommand {
       Node.startGateway(host, deployment.config(), credentials, NodeSettings.DEFAULT);
     } else {
       Directory data = LocalDirectory.open(directory.getDataDirectory(nodeName));
-      Node.startReplicas(host, deployment.config(), node.id(), data, NodeSettings.DEFAULT);
+      Node.startReplicas(
+          host,
+          deployment.config(),
+          node.id(),
+          data,
+          deployment.storage().applyTo(NodeSettings.DEFAULT));
     }
   }
 }

@@ -3,6 +3,7 @@ package com.rivanne.node.ledger;
 import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
@@ -141,6 +142,11 @@ final class LedgerStateMachine implements StateMachine {
       ledgerSnapshot.accept(state);
       return new CapturedSnapshot.Files(storeSnapshot.apply(state), List.of());
     };
+  }
+
+  @Override
+  public SettlementPosition getSettlementPosition() {
+    return ledger.getPosition();
   }
 
   @Override

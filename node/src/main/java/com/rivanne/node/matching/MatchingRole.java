@@ -3,6 +3,7 @@ package com.rivanne.node.matching;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.RetryCache;
@@ -23,6 +24,7 @@ import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,11 @@ public final class MatchingRole implements StateMachineFactory {
     }
 
     @Override
+    public void onDryRunStart() {
+      state.getHistory().start();
+    }
+
+    @Override
     public void onAppend(long index, byte[] payload) {
       state.prefetchEntry(index, payload);
     }
@@ -129,6 +136,22 @@ public final class MatchingRole implements StateMachineFactory {
     @Override
     public CapturedSnapshot captureSnapshot() {
       return state.captureSnapshot();
+    }
+
+    @Override
+    public SettlementPosition getSettlementPosition() {
+      return getEpochs()
+          .getHistoryFrom(getEpochs().getSettledEpoch())
+          .toPosition(replica.getGroupId());
+    }
+
+    @Override
+    public List<byte[]> createDataLossEntries(long settledEpoch) {
+      // The lost replicas may have told clients that any epoch of the window is sealed.
+      long lastWindowEpoch = settledEpoch + ShardEpochs.MAX_LAG_EPOCHS;
+      return List.of(
+          ShardEntries.encodeSkipSequences(),
+          ShardEntries.encodeSealEpoch(lastWindowEpoch, settledEpoch));
     }
 
     @Override

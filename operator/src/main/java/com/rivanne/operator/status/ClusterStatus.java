@@ -72,7 +72,7 @@ public final class ClusterStatus {
     return new Diagnosis(this).describeProblems();
   }
 
-  private GroupView getGroup(int groupId) {
+  public GroupView getGroup(int groupId) {
     return new GroupView(
         groupId,
         config.getReplicaNodeIds(groupId).stream().map(config::getNode).toList(),

@@ -44,7 +44,12 @@ public record GroupView(
             <= members.size();
   }
 
-  List<NodeConfig> findSilentMembers() {
+  /** Returns whether the group has no leader and a majority runs without its data. */
+  public boolean isMajorityLost() {
+    return findLeader().isEmpty() && 2 * findMembers(GroupStatus::damaged).size() > members.size();
+  }
+
+  public List<NodeConfig> findSilentMembers() {
     return members.stream().filter(member -> !answers.containsKey(member)).toList();
   }
 }

@@ -21,7 +21,9 @@ final class Dialer implements AutoCloseable {
 
   private final SslContext tlsContext;
   private final int ownNodeId;
+  private final int ownIncarnation;
   private final @Nullable NodeResolver resolver;
+  private final PeerChannels peerChannels = new PeerChannels();
   private final ExecutorService resolverPool =
       ThreadPools.createPool("rivanne-resolver", RESOLVER_THREAD_COUNT);
 
@@ -30,6 +32,11 @@ final class Dialer implements AutoCloseable {
     this.tlsContext = tlsContext;
     this.ownNodeId = ownNodeId;
     this.resolver = resolver;
+    ownIncarnation = ownNodeId == Connection.NO_NODE ? 0 : getResolver().getIncarnation(ownNodeId);
+  }
+
+  PeerChannels getPeerChannels() {
+    return peerChannels;
   }
 
   Connection dial(NettyEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
@@ -101,7 +108,9 @@ final class Dialer implements AutoCloseable {
       if (endpoint instanceof Endpoint.Service service) {
         new Handshake(1, reply -> checkReply(reply[0]), connection::closeWithReason)
             .start(channel, tlsContext);
-        Preamble preamble = new Preamble(Preamble.VERSION, ownNodeId, service);
+        int incarnation = peerChannels.addChannel(channel, service.nodeId(), getResolver());
+        Preamble preamble =
+            new Preamble(Preamble.VERSION, ownNodeId, service, ownIncarnation, incarnation);
         channel
             .writeAndFlush(Unpooled.wrappedBuffer(preamble.toBytes()))
             .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);

@@ -51,7 +51,7 @@ public final class NettyHost implements Host, AutoCloseable {
             TlsContexts.createForNodeDialer(settings.credential()),
             settings.nodeId(),
             settings.resolver());
-    nodePort = new NodePort(settings);
+    nodePort = new NodePort(settings, dialer.getPeerChannels());
     clientPort = new ClientPort(settings.credential());
     loops = new NettyEventLoops("loop", settings.eventLoopCount(), dialer, failureHandler);
     int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());

@@ -1,5 +1,6 @@
 package com.rivanne.transport.netty;
 
+import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.Preamble.Reply;
 import io.netty.buffer.Unpooled;
@@ -24,10 +25,14 @@ final class NodePort {
 
   private final HostSettings settings;
   private final SslContext tlsContext;
+  private final PeerChannels peerChannels;
+  private final int ownIncarnation;
   private final Map<Endpoint.Service, LoopAcceptor> acceptors = new ConcurrentHashMap<>();
   private long nextWarningNs = System.nanoTime();
 
-  NodePort(HostSettings settings) {
+  NodePort(HostSettings settings, PeerChannels peerChannels) {
+    this.peerChannels = peerChannels;
+    ownIncarnation = settings.resolver().getIncarnation(settings.nodeId());
     this.settings = settings;
     tlsContext = TlsContexts.createForListener(settings.credential(), ClientAuth.REQUIRE);
   }
@@ -53,6 +58,8 @@ final class NodePort {
     } else if (preamble.target().nodeId() != settings.nodeId()
         || !Preamble.isCertifiedAs(channel, peerNodeId, settings.resolver().getNodeNames())) {
       refuseChannel(channel, Reply.WRONG_IDENTITY);
+    } else if (!admitIncarnations(channel, preamble)) {
+      refuseChannel(channel, Reply.WRONG_INCARNATION);
     } else if (acceptor == null) {
       refuseChannel(channel, Reply.NO_SERVICE);
     } else {
@@ -64,6 +71,16 @@ final class NodePort {
             acceptor.openConnection(channel, PeerKind.NODE, peerNodeId);
           });
     }
+  }
+
+  private boolean admitIncarnations(Channel channel, Preamble preamble) {
+    int peerNodeId = preamble.sourceNodeId();
+    int peerIncarnation =
+        peerNodeId == Connection.NO_NODE
+            ? 0
+            : peerChannels.addChannel(channel, peerNodeId, settings.resolver());
+    return preamble.targetIncarnation() == ownIncarnation
+        && preamble.sourceIncarnation() == peerIncarnation;
   }
 
   private void refuseChannel(Channel channel, Reply reply) {

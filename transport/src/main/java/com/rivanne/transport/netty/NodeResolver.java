@@ -10,6 +10,14 @@ public interface NodeResolver {
   List<String> getNodeNames();
 
   /**
+   * Returns how often a node has been replaced. Two processes connect only if they agree on the
+   * incarnations of both. Must not block, and must never fall.
+   */
+  default int getIncarnation(int nodeId) {
+    return 0;
+  }
+
+  /**
    * Returns the current address of a node port. Called for every connection attempt, outside the
    * event loops, so it may block and a node may move.
    */

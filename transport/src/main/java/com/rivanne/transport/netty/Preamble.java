@@ -11,19 +11,26 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * The dialer's first message on the node port, inside TLS: five little-endian 32-bit integers. The
+ * The dialer's first message on the node port, inside TLS: seven little-endian 32-bit integers. The
  * listener answers with one {@link Reply} byte, and frames follow if it accepted.
  */
-record Preamble(int version, int sourceNodeId, Endpoint.Service target) {
-  static final int VERSION = 1;
-  static final int BYTES = 5 * Integer.BYTES;
+record Preamble(
+    int version,
+    int sourceNodeId,
+    Endpoint.Service target,
+    int sourceIncarnation,
+    int targetIncarnation) {
+  static final int VERSION = 2;
+  static final int BYTES = 7 * Integer.BYTES;
 
   static Preamble fromBytes(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new Preamble(
         reader.readInt(),
         reader.readInt(),
-        new Endpoint.Service(reader.readInt(), reader.readInt(), reader.readInt()));
+        new Endpoint.Service(reader.readInt(), reader.readInt(), reader.readInt()),
+        reader.readInt(),
+        reader.readInt());
   }
 
   byte[] toBytes() {
@@ -33,6 +40,8 @@ record Preamble(int version, int sourceNodeId, Endpoint.Service target) {
     writer.writeInt(target.nodeId());
     writer.writeInt(target.loopIndex());
     writer.writeInt(target.serviceId());
+    writer.writeInt(sourceIncarnation);
+    writer.writeInt(targetIncarnation);
     return writer.toByteArray();
   }
 
@@ -56,7 +65,8 @@ record Preamble(int version, int sourceNodeId, Endpoint.Service target) {
     ACCEPTED("accepted"),
     UNSUPPORTED_VERSION("the nodes use different transport protocol versions"),
     WRONG_IDENTITY("the node IDs do not match the certificates; the node lists may differ"),
-    NO_SERVICE("the service is not listening");
+    NO_SERVICE("the service is not listening"),
+    WRONG_INCARNATION("one of the nodes was replaced, and their copies of cluster.toml differ");
 
     private final String description;
 

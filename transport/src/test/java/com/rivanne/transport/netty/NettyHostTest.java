@@ -44,6 +44,7 @@ class NettyHostTest implements NodeResolver {
   private static final byte[] PAYLOAD = {1, 2, 3};
 
   private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> incarnations = new ConcurrentHashMap<>();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
   private TestCertificates certificates;
@@ -58,6 +59,11 @@ class NettyHostTest implements NodeResolver {
   @Override
   public InetSocketAddress findAddress(int nodeId) {
     return addresses.get(nodeId);
+  }
+
+  @Override
+  public int getIncarnation(int nodeId) {
+    return incarnations.getOrDefault(nodeId, 0);
   }
 
   @BeforeEach
@@ -123,6 +129,25 @@ class NettyHostTest implements NodeResolver {
     for (RecordingHandler handler : handlers) {
       assertThat(handler.awaitFrame()).isEqualTo(PAYLOAD);
     }
+  }
+
+  @Test
+  void shouldDisconnectAndRefuseReplacedDialer() throws Exception {
+    RecordingHandler earlier = connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD);
+    earlier.awaitFrame();
+    incarnations.put(1, 1);
+    EventLoop successor = getFirstLoop(startHost(1, certificates.issueCredential("dialer")));
+
+    assertThat(connectAndSend(successor, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(earlier.awaitCloseReason()).isNotNull();
+    assertRefused(connectAndSend(dialerLoop, ECHO_SERVICE), "was replaced");
+  }
+
+  @Test
+  void shouldNotConnectToReplacedListener() throws Exception {
+    incarnations.put(0, 1);
+
+    assertRefused(connectAndSend(dialerLoop, ECHO_SERVICE), "was replaced");
   }
 
   @Test

@@ -1,0 +1,92 @@
+package com.rivanne.cli.recovery;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.CommandException;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.SecondsConverter;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.operator.recovery.MajorityRecovery;
+import com.rivanne.operator.recovery.RecoveryPlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code rivanne recover}. */
+@Command(
+    name = "recover",
+    description = {
+      "Restart the shards, or the ledger, in which a majority has lost its data.",
+      "Without --accept-data-loss, only shows what it would do and what that risks."
+    })
+public final class RecoverCommand extends ClusterCommand {
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Carry out the recovery. It cannot be undone.")
+  boolean confirmed;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "How long to wait for each step (default: 120).")
+  Duration timeout = Duration.ofMinutes(2);
+
+  @Override
+  public Integer call() throws IOException {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      var recovery =
+          new MajorityRecovery(connection.getSession(), CompletableFuture::join, timeout);
+      RecoveryPlan plan = recovery.createPlan();
+      checkPlan(plan);
+      printPlan(plan);
+      if (!confirmed) {
+        throw new CommandException("no data was changed; add --accept-data-loss to continue");
+      }
+      recovery.executePlan(plan);
+    }
+    getErr().println("Recovered. Run 'rivanne audit' once 'rivanne status' shows every node up.");
+    return ExitCode.SUCCESS;
+  }
+
+  private static void checkPlan(RecoveryPlan plan) {
+    if (!plan.refusals().isEmpty()) {
+      throw new CommandException(
+          "recovery could revise a settled epoch; see docs/recovery.md:\n  "
+              + String.join("\n  ", plan.refusals()));
+    }
+    if (plan.survivors().isEmpty()) {
+      throw new CommandException(
+          "no group has a majority that runs without its data; start or replace dead nodes first");
+    }
+  }
+
+  private void printPlan(RecoveryPlan plan) {
+    for (RecoveryPlan.Survivor survivor : plan.survivors()) {
+      getOut()
+          .printf(
+              "Continue %s from %s, whose log reaches epoch %d%n",
+              survivor.getGroupName(),
+              survivor.node().name(),
+              survivor.state().position().sealedEpoch());
+    }
+    if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
+      getOut().println("Epochs that only the lost replicas had settle again with the same nets.");
+    } else {
+      getOut()
+          .printf(
+              """
+   No settled epoch changes. Requests that only the lost replicas had are lost, even
+   acknowledged ones: their fills never settle, and a lost cancel leaves its order live.
+   If a survivor had been cut off while it led, its last order IDs may repeat lost ones.
+   Firms must reconcile their orders, and their fills after settled epoch %d.
+   """,
+              plan.settledEpoch());
+    }
+    getOut().println("The lost disks and their backups must never be used again.");
+    getOut().flush();
+  }
+}

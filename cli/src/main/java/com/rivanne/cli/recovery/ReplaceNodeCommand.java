@@ -1,0 +1,148 @@
+package com.rivanne.cli.recovery;
+
+import com.rivanne.cli.ClusterCommand;
+import com.rivanne.cli.CommandException;
+import com.rivanne.cli.ExitCode;
+import com.rivanne.cli.InputException;
+import com.rivanne.cli.OperatorConnection;
+import com.rivanne.cli.config.Address;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.NodeAddresses;
+import com.rivanne.cli.local.ClusterStarter;
+import com.rivanne.cli.local.NodeLauncher;
+import com.rivanne.cli.local.NodeProcesses;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.operator.status.NodeReport;
+import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.transport.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne replace}. */
+@Command(
+    name = "replace",
+    description = {
+      "Give a dead matching or ledger node a new address, while the other nodes keep running.",
+      "They refuse its old process from then on. Starts the node if the address is local."
+    })
+public final class ReplaceNodeCommand extends ClusterCommand {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  @Parameters(paramLabel = "NODE", description = "The node's name.")
+  String nodeName = "";
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "The new address. Without it, the last replacement is announced again.")
+  @Nullable String address;
+
+  @Option(
+      names = "--listen-address",
+      paramLabel = "HOST:PORT",
+      description = "The address to bind, if it differs from --address.")
+  @Nullable String listenAddress;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = getClusterDirectory();
+    Replacement replacement = createReplacement();
+    replacement.applyTo(directory);
+    try (OperatorConnection connection = OperatorConnection.open(directory)) {
+      NodeConfig node = connection.getDeployment().getNode(nodeName);
+      List<String> failures = announceReplacement(connection, replacement);
+      getErr()
+          .printf(
+              "%s is now incarnation %d at %s%n",
+              nodeName, replacement.incarnation(), replacement.port().advertised());
+      if (connection.getDeployment().getAddresses(node).isLocal()) {
+        List<NodeConfig> localNodes = connection.getDeployment().selectLocalNodes(List.of());
+        NodeLauncher launcher = each -> new NodeProcesses(directory).startNode(each, localNodes);
+        new ClusterStarter(directory, connection, launcher, List.of(node), getErr())
+            .startUntilListening(START_TIMEOUT);
+        getErr().println("Listening: " + nodeName);
+      } else {
+        getErr()
+            .printf(
+                "Copy the cluster directory, without nodes/, to that machine, and run 'rivanne node %s' there%n",
+                nodeName);
+      }
+      if (!failures.isEmpty()) {
+        throw new CommandException(
+            "these nodes have not recorded it; run 'rivanne replace %s' once they are up:\n  %s"
+                .formatted(nodeName, String.join("\n  ", failures)));
+      }
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private Replacement createReplacement() throws IOException {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      NodeConfig node = connection.getDeployment().getNode(nodeName);
+      NodeAddresses current = connection.getDeployment().getAddresses(node);
+      if (node.role() == Role.GATEWAY) {
+        throw new InputException(
+            "a gateway has no state; edit its addresses in cluster.toml and start it");
+      }
+      if (address == null) {
+        if (current.incarnation() == 0 || listenAddress != null) {
+          throw new InputException("--address is required for a new replacement");
+        }
+        return new Replacement(node.id(), current.incarnation(), current.nodePort());
+      }
+      var port =
+          new NodeAddresses.Port(
+              Address.parse(address),
+              Address.parse(Objects.requireNonNullElse(listenAddress, address)));
+      var collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
+      NodeReport report =
+          collector.sendRequests(List.of(node), StatusRequest.GET_STATUS).join().getFirst();
+      if (report.getState() != NodeReport.State.DOWN) {
+        throw new CommandException(nodeName + " is still running; stop it first");
+      }
+      return new Replacement(node.id(), current.incarnation() + 1, port);
+    }
+  }
+
+  /** Returns one line for each node that has not recorded {@code replacement}. */
+  private List<String> announceReplacement(OperatorConnection connection, Replacement replacement) {
+    List<CompletableFuture<String>> errors =
+        connection.getDeployment().config().nodes().stream()
+            .filter(node -> node.id() != replacement.nodeId())
+            .map(node -> sendReplacement(connection, node, replacement))
+            .toList();
+    return errors.stream().map(CompletableFuture::join).filter(error -> !error.isEmpty()).toList();
+  }
+
+  private CompletableFuture<String> sendReplacement(
+      OperatorConnection connection, NodeConfig node, Replacement replacement) {
+    var endpoint = new Endpoint.Service(node.id(), 0, ServiceId.REPLACEMENT);
+    // Such a node reads the file that was just edited when it starts again.
+    boolean sharesFile =
+        connection.getDeployment().getAddresses(node).isLocal()
+            && Files.exists(getClusterDirectory().getPidFile(node.name()));
+    return connection
+        .getSession()
+        .sendRequest(endpoint, replacement::writeTo, ByteReader::readString, REQUEST_TIMEOUT)
+        .handle(
+            (error, failure) -> {
+              if (failure != null) {
+                return sharesFile ? "" : String.valueOf(failure.getMessage());
+              }
+              return error.isEmpty() ? "" : node.name() + ": " + error;
+            });
+  }
+}

@@ -1,0 +1,77 @@
+package com.rivanne.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.cli.Main;
+import com.rivanne.cli.config.Address;
+import com.rivanne.cli.config.ClusterDirectory;
+import com.rivanne.cli.config.ClusterFileReader;
+import com.rivanne.cli.config.ClusterFileResolver;
+import com.rivanne.cli.config.NodeAddresses;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplacementTest {
+  private static final Address NEW_ADDRESS = Address.parse("127.0.0.1:9");
+  private static final NodeAddresses.Port NEW_PORT =
+      new NodeAddresses.Port(NEW_ADDRESS, NEW_ADDRESS);
+
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void createClusterFiles(@TempDir Path root) {
+    directory = new ClusterDirectory(root);
+    PrintWriter discarded = new PrintWriter(Writer.nullWriter());
+    assertThat(Main.runCommand(discarded, discarded, "init", "--cluster=" + root)).isZero();
+  }
+
+  @Test
+  void shouldEditOnlyTheAddressAndIncarnationOfTheNode() throws IOException {
+    Path file = directory.getConfigFile();
+    String text = Files.readString(file).replace("[[nodes]]", "# rack 4\n[[ nodes ]]");
+    Files.writeString(file, text);
+    Address oldAddress = readPort(1).advertised();
+
+    new Replacement(1, 1, new NodeAddresses.Port(NEW_ADDRESS, oldAddress)).applyTo(directory);
+    new Replacement(1, 2, NEW_PORT).applyTo(directory);
+    new Replacement(1, 2, NEW_PORT).applyTo(directory);
+
+    assertThat(file)
+        .hasContent(text.replace(oldAddress + "\"", NEW_ADDRESS + "\"\nincarnation = 2"));
+  }
+
+  @Test
+  void shouldRefuseAnAddressInUseAndAnOutdatedIncarnation() throws IOException {
+    new Replacement(1, 2, NEW_PORT).applyTo(directory);
+
+    assertThatThrownBy(() -> new Replacement(1, 3, readPort(0)).applyTo(directory))
+        .hasMessageContaining("another node has the address");
+    assertThatThrownBy(() -> new Replacement(1, 1, NEW_PORT).applyTo(directory))
+        .hasMessageContaining("already has incarnation 2");
+  }
+
+  @Test
+  void shouldNotReadmitAReplacedProcessAfterTheFileIsReverted() throws IOException {
+    String oldText = Files.readString(directory.getConfigFile());
+    new Replacement(1, 1, NEW_PORT).applyTo(directory);
+    var resolver = new ClusterFileResolver(directory);
+
+    Files.writeString(directory.getConfigFile(), oldText);
+    Files.setLastModifiedTime(directory.getConfigFile(), FileTime.fromMillis(1));
+
+    assertThat(resolver.findAddress(1)).isEqualTo(NEW_ADDRESS.toSocketAddress());
+    assertThat(resolver.getIncarnation(1)).isOne();
+  }
+
+  private NodeAddresses.Port readPort(int nodeId) throws IOException {
+    return ClusterFileReader.readDeployment(directory).addresses().get(nodeId).nodePort();
+  }
+}

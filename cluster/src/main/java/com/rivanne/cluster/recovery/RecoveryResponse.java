@@ -1,0 +1,30 @@
+package com.rivanne.cluster.recovery;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * A replica's state after a {@link RecoveryRequest}.
+ *
+ * @param done false if the step is unfinished, or the replica's role does not allow it
+ * @param position {@link SettlementPosition#NONE} unless the step reads a position
+ */
+public record RecoveryResponse(
+    boolean done, long term, long lastLogTerm, long lastLogIndex, SettlementPosition position) {
+  public static RecoveryResponse readFrom(ByteReader reader) {
+    return new RecoveryResponse(
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        SettlementPosition.readFrom(reader));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeBoolean(done);
+    writer.writeVarLong(term);
+    writer.writeVarLong(lastLogTerm);
+    writer.writeVarLong(lastLogIndex);
+    position.writeTo(writer);
+  }
+}

@@ -1,0 +1,54 @@
+package com.rivanne.cluster.recovery;
+
+import com.rivanne.cluster.ListCodec;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * How far a shard or the ledger has come, in terms that the other can check.
+ *
+ * @param settledEpoch on a shard, the epoch through which it has discarded its deltas
+ * @param sealedEpoch on the ledger, the same as {@code settledEpoch}
+ * @param totals each shard's totals at {@code settledEpoch} and at each later change, by epoch
+ */
+public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Totals> totals) {
+  public static final SettlementPosition NONE = new SettlementPosition(0, 0, List.of());
+
+  /** The count and digest of all fills of {@code shard} through {@code epoch}. */
+  public record Totals(int shard, long epoch, long fillCount, long digest) {
+    static Totals readFrom(ByteReader reader) {
+      return new Totals(
+          reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeVarInt(shard);
+      writer.writeVarLong(epoch);
+      writer.writeVarLong(fillCount);
+      writer.writeLong(digest);
+    }
+  }
+
+  /** Returns the totals at {@code epoch}, from {@code settledEpoch} to {@code sealedEpoch}. */
+  public Totals getTotals(int shard, long epoch) {
+    Totals result = new Totals(shard, epoch, 0, 0);
+    for (Totals listed : totals) {
+      if (listed.shard() == shard && listed.epoch() <= epoch) {
+        result = new Totals(shard, epoch, listed.fillCount(), listed.digest());
+      }
+    }
+    return result;
+  }
+
+  static SettlementPosition readFrom(ByteReader reader) {
+    return new SettlementPosition(
+        reader.readVarLong(), reader.readVarLong(), ListCodec.readList(reader, Totals::readFrom));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(settledEpoch);
+    writer.writeVarLong(sealedEpoch);
+    ListCodec.writeList(writer, totals, Totals::writeTo);
+  }
+}

@@ -1,0 +1,180 @@
+package com.rivanne.operator.recovery;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.recovery.RecoveryRequest;
+import com.rivanne.cluster.recovery.RecoveryRequest.Step;
+import com.rivanne.cluster.recovery.RecoveryResponse;
+import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.recovery.RecoveryPlan.Survivor;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Restarts the groups in which a majority has lost its data, each from its most complete replica,
+ * but only if no settled epoch can change. See docs/recovery.md. Not for use on an event loop.
+ */
+public final class MajorityRecovery {
+  private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+
+  private final ClusterConfig config;
+  private final RecoveryClient client;
+
+  public MajorityRecovery(OperatorSession session, FutureWaiter waiter, Duration stepTimeout) {
+    config = session.getConfig();
+    client = new RecoveryClient(session, waiter, stepTimeout);
+  }
+
+  /** Examines the cluster without changing any group's history. */
+  public RecoveryPlan createPlan() {
+    ClusterStatus status = client.collectStatus();
+    List<GroupView> lostShards =
+        status.getShards().stream().filter(GroupView::isMajorityLost).toList();
+    if (!status.getLedger().isMajorityLost()) {
+      return lostShards.isEmpty() ? createEmptyPlan(List.of()) : planShards(status, lostShards);
+    }
+    if (lostShards.isEmpty()) {
+      return planLedger(status);
+    }
+    return createEmptyPlan(
+        List.of(
+            "both the ledger and "
+                + formatGroup(lostShards.getFirst().groupId())
+                + " have lost a majority, so nothing shows which epochs were settled"));
+  }
+
+  /** Makes each survivor the leader of its group. After a failure, create a new plan. */
+  public void executePlan(RecoveryPlan plan) {
+    if (!plan.refusals().isEmpty()) {
+      throw new IllegalArgumentException("the plan has refusals: " + plan.refusals());
+    }
+    for (Survivor survivor : plan.survivors()) {
+      int groupId = survivor.groupId();
+      for (int nodeId : config.getReplicaNodeIds(groupId)) {
+        client.runStep(config.getNode(nodeId), createRequest(Step.SKIP_HANDSHAKE, groupId));
+      }
+      client.runStep(
+          survivor.node(),
+          new RecoveryRequest(
+              Step.FORCE_LEADERSHIP, groupId, survivor.state().term(), plan.settledEpoch()));
+    }
+    for (Survivor survivor : plan.survivors()) {
+      client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
+    }
+  }
+
+  static String formatGroup(int groupId) {
+    return groupId == LEDGER ? "the ledger" : "shard " + groupId;
+  }
+
+  private RecoveryPlan planShards(ClusterStatus status, List<GroupView> lostShards) {
+    List<String> refusals = findSilentMembers(lostShards);
+    if (status.getLedger().findLeader().isEmpty()) {
+      refusals.add("the ledger has no leader, so its settled epoch is unknown");
+    }
+    if (!refusals.isEmpty()) {
+      return createEmptyPlan(refusals);
+    }
+    // The ledger's leader may hold deltas from the lost replicas and settle them at any later time.
+    // Its successor hears only from the replicas that remain.
+    long resignedTerm = client.runStepOnLeader(createRequest(Step.RESIGN, LEDGER), 0).term();
+    SettlementPosition ledger =
+        client
+            .runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1)
+            .position();
+    List<Survivor> survivors = lostShards.stream().map(this::examineSurvivor).toList();
+    survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
+    return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
+  }
+
+  private static Optional<String> checkShard(Survivor survivor, SettlementPosition ledger) {
+    int shard = survivor.groupId();
+    long epoch = ledger.settledEpoch();
+    SettlementPosition position = survivor.state().position();
+    if (position.sealedEpoch() < epoch) {
+      return Optional.of(
+          "the best copy of shard %d, on %s, ends after epoch %d, but epoch %d is settled"
+              .formatted(shard, survivor.node().name(), position.sealedEpoch(), epoch));
+    }
+    if (!position.getTotals(shard, epoch).equals(ledger.getTotals(shard, epoch))) {
+      return Optional.of(
+          "the best copy of shard %d, on %s, has other fills than those settled through epoch %d"
+              .formatted(shard, survivor.node().name(), epoch));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * An epoch is a pure function of the shards' deltas. One that the survivor lacks therefore
+   * settles again with the same rows and hash, provided that every shard still has its delta.
+   */
+  private RecoveryPlan planLedger(ClusterStatus status) {
+    List<String> refusals = findSilentMembers(List.of(status.getLedger()));
+    long discardedEpoch = 0;
+    for (GroupView shard : status.getShards()) {
+      Optional<NodeConfig> leader = shard.findLeader();
+      if (leader.isEmpty()) {
+        refusals.add(formatGroup(shard.groupId()) + " has no leader, so its deltas are unknown");
+      } else {
+        var response =
+            client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
+        discardedEpoch = Math.max(discardedEpoch, response.position().settledEpoch());
+      }
+    }
+    if (!refusals.isEmpty()) {
+      return createEmptyPlan(refusals);
+    }
+    Survivor survivor = examineSurvivor(status.getLedger());
+    long epoch = survivor.state().position().settledEpoch();
+    if (epoch < discardedEpoch) {
+      refusals.add(
+          "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"
+              .formatted(survivor.node().name(), epoch, discardedEpoch));
+    }
+    return new RecoveryPlan(List.of(survivor), epoch, refusals);
+  }
+
+  /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
+  private Survivor examineSurvivor(GroupView group) {
+    int groupId = group.groupId();
+    NodeConfig best =
+        group.members().stream()
+            .map(
+                node ->
+                    new Survivor(
+                        groupId,
+                        node,
+                        client.runStep(node, createRequest(Step.DESCRIBE_LOG, groupId))))
+            .max(
+                Comparator.comparing(
+                    Survivor::state,
+                    Comparator.comparingLong(RecoveryResponse::lastLogTerm)
+                        .thenComparingLong(RecoveryResponse::lastLogIndex)))
+            .orElseThrow()
+            .node();
+    return new Survivor(groupId, best, client.runStep(best, createRequest(Step.DRY_RUN, groupId)));
+  }
+
+  private static List<String> findSilentMembers(List<GroupView> groups) {
+    return groups.stream()
+        .flatMap(group -> group.findSilentMembers().stream())
+        .distinct()
+        .map(node -> node.name() + " is down and may hold newer data; start or replace it")
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static RecoveryPlan createEmptyPlan(List<String> refusals) {
+    return new RecoveryPlan(List.of(), 0, refusals);
+  }
+
+  private static RecoveryRequest createRequest(Step step, int groupId) {
+    return new RecoveryRequest(step, groupId, 0, 0);
+  }
+}

@@ -1,0 +1,21 @@
+package com.rivanne.operator.recovery;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.recovery.RecoveryResponse;
+import java.util.List;
+
+/**
+ * What {@link MajorityRecovery} would do. It may run only without refusals.
+ *
+ * @param refusals one sentence for each reason why recovery is unsafe
+ */
+public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<String> refusals) {
+  /**
+   * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
+   */
+  public record Survivor(int groupId, NodeConfig node, RecoveryResponse state) {
+    public String getGroupName() {
+      return MajorityRecovery.formatGroup(groupId);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.recovery.RecoveryRequest;
+import com.rivanne.cluster.recovery.RecoveryResponse;
+import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the operator's steps for a group that has lost its majority; docs/recovery.md describes
+ * the procedure. Owned by the event loop.
+ */
+final class RecoveryService implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryService.class);
+
+  private final Map<Integer, HostedReplica> replicaByGroupId;
+
+  RecoveryService(Map<Integer, HostedReplica> replicaByGroupId) {
+    this.replicaByGroupId = replicaByGroupId;
+  }
+
+  @Override
+  public void onFrame(Connection connection, ByteReader frame) {
+    if (connection.getPeerNodeId() != Connection.NO_NODE) {
+      throw new MalformedDataException("a recovery request needs the operator's certificate");
+    }
+    if (connection.getQueuedBytes() > Connection.MAX_FRAME_BYTES) {
+      throw new MalformedDataException("a recovery request must wait for the previous response");
+    }
+    RecoveryRequest request = RecoveryRequest.readFrom(frame);
+    HostedReplica replica = replicaByGroupId.get(request.groupId());
+    if (replica == null) {
+      throw new MalformedDataException("group " + request.groupId() + " is not on this event loop");
+    }
+    RaftReplica raft = replica.getRaft();
+    SettlementPosition position = runStep(request, raft, replica.getLifecycle());
+    replica.requestFlush();
+    new RecoveryResponse(
+            position != null,
+            raft.getTerm(),
+            raft.getEntryTerm(raft.getLastIndex()),
+            raft.getLastIndex(),
+            Objects.requireNonNullElse(position, SettlementPosition.NONE))
+        .writeTo(connection.beginFrame());
+    connection.endFrame();
+  }
+
+  /** Returns null unless the step is done. */
+  private static @Nullable SettlementPosition runStep(
+      RecoveryRequest request, RaftReplica raft, StateMachineLifecycle lifecycle) {
+    StateMachineDriver driver = lifecycle.getDriver();
+    boolean leaderless = raft.getLeaderId() == RaftReplica.NO_LEADER;
+    return switch (request.step()) {
+      case DESCRIBE_LOG -> SettlementPosition.NONE;
+      case READ_POSITION ->
+          driver != null && driver.getHandle().isLeader()
+              ? driver.getMachine().getSettlementPosition()
+              : null;
+      case RESIGN -> runIf(raft.isLeader(), raft::stepDown);
+      case DRY_RUN -> leaderless ? lifecycle.pollDryRun() : null;
+      case SKIP_HANDSHAKE -> runIf(leaderless && !lifecycle.isInDryRun(), raft::skipHandshake);
+      case FORCE_LEADERSHIP ->
+          driver == null
+              ? null
+              : runIf(
+                  leaderless && !lifecycle.isInDryRun() && raft.getTerm() == request.term(),
+                  () -> forceLeadership(request, raft, driver.getMachine()));
+    };
+  }
+
+  private static @Nullable SettlementPosition runIf(boolean allowed, Runnable step) {
+    if (!allowed) {
+      return null;
+    }
+    step.run();
+    return SettlementPosition.NONE;
+  }
+
+  private static void forceLeadership(
+      RecoveryRequest request, RaftReplica raft, StateMachine machine) {
+    LOG.warn(
+        "The operator restarts {} from this replica; entries after index {} are lost",
+        DataDirectory.getGroupName(request.groupId()),
+        raft.getLastIndex());
+    raft.forceLeadership();
+    // These precede the first heartbeat, so no follower becomes trusted without them.
+    machine.createDataLossEntries(request.settledEpoch()).forEach(raft::propose);
+  }
+}

@@ -1,0 +1,112 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.node.NodeSettings;
+import com.rivanne.storage.SnapshotStore;
+import com.rivanne.testkit.disk.FileDamage;
+import com.rivanne.testkit.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskRecoveryTest {
+  @ParameterizedTest
+  @EnumSource
+  void shouldHealEveryKindOfFileOfAStoppedNode(FileDamage damage) {
+    Scenario scenario = createScenarioWithEveryKindOfFile(damage);
+
+    for (String suffix : List.of("identity", ".wal", "snapshot", ".blocks", ".index", ".runs")) {
+      for (SimulatedNode node : getVictims(scenario)) {
+        node.kill();
+        damageFiles(node, damage, path -> path.endsWith(suffix));
+        node.restart();
+      }
+      scenario.waitUntilUp();
+    }
+
+    assertNothingIsLost(scenario);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldHealAllRetainedFilesOfARunningNodeAtOnce(FileDamage damage) {
+    Scenario scenario = createScenarioWithEveryKindOfFile(damage);
+
+    getVictims(scenario)
+        .forEach(node -> damageFiles(node, damage, path -> path.contains("/files/")));
+
+    assertNothingIsLost(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, ClusterConfig.LEDGER_GROUP_ID})
+  void shouldRefuseOrdersWhileAMajorityLacksSpace(int groupId) {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> members = scenario.getMembers(groupId);
+    List<MemoryDisk> disks =
+        members.stream().skip(members.size() / 2).map(SimulatedNode::getDisk).toList();
+    long freeBytes = NodeSettings.SMALL.replication().minFreeDiskBytes() / 2;
+
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + freeBytes));
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(scenario.run.coverage().getCounts()).containsKey("result BUSY DISK_FULL");
+    assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("refused as disk_full"));
+
+    disks.forEach(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
+
+    assertNothingIsLost(scenario);
+  }
+
+  private static Scenario createScenarioWithEveryKindOfFile(FileDamage damage) {
+    Scenario scenario = new Scenario(damage.ordinal());
+    List<SimulatedNode> victims = getVictims(scenario);
+    scenario.waitUntil(
+        () -> hasFile(victims.getFirst(), ".runs") && hasFile(victims.getLast(), ".blocks"));
+    scenario.runFor(Duration.ofSeconds(20));
+    assertThat(victims).allMatch(node -> hasFile(node, "snapshot"));
+    return scenario;
+  }
+
+  private static List<SimulatedNode> getVictims(Scenario scenario) {
+    return List.of(
+        scenario.getMembers(0).getFirst(),
+        scenario.getMembers(ClusterConfig.LEDGER_GROUP_ID).getFirst());
+  }
+
+  private static boolean hasFile(SimulatedNode node, String suffix) {
+    return node.getDisk().listPaths().stream().anyMatch(path -> path.endsWith(suffix));
+  }
+
+  private static void damageFiles(SimulatedNode node, FileDamage damage, Predicate<String> filter) {
+    node.getDisk()
+        .captureImage()
+        .contentsByPath()
+        .forEach(
+            (path, contents) -> {
+              if (contents.length > 0 && filter.test(path)) {
+                damage.applyTo(node.getDisk(), path);
+              }
+            });
+  }
+
+  private static void assertNothingIsLost(Scenario scenario) {
+    assertThat(scenario.finishRun().reports()).hasSameElementsAs(scenario.liveStream.reports());
+    assertThat(scenario.describeProblems()).isEmpty();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      for (String path : node.getDisk().listPaths()) {
+        if (path.endsWith("/snapshot")) {
+          String groupName = path.substring(0, path.indexOf('/'));
+          var store = new SnapshotStore(node.getDisk().getRoot().openSubdirectory(groupName));
+          scenario.waitUntil(
+              () -> store.loadSnapshot().listExtents().stream().allMatch(store::hasExtent));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.operator.recovery.MajorityRecovery;
+import com.rivanne.operator.recovery.RecoveryPlan;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.simulation.history.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LostMajorityTest {
+  private static final int SEED_COUNT = Integer.getInteger("recovery.seedCount", 12);
+  private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+
+  private enum Outcome {
+    REFUSED,
+    LOST_NOTHING,
+    LOST_REPORTS
+  }
+
+  @Test
+  void shouldRecoverAShardOrRefuseButNeverReviseAnEpoch() {
+    assertThat(runSeeds(scenario -> loseMajority(scenario, 0)))
+        .containsKeys(Outcome.REFUSED, Outcome.LOST_NOTHING);
+  }
+
+  @Test
+  void shouldRecoverTheLedgerOrRefuseButNeverReviseAnEpoch() {
+    assertThat(runSeeds(scenario -> loseMajority(scenario, LEDGER)))
+        .containsOnlyKeys(Outcome.REFUSED, Outcome.LOST_NOTHING);
+  }
+
+  @Test
+  void shouldNotReuseTheSequencesOfLostOrders() {
+    assertThat(runSeeds(LostMajorityTest::loseUnsettledOrders)).containsKey(Outcome.LOST_REPORTS);
+  }
+
+  @Test
+  void shouldNotSettleLostFillsThatTheLedgerLeaderHasFetched() {
+    assertThat(runSeeds(LostMajorityTest::loseFetchedDeltas)).containsKey(Outcome.LOST_REPORTS);
+  }
+
+  @Test
+  void shouldRefuseIfAShardAndTheLedgerHaveBothLostAMajority() {
+    Scenario scenario = new Scenario(1);
+    wipeNodes(scenario, scenario.getMembers(0).subList(1, 3));
+    wipeNodes(scenario, scenario.getMembers(LEDGER).subList(2, 5));
+
+    assertThat(createRecovery(scenario).createPlan().refusals())
+        .singleElement()
+        .asString()
+        .contains("both the ledger and shard 0");
+  }
+
+  @Test
+  void shouldRefuseWhileAReplicaThatMayHoldNewerDataIsDown() {
+    Scenario scenario = new Scenario(1);
+    wipeNodes(scenario, scenario.getMembers(LEDGER).subList(2, 5));
+    scenario.getMembers(LEDGER).getFirst().kill();
+
+    assertThat(createRecovery(scenario).createPlan().refusals())
+        .singleElement()
+        .asString()
+        .contains("is down and may hold newer data");
+  }
+
+  @Test
+  void shouldLeaveAGroupWithAnIntactMajorityAlone() {
+    Scenario scenario = new Scenario(1);
+    scenario.getMembers(0).getFirst().kill();
+    wipeNodes(scenario, scenario.getMembers(0).subList(1, 2));
+
+    assertThat(createRecovery(scenario).createPlan().survivors()).isEmpty();
+  }
+
+  private static Map<Outcome, Long> runSeeds(Function<Scenario, Outcome> script) {
+    return LongStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> runSeed(seed, script))
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+
+  private static Outcome runSeed(long seed, Function<Scenario, Outcome> script) {
+    try {
+      return script.apply(new Scenario(seed));
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError("seed " + seed + ": " + failure, failure);
+    }
+  }
+
+  /** The survivors fall behind for a random time, during which one of them may still lead. */
+  private static Outcome loseMajority(Scenario scenario, int groupId) {
+    List<SimulatedNode> members = scenario.getMembers(groupId);
+    List<SimulatedNode> survivors = members.subList(0, members.size() / 2);
+    List<SimulatedNode> lost = members.subList(survivors.size(), members.size());
+    partitionNodes(scenario, survivors, lost);
+    scenario.runFor(scenario.choices.drawDuration(1, scenario.choices.pickOne(List.of(200, 2000))));
+    if (scenario.choices.drawPercent(50)) {
+      survivors.forEach(SimulatedNode::losePower);
+    }
+    wipeNodes(scenario, lost);
+    return recoverAndCheck(scenario);
+  }
+
+  private static Outcome loseUnsettledOrders(Scenario scenario) {
+    List<SimulatedNode> members = scenario.getMembers(0);
+    partitionNodes(scenario, scenario.getMembers(LEDGER), members);
+    scenario.runFor(Duration.ofMillis(500));
+    partitionNodes(scenario, members.subList(0, 1), members.subList(1, 3));
+    scenario.runFor(Duration.ofSeconds(3));
+    wipeNodes(scenario, members.subList(1, 3));
+    return recoverAndCheck(scenario);
+  }
+
+  /** With four matching nodes, another shard loses its quorum and holds up settlement. */
+  private static Outcome loseFetchedDeltas(Scenario scenario) {
+    List<SimulatedNode> lost = scenario.getMembers(0).subList(1, 3);
+    List<SimulatedNode> others = new ArrayList<>(scenario.cluster.getNodes(Role.MATCHING));
+    others.removeAll(lost);
+    others.forEach(SimulatedNode::kill);
+    scenario.runFor(Duration.ofSeconds(2));
+    // Takes effect after wipeNodes has healed the network, and keeps that shard without a leader.
+    scenario.run.schedule(
+        Duration.ZERO,
+        () -> partitionNodes(scenario, others.subList(0, 1), others.subList(1, others.size())));
+    wipeNodes(scenario, lost);
+    return recoverAndCheck(scenario);
+  }
+
+  private static Outcome recoverAndCheck(Scenario scenario) {
+    assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("rivanne recover"));
+    MajorityRecovery recovery = createRecovery(scenario);
+    RecoveryPlan plan = recovery.createPlan();
+    if (!plan.refusals().isEmpty()) {
+
+      return Outcome.REFUSED;
+    }
+    recovery.executePlan(plan);
+    scenario.run.simulator().getNetwork().heal();
+    Set<Report> history = new HashSet<>(scenario.finishRun().reports());
+    // A reused sequence would have hidden a new report behind the live client's cursor.
+    Set<Report> received = new HashSet<>(scenario.liveStream.reports());
+    assertThat(history)
+        .filteredOn(report -> report.epoch() > plan.settledEpoch() + ShardEpochs.MAX_LAG_EPOCHS)
+        .allMatch(received::contains);
+    return history.size() == received.size() ? Outcome.LOST_NOTHING : Outcome.LOST_REPORTS;
+  }
+
+  private static void partitionNodes(
+      Scenario scenario, List<SimulatedNode> first, List<SimulatedNode> second) {
+    for (SimulatedNode node : first) {
+      second.forEach(
+          other -> scenario.run.simulator().getNetwork().partition(node.getId(), other.getId()));
+    }
+  }
+
+  /** Also heals the network and starts every stopped node. */
+  private static void wipeNodes(Scenario scenario, List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::wipeDisk);
+    scenario.run.simulator().getNetwork().heal();
+    scenario.cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::restart);
+    scenario.runFor(Duration.ofSeconds(4));
+  }
+
+  private static MajorityRecovery createRecovery(Scenario scenario) {
+    return new MajorityRecovery(scenario.operator, scenario::awaitResult, Duration.ofSeconds(20));
+  }
+}

@@ -1,0 +1,110 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.audit.Audit;
+import com.rivanne.operator.audit.AuditReport;
+import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Subscription;
+import com.rivanne.testkit.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** A simulated cluster under load, whose faults a test scripts. */
+final class Scenario {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  final RunContext run;
+  final SimulatedCluster cluster;
+  final Choices choices;
+  final OperatorSession operator;
+
+  /** Everything that a client received which was connected from the start. */
+  final Subscription liveStream;
+
+  private final Workload workload;
+
+  Scenario(long seed) {
+    run = new RunContext(new Simulator(seed), new History(), new Coverage(), _ -> {});
+    cluster = new SimulatedCluster(run);
+    choices = run.createChoices();
+    operator = new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
+    workload = new Workload(run, cluster);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    waitUntilUp();
+    liveStream = subscribeToEverything();
+    workload.start();
+    runFor(Duration.ofSeconds(3));
+  }
+
+  List<SimulatedNode> getMembers(int groupId) {
+    return cluster.getConfig().getReplicaNodeIds(groupId).stream()
+        .map(cluster.getNodes()::get)
+        .toList();
+  }
+
+  List<String> describeProblems() {
+    return awaitResult(new StatusCollector(operator, Duration.ofSeconds(1)).collectStatus())
+        .describeProblems();
+  }
+
+  void runFor(Duration duration) {
+    run.simulator().runFor(duration);
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    run.simulator().runUntil(future::isDone, TIMEOUT);
+    return future.join();
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    long deadlineNs = run.getTimeNs() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(run.getTimeNs()).as(cluster.getNodes()::toString).isLessThan(deadlineNs);
+      runFor(POLL_INTERVAL);
+    }
+  }
+
+  void waitUntilUp() {
+    waitUntil(() -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+  }
+
+  /**
+   * Requires that trading resumes and the audit passes. Returns what a new client then receives.
+   */
+  Subscription finishRun() {
+    waitUntilUp();
+    int reportCount = liveStream.reports().size();
+    waitUntil(() -> liveStream.reports().size() > reportCount + 30);
+    workload.stop();
+    waitUntil(() -> workload.getTraders().stream().allMatch(Trader::isIdle));
+    Subscription history = subscribeToEverything();
+    runFor(Duration.ofSeconds(6));
+    long epoch = cluster.getSettledEpoch();
+    waitUntil(
+        () ->
+            workload.getTraders().stream()
+                .allMatch(trader -> trader.getClient().hasReceivedEpoch(epoch)));
+    waitUntilUp();
+    AuditReport audit =
+        awaitResult(new Audit(operator, TIMEOUT, operator.getEventLoop(), 2).runChecks());
+    assertThat(audit.findings()).isEmpty();
+    assertThat(history.nets()).as("settled nets").isEqualTo(liveStream.nets());
+    return history;
+  }
+
+  private Subscription subscribeToEverything() {
+    var subscription =
+        new Subscription(FirmSet.ofRange(1, cluster.getConfig().firmCount()), ReportTopic.ALL_MASK);
+    workload.addTrader(subscription, ClientOptions.DEFAULT);
+    return subscription;
+  }
+}
