@@ -7,9 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * The index entries of the newest blocks, in a chained hash table. An insertion never branches on
- * what it loads, so its cache miss does not stall the event loop. Not thread-safe; once full, it is
- * only read.
+ * The index entries of the newest blocks, in a chained hash table. Entries are linked into their buckets only when a lookup needs them, in a tight loop whose cache misses overlap. Owned by an event loop; once the table is full, another thread may call {@link #copySortedEntries}.
  */
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
@@ -19,6 +17,7 @@ public final class RecentTable {
   private final int[] firstLinks;
   private final EntryList entries = new EntryList(0);
   private int[] nextLinks = new int[0];
+  private int linkedCount;
   private int requestKeyCount;
 
   public RecentTable(int capacityLog2) {
@@ -32,18 +31,12 @@ public final class RecentTable {
   }
 
   public void addEntry(long hash, long block) {
-    int index = entries.getCount();
     entries.addEntry(hash, block);
-    if (index == nextLinks.length) {
-      nextLinks = Arrays.copyOf(nextLinks, entries.getCapacity());
-    }
-    int bucket = getBucket(hash);
-    nextLinks[index] = firstLinks[bucket];
-    firstLinks[bucket] = index + 1;
     requestKeyCount += KeyHasher.isRequestHash(hash) ? 1 : 0;
   }
 
   public boolean containsHash(long hash) {
+    linkNewEntries();
     for (int link = firstLinks[getBucket(hash)]; link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
         return true;
@@ -54,6 +47,7 @@ public final class RecentTable {
 
   /** Passes the block of each entry with {@code hash} to {@code blocks}. */
   public void findBlocks(long hash, LongConsumer blocks) {
+    linkNewEntries();
     for (int link = firstLinks[getBucket(hash)]; link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
         blocks.accept(entries.getBlock(link - 1));
@@ -65,6 +59,7 @@ public final class RecentTable {
   public void clear(long firstBlock) {
     Arrays.fill(firstLinks, NO_LINK);
     entries.clear(firstBlock);
+    linkedCount = 0;
     requestKeyCount = 0;
   }
 
@@ -91,6 +86,18 @@ public final class RecentTable {
 
   EntryList copySortedEntries() {
     return entries.copySorted(0);
+  }
+
+  private void linkNewEntries() {
+    if (nextLinks.length < entries.getCount()) {
+      nextLinks = Arrays.copyOf(nextLinks, entries.getCapacity());
+    }
+    for (int index = linkedCount; index < entries.getCount(); index++) {
+      int bucket = getBucket(entries.getHash(index));
+      nextLinks[index] = firstLinks[bucket];
+      firstLinks[bucket] = index + 1;
+    }
+    linkedCount = entries.getCount();
   }
 
   private int getBucket(long hash) {
