@@ -7,7 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * The index entries of the newest blocks, in a chained hash table. Entries are linked into their buckets only when a lookup needs them, in a tight loop whose cache misses overlap. Owned by an event loop; once the table is full, another thread may call {@link #copySortedEntries}.
+ * The index entries of the newest blocks, in a chained hash table. Entries are linked into their
+ * buckets only when a lookup needs them, in a tight loop whose cache misses overlap. Owned by an
+ * event loop; once the table is full, another thread may call {@link #copySortedEntries}.
  */
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.

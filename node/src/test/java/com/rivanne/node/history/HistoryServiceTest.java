@@ -1,25 +1,26 @@
 package com.rivanne.node.history;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.transport.Connection;
-import com.rivanne.transport.ConnectionHandler;
-import java.util.function.Consumer;
-import java.time.Duration;
-import com.rivanne.transport.Endpoint;
-import com.rivanne.transport.EventLoop;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.history.HeadRequest;
 import com.rivanne.cluster.history.HistoryRequest;
 import com.rivanne.cluster.history.HistoryResponse;
-import java.util.List;
 import com.rivanne.cluster.history.Refusal;
-import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HistoryServiceTest {
   private final Simulator simulator = new Simulator(1);

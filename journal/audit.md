@@ -1,0 +1,31 @@
+# Audit
+
+## Problem
+
+Zero-sum does not reveal a dropped or doubled fill, and the ledger's own digests share code with
+netting. The audit has to recompute a burst's 270M fills independently, in bounded memory, while
+trading goes on.
+
+## Choices
+
+Decided by reasoning; the alternatives were not built.
+
+- **Exact rows, not a second linear digest.** A digest would be cheaper, but could not name the firm
+  and the asset that differ. Epochs are independent, so batches of them are summed in parallel.
+- **Other arithmetic.** Netting sorts and adds 128-bit pairs. The audit uses a hash map of wrapping
+  longs and counts their overflows.
+- **Fill ranges too.** A firm's trade with itself has no rows, so rows alone would miss its loss.
+- **Shard replicas send digests, ledger replicas send rows.** The events of three replicas would be
+  about 20 GB for a burst. Rows are smaller, and hashing them in the audit checks what each replica
+  has stored instead of the hash that it remembers.
+- **Unchecked is a failure**, but the other checks still finish, so a dead replica hides no difference
+  elsewhere.
+
+## Measurements
+
+On a shared 32-core VM at load average 74, with 64 shards: 12.4M fills took 5.1, 7.2 and 7.4 s and
+12.3 to 12.8 s of the command's user CPU. An empty cluster took 2.1 s and 4.9 s of CPU. Extrapolated,
+270M fills take 65 to 115 s there; a full burst has not been measured.
+
+The likely limit, not profiled, is the busiest shard's replica: one worker decodes its blocks twice,
+once for fills and once for the digest.
