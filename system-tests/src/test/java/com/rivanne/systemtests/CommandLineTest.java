@@ -8,7 +8,10 @@ import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 
-/** Every main command from {@code up} to {@code down}, each in its own process. */
+/**
+ * Every main command from {@code up} to {@code down}. To save start-up time, only some run as
+ * processes of their own.
+ */
 class CommandLineTest extends UpFixture {
   private static final String ORDERS =
       """
@@ -75,7 +78,7 @@ class CommandLineTest extends UpFixture {
     assertThat(output.stdout()).isEmpty();
     assertThat(output.stderr()).contains("line 10", "column 5", "sideways");
     assertThat(queryOrder("--firm 1 --client-order-id S-1")).hasToString("[]");
-    commands.runAsProcess("fills --format xml").assertExitCode(2);
+    commands.runInProcess("fills --format xml").assertExitCode(2);
   }
 
   private void checkReplay() throws Exception {
@@ -94,7 +97,7 @@ class CommandLineTest extends UpFixture {
             "1,C-1,RV0001,rejected,order_not_live,",
             "1,S-2,RV0002,rejected,price_off_tick,");
     assertThat(
-            commands.runAsProcess("replay --rate 100 --timeout 60", file).assertSuccess().stdout())
+            commands.runInProcess("replay --rate 100 --timeout 60", file).assertSuccess().stdout())
         .isEqualTo(output.stdout());
   }
 
@@ -110,19 +113,19 @@ class CommandLineTest extends UpFixture {
             "RV0001,2,EPOCH,10.5000,30,buy,3,B-1,2,007",
             "RV0001,3,EPOCH,10.2500,5,buy,4,B-3,2,7");
     JsonNode firmFills =
-        commands.runAsProcess("fills --firm 2 --format json").assertSuccess().parseJson();
+        commands.runInProcess("fills --firm 2 --format json").assertSuccess().parseJson();
     assertThat(firmFills.findValuesAsText("sell_client_order_id")).containsExactly("007", "7");
 
     long lastEpoch = fills.parseCsv().getLast().getLong("epoch");
     assertThat(
             commands
-                .runAsProcess("nets --firm 4 --format csv --to-epoch", lastEpoch)
+                .runInProcess("nets --firm 4 --format csv --to-epoch", lastEpoch)
                 .assertSuccess()
                 .getLines())
         .startsWith("epoch,firm,asset,change")
         .hasSize(3)
         .contains(lastEpoch + ",4,CASH,-51.2500", lastEpoch + ",4,RV0001,5");
-    assertThat(commands.runAsProcess("nets --firm 4 --format table").assertSuccess().stdout())
+    assertThat(commands.runInProcess("nets --firm 4 --format table").assertSuccess().stdout())
         .containsPattern("CASH +-51.2500");
     NetsModel.assertNetsMatchFills(commands.readNets(1, lastEpoch), fills.parseCsv());
   }
@@ -174,10 +177,10 @@ class CommandLineTest extends UpFixture {
   }
 
   private void checkStoppedNode() throws Exception {
-    commands.runAsProcess("down ledger-5").assertSuccess();
+    commands.runInProcess("down ledger-5").assertSuccess();
     JsonNode node = readStatus().at("/nodes/7");
     assertThat(node.get("state").textValue()).isEqualTo("down");
-    assertThat(commands.runAsProcess("audit --timeout 1").assertExitCode(1).stderr())
+    assertThat(commands.runInProcess("audit --timeout 1").assertExitCode(1).stderr())
         .contains("Not checked");
     PathUtils.cleanDirectory(Path.of(node.get("data_directory").textValue()));
     commands.runAsProcess("up ledger-5").assertSuccess();
@@ -189,25 +192,25 @@ class CommandLineTest extends UpFixture {
     assertThat(status.get("nodes").findValuesAsText("state")).containsOnly("down");
     assertThat(status.findValues("leader")).hasSize(65).allMatch(JsonNode::isNull);
     commands
-        .runAsProcess("order query --firm 1 --client-order-id S-1 --timeout 1")
+        .runInProcess("order query --firm 1 --client-order-id S-1 --timeout 1")
         .assertExitCode(1);
-    commands.runAsProcess("replay --timeout 1", writeOrderFile(ORDERS)).assertExitCode(1);
+    commands.runInProcess("replay --timeout 1", writeOrderFile(ORDERS)).assertExitCode(1);
   }
 
   private JsonNode readStatus() throws Exception {
-    return commands.runAsProcess("status --format json").assertSuccess().parseJson();
+    return commands.runInProcess("status --format json").assertSuccess().parseJson();
   }
 
   private JsonNode queryOrder(String options) throws Exception {
     return commands
-        .runAsProcess("order query --format json " + options)
+        .runInProcess("order query --format json " + options)
         .assertSuccess()
         .parseJson();
   }
 
   private JsonNode sendOrder(String command, int expectedExitCode) throws Exception {
     return commands
-        .runAsProcess("order " + command + " --firm 5 --instrument RV0003 --format json")
+        .runInProcess("order " + command + " --firm 5 --instrument RV0003 --format json")
         .assertExitCode(expectedExitCode)
         .parseJson();
   }

@@ -39,7 +39,16 @@ public final class NodeProcesses {
    * Starts a process that outlives this one and appends its output to the node's log file. Its heap
    * is a share of the machine, which it divides with {@code localNodes}.
    */
-  public Process startNode(NodeConfig node, List<NodeConfig> localNodes, String... nodeOptions)
+  public Process startNode(NodeConfig node, List<NodeConfig> localNodes) throws IOException {
+    return startNode(node, localNodes, List.of(), List.of());
+  }
+
+  /** Also passes options to the JVM and to the {@code node} command. */
+  public Process startNode(
+      NodeConfig node,
+      List<NodeConfig> localNodes,
+      List<String> extraJvmOptions,
+      List<String> nodeOptions)
       throws IOException {
     List<String> command = new ArrayList<>();
     // A new session keeps the terminal's signals from the node. Both programs exec their argument.
@@ -47,11 +56,12 @@ public final class NodeProcesses {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readCommonJvmOptions());
     command.addAll(Machine.detectResources().getJvmOptions(node, localNodes));
+    command.addAll(extraJvmOptions);
     Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node.name()));
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));
     splitVariable("RIVANNE_NODE_JAVA_OPTIONS", "\\s+").forEach(command::add);
     command.addAll(List.of(MAIN_CLASS_NAME, "node", node.name(), "--cluster=" + directory.root()));
-    command.addAll(List.of(nodeOptions));
+    command.addAll(nodeOptions);
 
     ProcessBuilder builder =
         new ProcessBuilder(command)

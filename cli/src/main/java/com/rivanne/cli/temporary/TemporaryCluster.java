@@ -6,6 +6,7 @@ import com.rivanne.cli.config.ClusterFileWriter;
 import com.rivanne.cli.config.Deployment;
 import com.rivanne.cli.local.ClusterSetup;
 import com.rivanne.cli.local.ClusterStarter;
+import com.rivanne.cli.local.Machine;
 import com.rivanne.cli.local.NodeProcesses;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.ClusterConfig;
@@ -31,6 +32,9 @@ import org.apache.commons.io.file.PathUtils;
  */
 public final class TemporaryCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  // On few cores, a short run ends before the optimizing compiler pays off; see
+  // journal/system-tests.md.
+  private static final int MAX_CORES_WITHOUT_OPTIMIZER = 4;
 
   private final Deployment deployment;
   private final Links links;
@@ -169,7 +173,12 @@ public final class TemporaryCluster implements AutoCloseable {
 
   private Process createProcess(NodeConfig node) throws IOException {
     String ownerOption = "--owner-pid=" + ProcessHandle.current().pid();
-    return new NodeProcesses(getView(node)).startNode(node, getConfig().nodes(), ownerOption);
+    List<String> jvmOptions =
+        Machine.detectResources().coreCount() <= MAX_CORES_WITHOUT_OPTIMIZER
+            ? List.of("-XX:TieredStopAtLevel=1")
+            : List.of();
+    return new NodeProcesses(getView(node))
+        .startNode(node, getConfig().nodes(), jvmOptions, List.of(ownerOption));
   }
 
   private synchronized void deleteCluster() {

@@ -1,0 +1,38 @@
+# System tests and the demo
+
+All times are from one 32-core machine that other work kept at a load average of 35 to 75.
+
+## Partitions without privileges
+
+P5 needs a cut-off minority, and the tests must run for any user.
+
+| Option | Verdict |
+|---|---|
+| iptables or network namespaces | Not tried: they need privileges that a container often lacks. |
+| A drop switch in the transport | Not tried: it puts test code on the order path. |
+| One proxy in front of each node | Not tried: on loopback and under TLS, it cannot tell which peer dials. |
+| One proxy for each ordered pair of nodes | Chosen. Each node gets its own `cluster.toml`, so the product is unchanged. |
+
+A blocked proxy withholds bytes. Discarding them would corrupt the TLS stream at the heal, and closing
+the sockets would tell both sides at once. Either would hide the hard case, in which old messages
+arrive late.
+
+## The demo on two cores
+
+It took 53 s, too near the limit of a minute: only 20 s of that is the workload. Ten JVMs each run
+their own optimizing compiler. Alternating runs on two cores, at 2,000 requests/s:
+
+| Node JVMs | Wall time, s | User CPU, s | Ack p50, ms | Ack p99, ms |
+|---|---|---|---|---|
+| Delayed optimization, as in `up` | 52.9, 55.8, 56.4 | 81, 85, 75 | 17, 23, 18 | 95, 117, 86 |
+| `-XX:TieredStopAtLevel=1` | 44.0, 46.7, 49.6 | 62, 65, 66 | 9, 9, 10 | 93, 91, 146 |
+
+One pair on four cores at 20,000 requests/s gave 46.0 s against 42.9 s, and a p50 of 29 ms against
+13 ms. Temporary clusters therefore use only the first compiler tier on up to four cores. `up` does
+not, because its nodes may run for days.
+
+## F2 without asserting speed
+
+A test cannot ask for 3,000,000 fills/s on two cores. One market order that sweeps 300,000 resting
+orders gives an epoch of that size on any machine. It exercises the size of one shard's delta and
+80,000 ledger rows. It does not show a sustained rate, or a peak spread over all shards.
