@@ -42,7 +42,18 @@ class QueryTest {
   }
 
   @Test
-  void shouldAskNewLeaderAgain() {
+void shouldAskNoShardWhileAnotherIsUnavailable() {
+fixture.matchingNodes.get(1).host.kill();
+fixture.runForMs(2000);
+
+sendQuery(client, Query.ANY_INSTRUMENT);
+fixture.runForMs(100);
+
+assertThat(awaitResult(client).reason()).isEqualTo(Reason.NO_LEADER);
+assertThat(fixture.matchingNodes.get(0).queryFirms).isEmpty();
+}
+
+@Test void shouldAskNewLeaderAgain() {
     fixture.matchingNodes.get(0).host.pause();
     sendQuery(client, Query.ANY_INSTRUMENT);
     fixture.runForMs(300);
