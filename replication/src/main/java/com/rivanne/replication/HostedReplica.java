@@ -130,11 +130,10 @@ final class HostedReplica {
     snapshotRequested |= lifecycle.getAppliedIndex() >= minIndex;
   }
 
-  /** Starts a snapshot if one is due, and returns whether it did. */
-  boolean saveSnapshotIfDue(boolean pinsWal) {
-    long logBytes = lifecycle.getLogBytesSinceSnapshot();
-    long thresholdBytes = pinsWal ? 0 : context.config().snapshotLogBytes();
-    if ((snapshotRequested || logBytes > thresholdBytes) && lifecycle.saveSnapshot()) {
+  /** Starts a snapshot if a peer needs one or the log must shrink, and returns whether it did. */
+boolean saveSnapshotIfDue(boolean logMustShrink) {
+boolean due = snapshotRequested || (logMustShrink && lifecycle.getLogBytesSinceSnapshot() > 0);
+if (due && lifecycle.saveSnapshot()) {
       snapshotRequested = false;
       return true;
     }

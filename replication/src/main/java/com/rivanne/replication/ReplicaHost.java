@@ -52,7 +52,7 @@ public final class ReplicaHost {
       replicas.add(replica);
       replicaByGroupId.put(stored.groupId(), replica);
     }
-    snapshots = new SnapshotScheduler(node.getLog(), disk, replicas);
+    snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
     new Scrubber(context, replicas).startScrubbing();
     host.listen(loopIndex, ServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, this::getReplica));
     host.listen(loopIndex, ServiceId.RECOVERY, _ -> new RecoveryService(replicaByGroupId));

@@ -4,7 +4,10 @@ import com.rivanne.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /** Staggers the snapshots and snapshot downloads of one event loop's replicas. */
 final class SnapshotScheduler {
@@ -13,12 +16,14 @@ final class SnapshotScheduler {
 
   private final WriteAheadLog log;
   private final LoopDisk disk;
+private final long snapshotLogBytes;
   // Rotated at every call, so that no replica waits for good.
   private final List<HostedReplica> replicas;
 
-  SnapshotScheduler(WriteAheadLog log, LoopDisk disk, List<HostedReplica> replicas) {
+  SnapshotScheduler(WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
     this.log = log;
     this.disk = disk;
+this.snapshotLogBytes = snapshotLogBytes;
     this.replicas = new ArrayList<>(replicas);
   }
 
@@ -38,12 +43,18 @@ final class SnapshotScheduler {
     List<Integer> pinningGroupIds = log.getPinningGroups();
     for (HostedReplica replica : replicas) {
       if (replica.saveSnapshotIfDue(pinningGroupIds.contains(replica.getGroupId()))) {
-        return;
-      }
-    }
-  }
+        return; } }
+ findReplicaWithExcessLog().ifPresent(replica -> replica.saveSnapshotIfDue(true));
+}
 
-  private void startDownloads() {
+/** One thread replays the logs of all these replicas after a restart, so their sum is bounded. */
+private Optional<HostedReplica> findReplicaWithExcessLog() {
+ ToLongFunction<HostedReplica> logBytes = replica -> replica.getLifecycle().isSavingSnapshot() ? 0 : replica.getLifecycle().getLogBytesSinceSnapshot();
+ return replicas.stream().mapToLong(logBytes).sum() > snapshotLogBytes
+   ? replicas.stream().max(Comparator.comparingLong(logBytes)) : Optional.empty();
+}
+
+private void startDownloads() {
     List<SnapshotDownload> downloads =
         replicas.stream()
             .map(replica -> replica.getLifecycle().getDownload())

@@ -12,6 +12,7 @@ import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,28 +24,34 @@ import java.util.stream.IntStream;
 final class ListCluster {
   static final ReplicationConfig CONFIG =
       new ReplicationConfig(new WalConfig(2048, 8192), 1000, 512, 10_000, false);
-  static final ClusterConfig TOPOLOGY =
-      new ClusterConfig(
-          new UUID(1, 2),
-          IntStream.range(0, 3)
-              .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
-              .toList(),
-          List.of(List.of(0, 1, 2)),
-          List.of(),
-          1,
-          200);
 
   final Simulator simulator = new Simulator(1);
   final MemoryDisk[] disks = new MemoryDisk[3];
   final SimulatedHost[] hosts = new SimulatedHost[3];
   final ReplicaHost[] replicaHosts = new ReplicaHost[3];
   final ListMachine[] machines = new ListMachine[3];
+  final List<ListMachine> allMachines = new ArrayList<>();
   final List<Integer> committedValues = new ArrayList<>();
 
-  ListCluster() {
+  private final ClusterConfig topology;
+
+  ListCluster() { this(1); }
+
+ /** Adds further groups on the same event loops, which only {@link #allMachines} lists. */
+ ListCluster(int groupCount) {
+ topology =
+      new ClusterConfig(
+          new UUID(1, 2),
+          IntStream.range(0, 3)
+              .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
+              .toList(),
+          Collections.nCopies(groupCount, List.of(0, 1, 2)),
+          List.of(),
+          1,
+          200);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       disks[nodeId] = new MemoryDisk(nodeId);
-      DataDirectory.format(disks[nodeId].getRoot(), TOPOLOGY, nodeId, CONFIG.wal());
+      DataDirectory.format(disks[nodeId].getRoot(), topology, nodeId, CONFIG.wal());
       startNode(nodeId);
     }
     runUntilStable();
@@ -54,11 +61,13 @@ final class ListCluster {
     SimulatedHost host = simulator.startNode(nodeId, 1);
     hosts[nodeId] = host;
     machines[nodeId] = null;
-    var node = new RecoveredNode(host, disks[nodeId].getRoot(), TOPOLOGY, nodeId, CONFIG);
+    var node = new RecoveredNode(host, disks[nodeId].getRoot(), topology, nodeId, CONFIG);
     StateMachineFactory factory =
         (replica, files, state) -> {
-          machines[nodeId] = new ListMachine(replica, files, state);
-          return machines[nodeId];
+          ListMachine machine = new ListMachine(replica, files, state);
+allMachines.add(machine);
+if (replica.getGroupId() == 0) { machines[nodeId] = machine; }
+return machine;
         };
     replicaHosts[nodeId] = callOnLoop(nodeId, () -> new ReplicaHost(host, 0, node, factory));
   }
