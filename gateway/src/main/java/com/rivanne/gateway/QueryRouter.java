@@ -135,12 +135,16 @@ final class QueryRouter {
     }
 
     void sendRequests() {
-// Checked first: clients repeat a failed query, and its requests would count in no window.
-if (askedGenerations.keySet().stream().map(leaders::get).anyMatch(ShardLeader::isUnavailable)) {
- finishQuery(Reason.NO_LEADER); return; }
+      // Checked first: clients repeat a failed query, and its requests would count in no window.
+      if (askedGenerations.keySet().stream()
+          .map(leaders::get)
+          .anyMatch(ShardLeader::isUnavailable)) {
+        finishQuery(Reason.NO_LEADER);
+        return;
+      }
       for (Map.Entry<Integer, Integer> entry : askedGenerations.entrySet()) {
         ShardLeader leader = leaders.get(entry.getKey());
-        
+
         Connection connection = leader.getConnection();
         if (connection != null && entry.getValue() != leader.getGeneration()) {
           entry.setValue(leader.getGeneration());

@@ -42,18 +42,19 @@ class QueryTest {
   }
 
   @Test
-void shouldAskNoShardWhileAnotherIsUnavailable() {
-fixture.matchingNodes.get(1).host.kill();
-fixture.runForMs(2000);
+  void shouldAskNoShardWhileAnotherIsUnavailable() {
+    fixture.matchingNodes.get(1).host.kill();
+    fixture.runForMs(2000);
 
-sendQuery(client, Query.ANY_INSTRUMENT);
-fixture.runForMs(100);
+    sendQuery(client, Query.ANY_INSTRUMENT);
+    fixture.runForMs(100);
 
-assertThat(awaitResult(client).reason()).isEqualTo(Reason.NO_LEADER);
-assertThat(fixture.matchingNodes.get(0).queryFirms).isEmpty();
-}
+    assertThat(awaitResult(client).reason()).isEqualTo(Reason.NO_LEADER);
+    assertThat(fixture.matchingNodes.get(0).queryFirms).isEmpty();
+  }
 
-@Test void shouldAskNewLeaderAgain() {
+  @Test
+  void shouldAskNewLeaderAgain() {
     fixture.matchingNodes.get(0).host.pause();
     sendQuery(client, Query.ANY_INSTRUMENT);
     fixture.runForMs(300);

@@ -131,9 +131,9 @@ final class HostedReplica {
   }
 
   /** Starts a snapshot if a peer needs one or the log must shrink, and returns whether it did. */
-boolean saveSnapshotIfDue(boolean logMustShrink) {
-boolean due = snapshotRequested || (logMustShrink && lifecycle.getLogBytesSinceSnapshot() > 0);
-if (due && lifecycle.saveSnapshot()) {
+  boolean saveSnapshotIfDue(boolean logMustShrink) {
+    boolean due = snapshotRequested || (logMustShrink && lifecycle.getLogBytesSinceSnapshot() > 0);
+    if (due && lifecycle.saveSnapshot()) {
       snapshotRequested = false;
       return true;
     }

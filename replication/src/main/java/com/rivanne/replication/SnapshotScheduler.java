@@ -3,8 +3,8 @@ package com.rivanne.replication;
 import com.rivanne.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -16,14 +16,15 @@ final class SnapshotScheduler {
 
   private final WriteAheadLog log;
   private final LoopDisk disk;
-private final long snapshotLogBytes;
+  private final long snapshotLogBytes;
   // Rotated at every call, so that no replica waits for good.
   private final List<HostedReplica> replicas;
 
-  SnapshotScheduler(WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
+  SnapshotScheduler(
+      WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
     this.log = log;
     this.disk = disk;
-this.snapshotLogBytes = snapshotLogBytes;
+    this.snapshotLogBytes = snapshotLogBytes;
     this.replicas = new ArrayList<>(replicas);
   }
 
@@ -43,18 +44,25 @@ this.snapshotLogBytes = snapshotLogBytes;
     List<Integer> pinningGroupIds = log.getPinningGroups();
     for (HostedReplica replica : replicas) {
       if (replica.saveSnapshotIfDue(pinningGroupIds.contains(replica.getGroupId()))) {
-        return; } }
- findReplicaWithExcessLog().ifPresent(replica -> replica.saveSnapshotIfDue(true));
-}
+        return;
+      }
+    }
+    findReplicaWithExcessLog().ifPresent(replica -> replica.saveSnapshotIfDue(true));
+  }
 
-/** One thread replays the logs of all these replicas after a restart, so their sum is bounded. */
-private Optional<HostedReplica> findReplicaWithExcessLog() {
- ToLongFunction<HostedReplica> logBytes = replica -> replica.getLifecycle().isSavingSnapshot() ? 0 : replica.getLifecycle().getLogBytesSinceSnapshot();
- return replicas.stream().mapToLong(logBytes).sum() > snapshotLogBytes
-   ? replicas.stream().max(Comparator.comparingLong(logBytes)) : Optional.empty();
-}
+  /** One thread replays the logs of all these replicas after a restart, so their sum is bounded. */
+  private Optional<HostedReplica> findReplicaWithExcessLog() {
+    ToLongFunction<HostedReplica> logBytes =
+        replica ->
+            replica.getLifecycle().isSavingSnapshot()
+                ? 0
+                : replica.getLifecycle().getLogBytesSinceSnapshot();
+    return replicas.stream().mapToLong(logBytes).sum() > snapshotLogBytes
+        ? replicas.stream().max(Comparator.comparingLong(logBytes))
+        : Optional.empty();
+  }
 
-private void startDownloads() {
+  private void startDownloads() {
     List<SnapshotDownload> downloads =
         replicas.stream()
             .map(replica -> replica.getLifecycle().getDownload())

@@ -35,20 +35,22 @@ final class ListCluster {
 
   private final ClusterConfig topology;
 
-  ListCluster() { this(1); }
+  ListCluster() {
+    this(1);
+  }
 
- /** Adds further groups on the same event loops, which only {@link #allMachines} lists. */
- ListCluster(int groupCount) {
- topology =
-      new ClusterConfig(
-          new UUID(1, 2),
-          IntStream.range(0, 3)
-              .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
-              .toList(),
-          Collections.nCopies(groupCount, List.of(0, 1, 2)),
-          List.of(),
-          1,
-          200);
+  /** Adds further groups on the same event loops, which only {@link #allMachines} lists. */
+  ListCluster(int groupCount) {
+    topology =
+        new ClusterConfig(
+            new UUID(1, 2),
+            IntStream.range(0, 3)
+                .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
+                .toList(),
+            Collections.nCopies(groupCount, List.of(0, 1, 2)),
+            List.of(),
+            1,
+            200);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       disks[nodeId] = new MemoryDisk(nodeId);
       DataDirectory.format(disks[nodeId].getRoot(), topology, nodeId, CONFIG.wal());
@@ -65,9 +67,11 @@ final class ListCluster {
     StateMachineFactory factory =
         (replica, files, state) -> {
           ListMachine machine = new ListMachine(replica, files, state);
-allMachines.add(machine);
-if (replica.getGroupId() == 0) { machines[nodeId] = machine; }
-return machine;
+          allMachines.add(machine);
+          if (replica.getGroupId() == 0) {
+            machines[nodeId] = machine;
+          }
+          return machine;
         };
     replicaHosts[nodeId] = callOnLoop(nodeId, () -> new ReplicaHost(host, 0, node, factory));
   }

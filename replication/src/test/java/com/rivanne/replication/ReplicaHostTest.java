@@ -46,17 +46,21 @@ class ReplicaHostTest {
   }
 
   @Test
-void shouldBoundTheTotalLogThatOneEventLoopReplays() {
-var twoGroups = new ListCluster(2);
-byte[] payload = new byte[(int) (ListCluster.CONFIG.snapshotLogBytes() * 4 / 5)];
-twoGroups.allMachines.stream().filter(machine -> machine.replica.isLeader())
- .forEach(leader -> twoGroups.callOnLoop(0, () -> leader.replica.propose(payload)));
-twoGroups.runUntilStable();
+  void shouldBoundTheTotalLogThatOneEventLoopReplays() {
+    var twoGroups = new ListCluster(2);
+    byte[] payload = new byte[(int) (ListCluster.CONFIG.snapshotLogBytes() * 4 / 5)];
+    twoGroups.allMachines.stream()
+        .filter(machine -> machine.replica.isLeader())
+        .forEach(leader -> twoGroups.callOnLoop(0, () -> leader.replica.propose(payload)));
+    twoGroups.runUntilStable();
 
-assertThat(List.of("shard-0", "shard-1")).filteredOn(name -> twoGroups.disks[0].getRoot().openSubdirectory(name).hasFile("snapshot")).hasSize(1);
-}
+    assertThat(List.of("shard-0", "shard-1"))
+        .filteredOn(name -> twoGroups.disks[0].getRoot().openSubdirectory(name).hasFile("snapshot"))
+        .hasSize(1);
+  }
 
-@Test void shouldCatchUpFromARolledBackDisk() {
+  @Test
+  void shouldCatchUpFromARolledBackDisk() {
     cluster.commitValues(300);
     MemoryDisk.Image backup = cluster.disks[1].captureImage();
     cluster.commitValues(300);
