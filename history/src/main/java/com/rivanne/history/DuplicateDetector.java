@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides exactly whether a shard has seen a client order ID, without blocking its event loop,
- * which owns it. It tries the firm's highest ID, the retry cache and the index's filters, and only
+ * which owns it. It tries the firm's highest ID, the index's filters and the retry cache, and only
  * then searches blocks.
  *
  * <p>A search that was started ahead of its request stays valid until its hash is next added to the
@@ -110,11 +110,14 @@ final class DuplicateDetector {
       return Lookup.ABSENT;
     }
     long hash = hashId(request, id);
+    if (!index.mightContain(hash)) {
+      return Lookup.ABSENT;
+    }
     if (cache.findUse(cacheOwner, hash, cachedUse) && cachedUse.matchesKey(request, id)) {
       foundUse = cachedUse;
       return Lookup.FOUND;
     }
-    return index.mightContain(hash) ? Lookup.PENDING : Lookup.ABSENT;
+    return Lookup.PENDING;
   }
 
   private long hashId(OrderRequest request, ClientOrderId id) {

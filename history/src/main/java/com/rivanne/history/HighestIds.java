@@ -23,6 +23,11 @@ final class HighestIds {
   private final Int2ObjectHashMap<ClientOrderId> textByFirm = new Int2ObjectHashMap<>();
   private long[] numberByFirm = new long[0];
 
+  /** Reads the highest ID of {@code firm} into the CPU cache, and returns an arbitrary value. */
+  long preloadFirm(int firm) {
+    return firm < numberByFirm.length ? numberByFirm[firm] : 0;
+  }
+
   boolean isAboveHighest(int firm, ClientOrderId id) {
     if (firm >= FIRM_LIMIT) {
       return false;

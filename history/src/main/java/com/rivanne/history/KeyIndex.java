@@ -92,6 +92,18 @@ final class KeyIndex {
     activeTable.addEntry(hash, block);
   }
 
+  /** Reads what {@link #mightContain} needs into the CPU cache, and returns an arbitrary value. */
+  long preloadHashes(long[] hashes, int hashCount) {
+    long sum = 0;
+    for (int index = 0; index < tables.size(); index++) {
+      sum += tables.get(index).preloadHashes(hashes, hashCount);
+    }
+    for (int index = 0; index < segments.size(); index++) {
+      sum += segments.get(index).preloadHashes(hashes, hashCount);
+    }
+    return sum;
+  }
+
   /** Returns false only if no entry has {@code hash}. Does not allocate. */
   boolean mightContain(long hash) {
     boolean found = false;

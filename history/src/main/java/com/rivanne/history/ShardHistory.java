@@ -6,6 +6,7 @@ import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
@@ -42,6 +43,7 @@ public final class ShardHistory {
   private final EventLog log;
   private final KeyIndex index;
   private final DuplicateDetector duplicates;
+  private final LookupPreloader preloader;
   private final EventRecorder recorder;
   private final HistoryReader reader;
   private Reason foundReason = Reason.NONE;
@@ -59,6 +61,8 @@ public final class ShardHistory {
     log = new EventLog(config, workers, directory);
     index = new KeyIndex(layout, workers, directory);
     duplicates = new DuplicateDetector(config, workers, log, index, retryCache);
+    preloader =
+        new LookupPreloader(duplicates.getHighestIds(), index, new KeyHasher(layout.hashSeed()));
     recorder = new EventRecorder(layout, log, index, duplicates);
     reader = new HistoryReader(shard, config, workers, log, index, recorder);
   }
@@ -146,6 +150,11 @@ public final class ShardHistory {
   /** Sets the epoch of later events. It starts at 1 and never falls. */
   public void setEpoch(long openEpoch) {
     recorder.setEpoch(openEpoch);
+  }
+
+  /** Warms the CPU cache for looking up the first {@code requestCount} requests' own IDs. */
+  public void preloadLookups(OrderRequest[] requests, int requestCount) {
+    preloader.preloadLookups(requests, requestCount);
   }
 
   /** Starts any cold read that {@link #findResult} will need for the entry at {@code logIndex}. */
@@ -282,7 +291,10 @@ public final class ShardHistory {
     reader.queryRequest(firm, instrumentId, id, callback);
   }
 
-  /** Finds the final state of an order that is not live, or null if there never was one. */
+  /**
+   * Finds the final state of an order, or null if there never was one. For a live order, this is
+   * the state in which passive fills would end it.
+   */
   public void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
     reader.queryEndedOrder(orderId, callback);
   }

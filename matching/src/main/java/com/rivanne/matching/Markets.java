@@ -9,6 +9,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The configuration, markets and resting orders of a shard. Owned by the shard's event loop. */
 final class Markets {
@@ -56,6 +57,10 @@ final class Markets {
 
   Market getMarket(int instrumentId) {
     return marketsById[instrumentId];
+  }
+
+  @Nullable OrderBook findBook(int instrumentId) {
+    return hasMarket(instrumentId) ? getMarket(instrumentId).getBook() : null;
   }
 
   /** Returns whether the limits allow one more resting order of {@code firm}. */

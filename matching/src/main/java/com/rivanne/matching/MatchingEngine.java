@@ -6,10 +6,8 @@ import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
@@ -20,29 +18,31 @@ import com.rivanne.settlement.ShardEpochs;
  * history and the open epoch. Owned by the shard's event loop.
  */
 final class MatchingEngine implements FillListener {
-  private final OrderRequest request;
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
   private final ShardEpochs epochs;
+  private final OrderQueries queries;
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
+  // The request that is being decided.
+  private OrderRequest request = new OrderRequest();
 
-  /** {@code request} is the holder into which the caller decodes each request. */
-  MatchingEngine(OrderRequest request, Markets markets, ShardHistory history, ShardEpochs epochs) {
-    this.request = request;
+  MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
     this.markets = markets;
     this.orders = markets.getOrders();
     this.history = history;
     this.epochs = epochs;
+    this.queries = queries;
   }
 
   /**
-   * Gives the current request its final result. Its firm and instrument must exist, and its client
+   * Gives {@code admitted} its final result. Its firm and instrument must exist, and its client
    * order ID must be unused.
    *
    * @return false, with nothing changed, if the result depends on a pending read of the history
    */
-  boolean decideRequest(ResultListener results) {
+  boolean decideRequest(OrderRequest admitted, ResultListener results) {
+    request = admitted;
     Market market = markets.getMarket(request.getInstrumentId());
     Action action = request.getAction();
     if (action != Action.CANCEL) {
@@ -108,6 +108,7 @@ final class MatchingEngine implements FillListener {
 
   private void cancelOrder(OrderBook book, int order, ResultListener results) {
     long orderId = orders.getOrderId(order);
+    queries.onOrderChange(orderId, request.getClientOrderId());
     history.appendCancelled(
         request,
         orderId,
@@ -132,6 +133,7 @@ final class MatchingEngine implements FillListener {
     }
     long orderId = orders.getOrderId(order);
     long reduction = orders.getQuantity(order) - request.getQuantity();
+    queries.onOrderChange(orderId, request.getClientOrderId());
     history.beginReplace(request, orderId, request.getSide(), filledQuantity);
     if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
       book.reduceOrder(order, reduction);
@@ -146,7 +148,8 @@ final class MatchingEngine implements FillListener {
 
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
   private void executeOrder(OrderBook book, long orderId, long quantity) {
-    long remainingQuantity = book.matchOrder(request.getSide(), getLimitPrice(), quantity, this);
+    long remainingQuantity =
+        book.matchOrder(request.getSide(), OrderBook.getLimitPrice(request), quantity, this);
     boolean resting = remainingQuantity > 0 && OrderValidator.canRest(request);
     if (resting) {
       book.addOrder(orderId, request, remainingQuantity);
@@ -171,17 +174,11 @@ final class MatchingEngine implements FillListener {
   }
 
   private boolean violatesPostOnly(OrderBook book) {
-    return request.isPostOnly() && book.canTrade(request.getSide(), getLimitPrice());
+    return request.isPostOnly()
+        && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
   }
 
   private boolean canFill(OrderBook book) {
-    return book.canFill(request.getSide(), getLimitPrice(), request.getQuantity());
-  }
-
-  private long getLimitPrice() {
-    if (request.getOrderType() == OrderType.LIMIT) {
-      return request.getPrice();
-    }
-    return request.getSide() == Side.BUY ? Limits.MAX_PRICE : Limits.MIN_PRICE;
+    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), request.getQuantity());
   }
 }

@@ -1,8 +1,10 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.history.EndedOrder;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
@@ -11,15 +13,22 @@ import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers order queries from the books and the history, without changing either. An answer reflects
  * at least the entries applied before the call. Owned by the shard's event loop.
+ *
+ * <p>Live orders have no index by order ID, because every order would pay for it. The history
+ * translates an order ID to the order's most recent client order ID instead.
  */
 public final class OrderQueries {
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
+  private final Long2ObjectHashMap<OrderWatch> watchesByOrderId = new Long2ObjectHashMap<>();
 
   /** Receives the answer to a query on the event loop, possibly during the call. */
   @FunctionalInterface
@@ -37,6 +46,21 @@ public final class OrderQueries {
   /** Looks up an order by its order ID, or by the client order ID of any request that it had. */
   public void answerQuery(Query query, Callback callback) {
     new Search(query, callback).startLookups();
+  }
+
+  /** Notes that the request with {@code clientOrderId} replaces or cancels an order. */
+  void onOrderChange(long orderId, ClientOrderId clientOrderId) {
+    OrderWatch watch = watchesByOrderId.isEmpty() ? null : watchesByOrderId.get(orderId);
+    if (watch != null) {
+      watch.latestId.copyFrom(clientOrderId);
+    }
+  }
+
+  /** Tracks the changes of an order that the running searches of the history cannot see. */
+  private static final class OrderWatch {
+    // Empty until the order is replaced or cancelled.
+    final ClientOrderId latestId = new ClientOrderId();
+    int searchCount;
   }
 
   /** One query, which joins one lookup for each instrument that could hold a match. */
@@ -95,27 +119,50 @@ public final class OrderQueries {
     }
 
     private void lookUpOrder(long orderId) {
-      int order = orders.findOrder(orderId);
-      if (order != OrderStore.NONE) {
-        finishWithLiveOrder(order);
-        return;
-      }
+      OrderWatch watch = watchesByOrderId.computeIfAbsent(orderId, (long _) -> new OrderWatch());
+      watch.searchCount++;
       history.queryEndedOrder(
           orderId,
-          ended -> {
-            if (ended == null) {
+          recorded -> {
+            watch.searchCount--;
+            if (watch.searchCount == 0) {
+              watchesByOrderId.remove(orderId);
+            }
+            if (recorded == null) {
               finishLookup();
             } else {
-              finishWithMatch(
-                  ended.firm(),
-                  new Match(
-                      ended.instrumentId(),
-                      orderId,
-                      ended.status(),
-                      Reason.NONE,
-                      ended.filledQuantity()));
+              resolveOrder(recorded, watch.latestId);
             }
           });
+    }
+
+    /** {@code recorded} is the order's final state only if it is neither live nor changed since. */
+    private void resolveOrder(EndedOrder recorded, ClientOrderId latestId) {
+      boolean changed = !latestId.isEmpty();
+      int order =
+          orders.findOrder(
+              recorded.firm(),
+              recorded.instrumentId(),
+              changed ? latestId : recorded.clientOrderId());
+      if (order != OrderStore.NONE) {
+        finishWithLiveOrder(order);
+      } else if (changed) {
+        history.queryEndedOrder(recorded.orderId(), this::finishWithEndedOrder);
+      } else {
+        finishWithEndedOrder(recorded);
+      }
+    }
+
+    private void finishWithEndedOrder(@Nullable EndedOrder order) {
+      EndedOrder ended = Objects.requireNonNull(order);
+      finishWithMatch(
+          ended.firm(),
+          new Match(
+              ended.instrumentId(),
+              ended.orderId(),
+              ended.status(),
+              Reason.NONE,
+              ended.filledQuantity()));
     }
 
     private void finishWithLiveOrder(int order) {

@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderIds;
@@ -29,8 +30,8 @@ public final class ShardState {
   private final StreamTable streams;
   private final MatchingEngine engine;
   private final OrderQueries queries;
-  private final RequestRecord record = new RequestRecord();
-  private final OrderRequest request = record.getRequest();
+  private final BookPreloader bookPreloader;
+  private final RecordWindow window = new RecordWindow();
   private final ByteReader entry = new ByteReader();
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
@@ -54,8 +55,10 @@ public final class ShardState {
       markets.restoreState(snapshot);
       streams.restoreState(snapshot);
     }
-    engine = new MatchingEngine(request, markets, history, epochs);
     queries = new OrderQueries(markets, history);
+    engine = new MatchingEngine(markets, history, epochs, queries);
+    bookPreloader =
+        new BookPreloader(markets.getOrders(), markets::findBook, RecordWindow.CAPACITY);
   }
 
   public boolean isConfigured() {
@@ -81,14 +84,11 @@ public final class ShardState {
     }
     entry.readBoolean();
     entry.readVarLong();
-    while (entry.hasRemaining()) {
-      record.readFrom(entry);
-      if (validateReferences() == Reason.NONE) {
-        history.prefetchResult(index, request);
-        if (request.getAction() != Action.NEW
-            && markets.findOriginalOrder(request) == OrderStore.NONE) {
-          history.prefetchOriginal(index, request);
-        }
+    while (window.readRecords(entry)) {
+      history.preloadLookups(window.getRequests(), window.getCount());
+      bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
+      for (int position = 0; position < window.getCount(); position++) {
+        prefetchRequest(index, window.getRequests()[position]);
       }
     }
   }
@@ -133,6 +133,16 @@ public final class ShardState {
     };
   }
 
+  private void prefetchRequest(long index, OrderRequest request) {
+    if (validateReferences(request) == Reason.NONE) {
+      history.prefetchResult(index, request);
+      if (request.getAction() != Action.NEW
+          && markets.findOriginalOrder(request) == OrderStore.NONE) {
+        history.prefetchOriginal(index, request);
+      }
+    }
+  }
+
   private boolean applyRequests(ResultListener results) {
     boolean diskFull = entry.readBoolean();
     long fillEpoch = entry.readVarLong();
@@ -144,11 +154,15 @@ public final class ShardState {
     if (resumeOffset != 0) {
       entry.skipBytes(resumeOffset - entry.getPosition());
     }
-    while (entry.hasRemaining()) {
-      resumeOffset = entry.getPosition();
-      record.readFrom(entry);
-      if (!applyRequest(diskFull, results)) {
-        return false;
+    while (window.readRecords(entry)) {
+      streams.preloadStreams(window);
+      history.preloadLookups(window.getRequests(), window.getCount());
+      bookPreloader.preloadRequests(window.getRequests(), window.getCount());
+      for (int position = 0; position < window.getCount(); position++) {
+        if (!applyRequest(window.getRecord(position), diskFull, results)) {
+          resumeOffset = window.getOffset(position);
+          return false;
+        }
       }
     }
     resumeOffset = 0;
@@ -156,14 +170,15 @@ public final class ShardState {
   }
 
   /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
-  private boolean applyRequest(boolean diskFull, ResultListener results) {
+  private boolean applyRequest(RequestRecord record, boolean diskFull, ResultListener results) {
+    OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
-    Reason referenceError = validateReferences();
+    Reason referenceError = validateReferences(request);
     Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return false;
     }
-    Reason refusal = findRefusal(inOrder, diskFull);
+    Reason refusal = findRefusal(request, inOrder, diskFull);
     if (referenceError != Reason.NONE) {
       results.onResult(referenceError, OrderIds.NONE);
     } else if (lookup == Lookup.FOUND) {
@@ -172,7 +187,7 @@ public final class ShardState {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE);
       return true;
-    } else if (!engine.decideRequest(results)) {
+    } else if (!engine.decideRequest(request, results)) {
       return false;
     }
     if (inOrder) {
@@ -181,14 +196,14 @@ public final class ShardState {
     return true;
   }
 
-  private Reason validateReferences() {
+  private Reason validateReferences(OrderRequest request) {
     if (!markets.hasMarket(request.getInstrumentId())) {
       return Reason.UNKNOWN_INSTRUMENT;
     }
     return markets.hasFirm(request.getFirm()) ? Reason.NONE : Reason.UNKNOWN_FIRM;
   }
 
-  private Reason findRefusal(boolean inOrder, boolean diskFull) {
+  private Reason findRefusal(OrderRequest request, boolean inOrder, boolean diskFull) {
     if (request.getAction() != Action.CANCEL) {
       if (epochs.isWindowFull()) {
         return Reason.SETTLEMENT_LAG;

@@ -3,11 +3,9 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.matching.table.HashIndex;
-import com.rivanne.matching.table.RecordPool;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The highest decided sequence of each client stream, which keeps a delayed or resent request from
@@ -18,54 +16,70 @@ import java.util.function.IntPredicate;
  */
 final class StreamTable {
   private static final int STREAM_ID = 0;
-  private static final int SEQUENCE = 1;
-  private static final int RECENTLY_USED = 2;
-  private static final int WORD_COUNT = 3;
+  // The stream's sequence, which is positive, and IDLE_FLAG. Zero in an empty slot.
+  private static final int STATE = 1;
+  private static final int SLOT_WORDS = 2;
+  private static final int INITIAL_SLOT_COUNT = 8;
+  private static final long IDLE_FLAG = Long.MIN_VALUE;
 
   private final long hashSeed;
-  private final RecordPool streams = new RecordPool(WORD_COUNT);
-  private final HashIndex index = new HashIndex();
-  private final IntPredicate streamMatcher = this::isSelectedStream;
+  // The order in which the eviction cursor visits streams. It does not depend on hashSeed.
+  private final LongArrayList evictionRing = new LongArrayList();
   private int evictionCursor;
-  // The last lookup, cached because each request needs it twice.
-  private long selectedStreamId;
-  private int selectedStream = RecordPool.NONE;
+  // A linear-probing table, at most half full. A slot is addressed by its first word.
+  private long[] slots = new long[INITIAL_SLOT_COUNT * SLOT_WORDS];
+  private int selectedSlot;
+
+  // Only written, so that the compiler cannot remove the loads of preloadStreams.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   StreamTable(long hashSeed) {
     this.hashSeed = hashSeed;
   }
 
+  /** Reads the slots of the window's streams into the CPU cache. */
+  void preloadStreams(RecordWindow window) {
+    long sum = 0;
+    for (int index = 0; index < window.getCount(); index++) {
+      sum += slots[getHomeSlot(slots, window.getRecord(index).getStreamId())];
+    }
+    loadSink = sum;
+  }
+
   /** Returns whether deciding {@code record} now keeps the send order of its stream. */
   boolean isInOrder(RequestRecord record) {
-    int stream = selectStream(record.getStreamId());
-    long highestSequence = stream == RecordPool.NONE ? 0 : streams.getWord(stream, SEQUENCE);
+    selectedSlot = findSlot(slots, record.getStreamId());
+    long highestSequence = slots[selectedSlot + STATE] & ~IDLE_FLAG;
     return record.getSequence() > highestSequence
         && (!record.isPredecessorRequired() || record.getSequence() == highestSequence + 1);
   }
 
-  /** Records that {@code record}, which is in order, has a final result. */
+  /** Records that {@code record}, which {@link #isInOrder} has just accepted, is decided. */
   void advanceStream(RequestRecord record, int maxStreams) {
-    long streamId = record.getStreamId();
-    if (selectStream(streamId) == RecordPool.NONE) {
-      selectedStream =
-          streams.getIndexLimit() < maxStreams ? streams.allocateRecord() : evictStream();
-      assignStream(selectedStream, streamId);
+    if (slots[selectedSlot + STATE] != 0) {
+      slots[selectedSlot + STATE] = record.getSequence();
+    } else if (evictionRing.size() < maxStreams) {
+      addStream(record.getStreamId(), record.getSequence());
+    } else {
+      evictionRing.setLong(evictStream(), record.getStreamId());
+      putState(record.getStreamId(), record.getSequence());
     }
-    streams.setWord(selectedStream, SEQUENCE, record.getSequence());
-    streams.setWord(selectedStream, RECENTLY_USED, 1);
   }
 
   /** Returns an encoder of the current state that any thread may run. */
   Consumer<ByteWriter> captureState() {
-    RecordPool copy = streams.captureCopy();
+    long[] table = slots.clone();
+    long[] streamIds = evictionRing.toLongArray();
     int cursor = evictionCursor;
     return writer -> {
       writer.writeVarInt(cursor);
-      writer.writeVarInt(copy.getIndexLimit());
-      for (int stream = 0; stream < copy.getIndexLimit(); stream++) {
-        writer.writeLong(copy.getWord(stream, STREAM_ID));
-        writer.writeVarLong(copy.getWord(stream, SEQUENCE));
-        writer.writeVarLong(copy.getWord(stream, RECENTLY_USED));
+      writer.writeVarInt(streamIds.length);
+      for (long streamId : streamIds) {
+        long state = table[findSlot(table, streamId) + STATE];
+        writer.writeLong(streamId);
+        writer.writeVarLong(state & ~IDLE_FLAG);
+        writer.writeBoolean((state & IDLE_FLAG) == 0);
       }
     };
   }
@@ -74,43 +88,70 @@ final class StreamTable {
   void restoreState(ByteReader reader) {
     evictionCursor = reader.readVarInt();
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      int stream = streams.allocateRecord();
-      assignStream(stream, reader.readLong());
-      streams.setWord(stream, SEQUENCE, reader.readVarLong());
-      streams.setWord(stream, RECENTLY_USED, reader.readVarLong());
+      addStream(reader.readLong(), reader.readVarLong() | (reader.readBoolean() ? 0 : IDLE_FLAG));
     }
   }
 
-  private int selectStream(long streamId) {
-    if (selectedStream == RecordPool.NONE || selectedStreamId != streamId) {
-      selectedStreamId = streamId;
-      selectedStream = index.findEntry(hashStreamId(streamId), streamMatcher);
+  private void addStream(long streamId, long state) {
+    evictionRing.addLong(streamId);
+    if (2 * evictionRing.size() * SLOT_WORDS > slots.length) {
+      long[] oldSlots = slots;
+      slots = new long[2 * oldSlots.length];
+      for (int slot = 0; slot < oldSlots.length; slot += SLOT_WORDS) {
+        if (oldSlots[slot + STATE] != 0) {
+          putState(oldSlots[slot + STREAM_ID], oldSlots[slot + STATE]);
+        }
+      }
     }
-    return selectedStream;
+    putState(streamId, state);
   }
 
-  private boolean isSelectedStream(int stream) {
-    return streams.getWord(stream, STREAM_ID) == selectedStreamId;
-  }
-
-  private void assignStream(int stream, long streamId) {
-    streams.setWord(stream, STREAM_ID, streamId);
-    index.addEntry(hashStreamId(streamId), stream);
-  }
-
+  /** Removes an idle stream from the table, and returns its index in the ring. */
   private int evictStream() {
     while (true) {
-      int stream = evictionCursor;
-      evictionCursor = (stream + 1) % streams.getIndexLimit();
-      if (streams.getWord(stream, RECENTLY_USED) == 0) {
-        index.removeEntry(hashStreamId(streams.getWord(stream, STREAM_ID)), stream);
-        return stream;
+      int ringIndex = evictionCursor;
+      evictionCursor = (ringIndex + 1) % evictionRing.size();
+      int slot = findSlot(slots, evictionRing.getLong(ringIndex));
+      if ((slots[slot + STATE] & IDLE_FLAG) != 0) {
+        clearSlot(slot);
+        return ringIndex;
       }
-      streams.setWord(stream, RECENTLY_USED, 0);
+      slots[slot + STATE] |= IDLE_FLAG;
     }
   }
 
-  private int hashStreamId(long streamId) {
-    return (int) ClientOrderId.hashNumber(hashSeed + streamId);
+  /** Also reinserts the following streams, whose probe sequences may cross the slot. */
+  private void clearSlot(int clearedSlot) {
+    slots[clearedSlot + STATE] = 0;
+    for (int slot = getNextSlot(slots, clearedSlot);
+        slots[slot + STATE] != 0;
+        slot = getNextSlot(slots, slot)) {
+      long state = slots[slot + STATE];
+      slots[slot + STATE] = 0;
+      putState(slots[slot + STREAM_ID], state);
+    }
+  }
+
+  private void putState(long streamId, long state) {
+    int slot = findSlot(slots, streamId);
+    slots[slot + STREAM_ID] = streamId;
+    slots[slot + STATE] = state;
+  }
+
+  /** Returns the slot of {@code streamId}, or the empty slot in which it belongs. */
+  private int findSlot(long[] table, long streamId) {
+    int slot = getHomeSlot(table, streamId);
+    while (table[slot + STREAM_ID] != streamId && table[slot + STATE] != 0) {
+      slot = getNextSlot(table, slot);
+    }
+    return slot;
+  }
+
+  private int getHomeSlot(long[] table, long streamId) {
+    return (int) ClientOrderId.hashNumber(hashSeed + streamId) & (table.length - SLOT_WORDS);
+  }
+
+  private static int getNextSlot(long[] table, int slot) {
+    return (slot + SLOT_WORDS) & (table.length - 1);
   }
 }

@@ -5,16 +5,21 @@ package com.rivanne.protocol;
  * not check the venue's limits, because the shard decides every rejection.
  */
 public final class OrderRequest {
+  private static final int ACTION_MASK = 0b11;
+  private static final int SELL = 1 << 2;
+  private static final int MARKET = 1 << 3;
+  private static final int TIME_IN_FORCE_SHIFT = 4;
+  private static final int TIME_IN_FORCE_MASK = 0b11 << TIME_IN_FORCE_SHIFT;
+  private static final int POST_ONLY = 1 << 6;
+  private static final int ATTRIBUTES_MASK = 0x7F;
+
   private final ClientOrderId clientOrderId = new ClientOrderId();
   private final ClientOrderId originalClientOrderId = new ClientOrderId();
   private int firm;
   private int instrumentId;
   private int tradingDay;
-  private Action action = Action.NEW;
-  private Side side = Side.BUY;
-  private OrderType orderType = OrderType.LIMIT;
-  private TimeInForce timeInForce = TimeInForce.DAY;
-  private boolean postOnly;
+  // Packed, because storing an enum constant in a field costs a garbage collector's write barrier.
+  private int attributes;
   private long price;
   private long quantity;
 
@@ -58,48 +63,44 @@ public final class OrderRequest {
   }
 
   public Action getAction() {
-    return action;
+    int code = attributes & ACTION_MASK;
+    return code == 0 ? Action.NEW : Action.fromCode(code);
   }
 
   public OrderRequest setAction(Action value) {
-    action = value;
-    return this;
+    return setBits(ACTION_MASK, value.getCode());
   }
 
   public Side getSide() {
-    return side;
+    return (attributes & SELL) == 0 ? Side.BUY : Side.SELL;
   }
 
   public OrderRequest setSide(Side value) {
-    side = value;
-    return this;
+    return setBits(SELL, value.getCode() * SELL);
   }
 
   public OrderType getOrderType() {
-    return orderType;
+    return (attributes & MARKET) == 0 ? OrderType.LIMIT : OrderType.MARKET;
   }
 
   public OrderRequest setOrderType(OrderType value) {
-    orderType = value;
-    return this;
+    return setBits(MARKET, value.getCode() * MARKET);
   }
 
   public TimeInForce getTimeInForce() {
-    return timeInForce;
+    return TimeInForce.fromCode((attributes & TIME_IN_FORCE_MASK) >> TIME_IN_FORCE_SHIFT);
   }
 
   public OrderRequest setTimeInForce(TimeInForce value) {
-    timeInForce = value;
-    return this;
+    return setBits(TIME_IN_FORCE_MASK, value.getCode() << TIME_IN_FORCE_SHIFT);
   }
 
   public boolean isPostOnly() {
-    return postOnly;
+    return (attributes & POST_ONLY) != 0;
   }
 
   public OrderRequest setPostOnly(boolean value) {
-    postOnly = value;
-    return this;
+    return setBits(POST_ONLY, value ? POST_ONLY : 0);
   }
 
   /** Returns the limit price in units of 0.0001, or {@link Prices#NONE}. */
@@ -128,11 +129,7 @@ public final class OrderRequest {
     firm = source.firm;
     instrumentId = source.instrumentId;
     tradingDay = source.tradingDay;
-    action = source.action;
-    side = source.side;
-    orderType = source.orderType;
-    timeInForce = source.timeInForce;
-    postOnly = source.postOnly;
+    attributes = source.attributes;
     price = source.price;
     quantity = source.quantity;
     return this;
@@ -143,32 +140,24 @@ public final class OrderRequest {
    * (4 and 5) and post-only (6).
    */
   public int getAttributes() {
-    return action.getCode()
-        | (side.getCode() << 2)
-        | (orderType.getCode() << 3)
-        | (timeInForce.getCode() << 4)
-        | (postOnly ? 1 << 6 : 0);
+    return attributes;
   }
 
   /** Unpacks the output of {@link #getAttributes()}, ignoring higher bits. */
-  public OrderRequest setAttributes(int attributes) {
-    action = Action.fromCode(attributes & 0b11);
-    side = Side.fromCode((attributes >> 2) & 1);
-    orderType = OrderType.fromCode((attributes >> 3) & 1);
-    timeInForce = TimeInForce.fromCode((attributes >> 4) & 0b11);
-    postOnly = (attributes & (1 << 6)) != 0;
+  public OrderRequest setAttributes(int value) {
+    // These two fields have an unassigned code, for which fromCode throws.
+    Action.fromCode(value & ACTION_MASK);
+    TimeInForce.fromCode((value & TIME_IN_FORCE_MASK) >> TIME_IN_FORCE_SHIFT);
+    attributes = value & ATTRIBUTES_MASK;
     return this;
   }
 
   /** Resets the fields that the action ignores, so that equivalent requests have equal content. */
   public OrderRequest clearIgnoredFields() {
-    if (action == Action.NEW) {
+    if (getAction() == Action.NEW) {
       originalClientOrderId.clear();
-    } else if (action == Action.CANCEL) {
-      side = Side.BUY;
-      orderType = OrderType.LIMIT;
-      timeInForce = TimeInForce.DAY;
-      postOnly = false;
+    } else if (getAction() == Action.CANCEL) {
+      attributes &= ACTION_MASK;
       price = Prices.NONE;
       quantity = 0;
     }
@@ -179,16 +168,21 @@ public final class OrderRequest {
   public String toString() {
     return "%s firm=%s instrument=%s id=%s original=%s %s %s %s postOnly=%s price=%s quantity=%s"
         .formatted(
-            action,
+            getAction(),
             firm,
             instrumentId,
             clientOrderId,
             originalClientOrderId,
-            side,
-            orderType,
-            timeInForce,
-            postOnly,
+            getSide(),
+            getOrderType(),
+            getTimeInForce(),
+            isPostOnly(),
             price,
             quantity);
+  }
+
+  private OrderRequest setBits(int mask, int bits) {
+    attributes = (attributes & ~mask) | bits;
+    return this;
   }
 }

@@ -29,6 +29,12 @@ final class BloomFilter {
     }
   }
 
+  /** Reads both ends of a block, because an array is not aligned to cache lines. */
+  long preloadBlock(long hash) {
+    int offset = getBlockOffset(hash);
+    return words[offset] + words[offset + WORDS_PER_BLOCK - 1];
+  }
+
   boolean mightContain(long hash) {
     int offset = getBlockOffset(hash);
     long bitIndexes = ClientOrderId.hashNumber(hash);

@@ -54,6 +54,15 @@ public final class IndexSegment {
         : (long) runs.size() << layout.getTableCountLog2(id.level());
   }
 
+  /** Reads the filter blocks of {@code hashes} into the CPU cache; returns an arbitrary value. */
+  public long preloadHashes(long[] hashes, int hashCount) {
+    long sum = 0;
+    for (int index = 0; index < hashCount; index++) {
+      sum += filter.preloadBlock(hashes[index]);
+    }
+    return sum;
+  }
+
   /** Returns false only if no entry has {@code hash}. Does not block. */
   public boolean mightContain(long hash) {
     return !KeyHasher.isRequestHash(hash) || filter.mightContain(hash);

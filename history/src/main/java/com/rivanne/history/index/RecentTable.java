@@ -7,40 +7,63 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * The index entries of the newest blocks, in a chained hash table. Entries are linked into their
- * buckets only when a lookup needs them, in a tight loop whose cache misses overlap. Owned by an
- * event loop; once the table is full, another thread may call {@link #copySortedEntries}.
+ * The index entries of the newest blocks, in a chained hash table. Owned by an event loop; once the
+ * table is full, another thread may call {@link #copySortedEntries}.
+ *
+ * <p>New entries are linked into their buckets in groups, whose cache misses overlap. A bucket
+ * holds a small Bloom filter of its chain, so a lookup of an absent hash reads one cache line.
  */
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
   private static final int NO_LINK = 0;
+  private static final int LINK_GROUP_SIZE = 32;
 
+  private final int capacity;
   private final int bucketShift;
-  private final int[] firstLinks;
+  // The filter in the high half, and the first link in the low half.
+  private final long[] buckets;
   private final EntryList entries = new EntryList(0);
   private int[] nextLinks = new int[0];
   private int linkedCount;
   private int requestKeyCount;
 
   public RecentTable(int capacityLog2) {
-    bucketShift = KeyHasher.HASH_BITS - capacityLog2;
-    firstLinks = new int[1 << capacityLog2];
+    int bucketBits = Math.max(0, capacityLog2 - 1);
+    capacity = 1 << capacityLog2;
+    bucketShift = KeyHasher.HASH_BITS - bucketBits;
+    buckets = new long[1 << bucketBits];
   }
 
   /** Returns whether the table should be written out. It still accepts entries. */
   public boolean isFull() {
-    return requestKeyCount >= firstLinks.length;
+    return requestKeyCount >= capacity;
   }
 
   public void addEntry(long hash, long block) {
     entries.addEntry(hash, block);
     requestKeyCount += KeyHasher.isRequestHash(hash) ? 1 : 0;
+    if (entries.getCount() - linkedCount == LINK_GROUP_SIZE) {
+      linkNewEntries();
+    }
+  }
+
+  /** Reads the buckets of {@code hashes} into the CPU cache, and returns an arbitrary value. */
+  public long preloadHashes(long[] hashes, int hashCount) {
+    long sum = 0;
+    for (int index = 0; index < hashCount; index++) {
+      sum += buckets[getBucket(hashes[index])];
+    }
+    return sum;
   }
 
   public boolean containsHash(long hash) {
-    linkNewEntries();
-    for (int link = firstLinks[getBucket(hash)]; link != NO_LINK; link = nextLinks[link - 1]) {
+    for (int link = getFirstLink(hash); link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
+        return true;
+      }
+    }
+    for (int index = linkedCount; index < entries.getCount(); index++) {
+      if (entries.getHash(index) == hash) {
         return true;
       }
     }
@@ -50,7 +73,7 @@ public final class RecentTable {
   /** Passes the block of each entry with {@code hash} to {@code blocks}. */
   public void findBlocks(long hash, LongConsumer blocks) {
     linkNewEntries();
-    for (int link = firstLinks[getBucket(hash)]; link != NO_LINK; link = nextLinks[link - 1]) {
+    for (int link = getFirstLink(hash); link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
         blocks.accept(entries.getBlock(link - 1));
       }
@@ -59,9 +82,9 @@ public final class RecentTable {
 
   /** Empties the table, for blocks from {@code firstBlock} on. */
   public void clear(long firstBlock) {
-    Arrays.fill(firstLinks, NO_LINK);
-    entries.clear(firstBlock);
+    Arrays.fill(buckets, NO_LINK);
     linkedCount = 0;
+    entries.clear(firstBlock);
     requestKeyCount = 0;
   }
 
@@ -95,11 +118,24 @@ public final class RecentTable {
       nextLinks = Arrays.copyOf(nextLinks, entries.getCapacity());
     }
     for (int index = linkedCount; index < entries.getCount(); index++) {
-      int bucket = getBucket(entries.getHash(index));
-      nextLinks[index] = firstLinks[bucket];
-      firstLinks[bucket] = index + 1;
+      long hash = entries.getHash(index);
+      long bucket = buckets[getBucket(hash)];
+      nextLinks[index] = (int) bucket;
+      long filter = (bucket >>> Integer.SIZE) | getFilterBits(hash);
+      buckets[getBucket(hash)] = (filter << Integer.SIZE) | (index + 1);
     }
     linkedCount = entries.getCount();
+  }
+
+  /** Returns the chain of {@code hash}, or NO_LINK if the bucket's filter excludes the hash. */
+  private int getFirstLink(long hash) {
+    long bucket = buckets[getBucket(hash)];
+    return (getFilterBits(hash) & ~(int) (bucket >>> Integer.SIZE)) == 0 ? (int) bucket : NO_LINK;
+  }
+
+  /** Selects two of 32 bits, by hash bits that tell neither the bucket nor the kind of key. */
+  private static int getFilterBits(long hash) {
+    return (1 << (int) (hash >>> 1)) | (1 << (int) (hash >>> 6));
   }
 
   private int getBucket(long hash) {

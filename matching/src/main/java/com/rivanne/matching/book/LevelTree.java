@@ -17,7 +17,7 @@ final class LevelTree {
   /** The queue word of a level that {@link #addQuantity} has just created. */
   static final long EMPTY_QUEUE = -1;
 
-  private static final int NODE_CAPACITY = 32;
+  private static final int NODE_CAPACITY = 64;
   private static final int RANK = 0;
   private static final int QUANTITY = 1;
   private static final int QUEUE = 2;
@@ -74,6 +74,23 @@ final class LevelTree {
   long getBestQuantity() {
     Node leaf = findBestLeaf();
     return leaf.getQuantity(leaf.count - 1);
+  }
+
+  /** Reads the best levels into the CPU cache, and returns an arbitrary value. */
+  long preloadBestLevels() {
+    Node leaf = findBestLeaf();
+    return leaf.getQueue(Math.max(leaf.count - 1, 0)) + leaf.getRank(Math.max(leaf.count - 3, 0));
+  }
+
+  /** Returns the queue word of the level at {@code rank}, or {@link #EMPTY_QUEUE}. */
+  long findQueue(long rank) {
+    Node node = root;
+    int index = node.findFloor(rank);
+    while (!node.leaf && index >= 0) {
+      node = node.children[index];
+      index = node.findFloor(rank);
+    }
+    return index >= 0 && node.getRank(index) == rank ? node.getQueue(index) : EMPTY_QUEUE;
   }
 
   long getSelectedQueue() {
@@ -147,6 +164,10 @@ final class LevelTree {
 
     long getQuantity(int index) {
       return entries[index * ENTRY_WORDS + QUANTITY];
+    }
+
+    long getQueue(int index) {
+      return entries[index * ENTRY_WORDS + QUEUE];
     }
 
     void addQuantity(int index, long quantity) {

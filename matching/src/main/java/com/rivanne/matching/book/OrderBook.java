@@ -2,7 +2,9 @@ package com.rivanne.matching.book;
 
 import static com.rivanne.matching.book.OrderStore.NONE;
 
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Side;
 
 /**
@@ -18,6 +20,14 @@ public final class OrderBook {
 
   public OrderBook(OrderStore orders) {
     this.orders = orders;
+  }
+
+  /** Returns the worst price at which {@code request} may trade. */
+  public static long getLimitPrice(OrderRequest request) {
+    if (request.getOrderType() == OrderType.LIMIT) {
+      return request.getPrice();
+    }
+    return request.getSide() == Side.BUY ? Limits.MAX_PRICE : Limits.MIN_PRICE;
   }
 
   /** Returns whether an incoming order would get at least one fill. */
@@ -83,6 +93,21 @@ public final class OrderBook {
     long rank = toRank(side, orders.getPrice(order));
     levels.subtractQuantity(rank, orders.getRemainingQuantity(order));
     removeFromSelectedLevel(levels, rank, order);
+  }
+
+  long preloadBestLevels() {
+    return bids.preloadBestLevels() + asks.preloadBestLevels();
+  }
+
+  /** Returns the resting order of {@code side} that trades next, or NONE. */
+  int findBestOrder(Side side) {
+    LevelTree levels = getLevels(side);
+    return getHead(levels.findQueue(levels.getBestRank()));
+  }
+
+  /** Returns the newest resting order of {@code side} at {@code price}, or NONE. */
+  int findLastOrder(Side side, long price) {
+    return getTail(getLevels(side).findQueue(toRank(side, price)));
   }
 
   private void fillBestLevel(LevelTree levels, long quantity, FillListener listener) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live orders of all books of a shard, as 64-byte records behind int handles, indexed by firm,
@@ -32,15 +33,18 @@ public final class OrderStore {
   private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
 
+  // Bounds the scan that starts the counts by firm.
+  private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
+
   private final long hashSeed;
   private final RecordPool records;
   private final ClientOrderIdPool clientOrderIds;
-  private final HashIndex orderIdIndex = new HashIndex();
   private final HashIndex keyIndex = new HashIndex();
   private final KeyMatcher keyMatcher = new KeyMatcher();
-  private final FirmOrderCounts firmOrderCounts = new FirmOrderCounts();
   private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
+  // Null in a small shard, whose total count is enough to show that no firm is at its limit.
+  private @Nullable FirmOrderCounts firmOrderCounts;
 
   /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
   public OrderStore(long hashSeed) {
@@ -60,12 +64,6 @@ public final class OrderStore {
     return keyIndex.findEntry(hashKey(keyMatcher.firmAndInstrument, clientOrderId), keyMatcher);
   }
 
-  /** Returns the live order with {@code orderId}, or {@link #NONE}. */
-  public int findOrder(long orderId) {
-    return orderIdIndex.findEntry(
-        hashOrderId(orderId), order -> isLive(order) && getOrderId(order) == orderId);
-  }
-
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
     removeKey(order);
     addKey(order, clientOrderId);
@@ -76,7 +74,7 @@ public final class OrderStore {
   }
 
   public int getOrderCount(int firm) {
-    return firmOrderCounts.getCount(firm);
+    return startFirmCounts().getCount(firm);
   }
 
   public long getOrderId(int order) {
@@ -146,6 +144,30 @@ public final class OrderStore {
             });
   }
 
+  int hashOriginalKey(OrderRequest request) {
+    return hashKey(
+        packInts(request.getFirm(), request.getInstrumentId()), request.getOriginalClientOrderId());
+  }
+
+  long preloadKey(int keyHash) {
+    return keyIndex.preloadSlot(keyHash);
+  }
+
+  /** Returns a record, possibly a free one, that is probably the order of a key, or NONE. */
+  int guessOrder(int keyHash) {
+    return keyIndex.guessEntry(keyHash);
+  }
+
+  /** Reads both cache lines of a record. For NONE it reads record 0, which avoids a branch. */
+  long preloadOrder(int order) {
+    return preloadLinks(order) + records.getWord(Math.max(order, 0), WORD_COUNT - 1);
+  }
+
+  /** As {@link #preloadOrder}, but reads only the links. Returns the record's successor. */
+  int preloadLinks(int order) {
+    return getNext(Math.max(order, 0));
+  }
+
   int createOrder(long orderId, OrderRequest request, long remainingQuantity) {
     int order = records.allocateRecord();
     long price = request.getPrice();
@@ -156,9 +178,12 @@ public final class OrderStore {
     records.setWord(
         order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
     addKey(order, request.getClientOrderId());
-    orderIdIndex.addEntry(hashOrderId(orderId), order);
-    firmOrderCounts.incrementCount(request.getFirm());
     orderCount++;
+    if (firmOrderCounts != null) {
+      firmOrderCounts.incrementCount(request.getFirm());
+    } else if (orderCount > MAX_UNCOUNTED_ORDERS) {
+      startFirmCounts();
+    }
     return order;
   }
 
@@ -189,11 +214,24 @@ public final class OrderStore {
 
   void deleteOrder(int order) {
     removeKey(order);
-    orderIdIndex.removeEntry(hashOrderId(getOrderId(order)), order);
     setRemainingQuantity(order, 0);
-    firmOrderCounts.decrementCount(getFirm(order));
+    if (firmOrderCounts != null) {
+      firmOrderCounts.decrementCount(getFirm(order));
+    }
     orderCount--;
     records.releaseRecord(order);
+  }
+
+  private FirmOrderCounts startFirmCounts() {
+    if (firmOrderCounts == null) {
+      firmOrderCounts = new FirmOrderCounts();
+      for (int order = 0; order < records.getIndexLimit(); order++) {
+        if (isLive(order)) {
+          firmOrderCounts.incrementCount(getFirm(order));
+        }
+      }
+    }
+    return firmOrderCounts;
   }
 
   private boolean isLive(int order) {
@@ -215,10 +253,6 @@ public final class OrderStore {
   private int hashKey(long firmAndInstrument, ClientOrderId clientOrderId) {
     long seed = ClientOrderId.hashNumber(hashSeed + firmAndInstrument);
     return (int) ClientOrderIdPool.hashId(clientOrderId, seed);
-  }
-
-  private int hashOrderId(long orderId) {
-    return (int) ClientOrderId.hashNumber(hashSeed + orderId);
   }
 
   private static long packInts(int high, int low) {

@@ -52,6 +52,26 @@ public final class HashIndex {
     return RecordPool.NONE;
   }
 
+  /** Reads the first slot of {@code hash} into the CPU cache, and returns an arbitrary value. */
+  public long preloadSlot(int hash) {
+    long[] entries = segments[getSegment(hash)];
+    return entries[hash & (entries.length - 1)];
+  }
+
+  /**
+   * Returns the first index under {@code hash}, ignoring buffered updates, or {@link
+   * RecordPool#NONE}.
+   */
+  public int guessEntry(int hash) {
+    long[] entries = segments[getSegment(hash)];
+    int mask = entries.length - 1;
+    int slot = hash & mask;
+    while (getHash(entries[slot]) != hash && entries[slot] != EMPTY) {
+      slot = (slot + 1) & mask;
+    }
+    return getRecordIndex(entries[slot]);
+  }
+
   public void addEntry(int hash, int recordIndex) {
     bufferUpdate(createEntry(hash, recordIndex));
   }
@@ -70,8 +90,7 @@ public final class HashIndex {
   private void applyUpdates() {
     long slotSum = 0;
     for (long update : updates) {
-      long[] entries = segments[getSegment(getHash(update))];
-      slotSum += entries[getHash(update) & (entries.length - 1)];
+      slotSum += preloadSlot(getHash(update));
     }
     prefetchSink = slotSum;
     for (long update : updates) {

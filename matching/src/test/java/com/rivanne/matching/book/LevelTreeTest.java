@@ -11,17 +11,17 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class LevelTreeTest {
-  private static final int STEPS_PER_PHASE = 6000;
+  private static final int STEPS_PER_PHASE = 12_000;
 
   /** Grows the tree to three layers and drains it, twice, with ranks that drift by step. */
-  @Property(tries = 20, seed = "2")
+  @Property(tries = 10, seed = "2")
   void shouldAgreeWithSortedMap(@ForAll long seed, @ForAll @IntRange(min = -9, max = 9) int drift) {
     SplittableRandom random = new SplittableRandom(seed);
     LevelTree tree = new LevelTree();
     NavigableMap<Long, Long> expected = new TreeMap<>();
     for (int step = 0; step < 4 * STEPS_PER_PHASE; step++) {
       int addPercent = step / STEPS_PER_PHASE % 2 == 0 ? 80 : 15;
-      long rank = (long) drift * step + random.nextInt(-5000, 5000);
+      long rank = (long) drift * step + random.nextInt(-10_000, 10_000);
       if (expected.isEmpty() || random.nextInt(100) < addPercent) {
         long quantity = random.nextLong(1, 1000);
         tree.addQuantity(rank, quantity);

@@ -1,0 +1,48 @@
+package com.rivanne.history;
+
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+
+/**
+ * Reads the memory that the duplicate checks of a group of requests need into the CPU cache. Java
+ * has no prefetch instruction, but the misses of independent loads in a short loop overlap. Owned
+ * by the shard's event loop.
+ */
+final class LookupPreloader {
+  private final HighestIds highestIds;
+  private final KeyIndex index;
+  private final KeyHasher hasher;
+  private long[] hashes = {};
+
+  // Only written, so that the compiler cannot remove the loads.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
+  LookupPreloader(HighestIds highestIds, KeyIndex index, KeyHasher hasher) {
+    this.highestIds = highestIds;
+    this.index = index;
+    this.hasher = hasher;
+  }
+
+  void preloadLookups(OrderRequest[] requests, int requestCount) {
+    if (hashes.length < requestCount) {
+      hashes = new long[requests.length];
+    }
+    long sum = 0;
+    for (int position = 0; position < requestCount; position++) {
+      OrderRequest request = requests[position];
+      sum += highestIds.preloadFirm(request.getFirm());
+    }
+    int hashCount = 0;
+    for (int position = 0; position < requestCount; position++) {
+      OrderRequest request = requests[position];
+      ClientOrderId id = request.getClientOrderId();
+      if (!highestIds.isAboveHighest(request.getFirm(), id)) {
+        hashes[hashCount++] =
+            hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+      }
+    }
+    loadSink = hashCount == 0 ? sum : sum + index.preloadHashes(hashes, hashCount);
+  }
+}

@@ -1,0 +1,54 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
+
+/**
+ * The next few requests of a log entry, decoded together so that the cache misses of deciding them
+ * can be taken ahead and in parallel. Reusable and not thread-safe.
+ */
+final class RecordWindow {
+  // More than the misses that a core can have outstanding, and small enough for the L1 cache.
+  static final int CAPACITY = 32;
+
+  private final RequestRecord[] records = new RequestRecord[CAPACITY];
+  private final OrderRequest[] requests = new OrderRequest[CAPACITY];
+  private final int[] offsets = new int[CAPACITY];
+  private int count;
+
+  RecordWindow() {
+    Arrays.setAll(records, _ -> new RequestRecord());
+    Arrays.setAll(requests, index -> records[index].getRequest());
+  }
+
+  /** Replaces the content by the next records of {@code entry}; returns false if there are none. */
+  boolean readRecords(ByteReader entry) {
+    int index = 0;
+    while (index < CAPACITY && entry.hasRemaining()) {
+      offsets[index] = entry.getPosition();
+      records[index++].readFrom(entry);
+    }
+    count = index;
+    return count > 0;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  RequestRecord getRecord(int index) {
+    return records[index];
+  }
+
+  /** Returns the position in the entry at which a record starts. */
+  int getOffset(int index) {
+    return offsets[index];
+  }
+
+  /** Returns an array whose first {@link #getCount} elements are valid. */
+  OrderRequest[] getRequests() {
+    return requests;
+  }
+}
