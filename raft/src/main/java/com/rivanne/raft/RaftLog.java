@@ -2,7 +2,7 @@ package com.rivanne.raft;
 
 import static com.rivanne.raft.Invariants.checkRange;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,14 +12,7 @@ import java.util.List;
  * committed entry is never replaced.
  */
 final class RaftLog {
-  // Charged to each entry besides its payload, so that byte limits also bound entry counts.
-  private static final int ENTRY_OVERHEAD_BYTES = 16;
-  private static final int MIN_CAPACITY = 64;
-
-  // entries[i] has index baseIndex + 1 + i and accounts for offsets[i + 1] - offsets[i] bytes.
-  private Entry[] entries = new Entry[MIN_CAPACITY];
-  private long[] offsets = new long[MIN_CAPACITY + 1];
-  private int entryCount;
+  private PagedEntries entries = new PagedEntries(1);
   private long baseIndex;
   private long baseTerm;
   private long commitIndex;
@@ -46,7 +39,7 @@ final class RaftLog {
   }
 
   long getLastIndex() {
-    return baseIndex + entryCount;
+    return entries.getLastIndex();
   }
 
   long getLastTerm() {
@@ -54,12 +47,13 @@ final class RaftLog {
   }
 
   long getTerm(long index) {
-    return index == baseIndex ? baseTerm : getEntry(index).term();
+    checkIndex(index);
+    return index == baseIndex ? baseTerm : entries.getTerm(index);
   }
 
   Entry getEntry(long index) {
     checkRange("entry index", index, baseIndex + 1, getLastIndex());
-    return entries[(int) (index - baseIndex - 1)];
+    return entries.getEntry(index);
   }
 
   boolean containsEntry(long index, long term) {
@@ -76,17 +70,21 @@ final class RaftLog {
 
   /** Returns the size of the entries in {@code (afterIndex, throughIndex]}. */
   long countBytes(long afterIndex, long throughIndex) {
-    return offsets[countEntriesThrough(throughIndex)] - offsets[countEntriesThrough(afterIndex)];
+    checkIndex(afterIndex);
+    checkIndex(throughIndex);
+    return entries.getLogBytesThrough(throughIndex) - entries.getLogBytesThrough(afterIndex);
   }
 
   /** Returns the entries after {@code afterIndex} that fit {@code maxBytes}, or else the first. */
   List<Entry> copyEntries(long afterIndex, long maxBytes) {
-    int start = countEntriesThrough(afterIndex);
-    int end = Math.min(start + 1, entryCount);
-    while (end < entryCount && offsets[end + 1] - offsets[start] <= maxBytes) {
-      end++;
+    List<Entry> copies = new ArrayList<>(1);
+    for (long index = afterIndex + 1; index <= getLastIndex(); index++) {
+      if (!copies.isEmpty() && countBytes(afterIndex, index) > maxBytes) {
+        break;
+      }
+      copies.add(getEntry(index));
     }
-    return Arrays.asList(Arrays.copyOfRange(entries, start, end));
+    return copies;
   }
 
   /** Returns the highest index within both limits, or the base index if there is none above it. */
@@ -106,12 +104,7 @@ final class RaftLog {
 
   void appendEntry(Entry entry) {
     checkRange("appended term", entry.term(), getLastTerm(), Long.MAX_VALUE);
-    if (entryCount == entries.length) {
-      reallocateFrom(0);
-    }
-    entries[entryCount] = entry;
-    offsets[entryCount + 1] = offsets[entryCount] + entry.payload().length + ENTRY_OVERHEAD_BYTES;
-    entryCount++;
+    entries.appendEntry(entry);
   }
 
   void commitThrough(long index) {
@@ -121,36 +114,26 @@ final class RaftLog {
 
   void truncateAfter(long index) {
     checkRange("truncation index", index, commitIndex, getLastIndex());
-    int retainedCount = countEntriesThrough(index);
-    Arrays.fill(entries, retainedCount, entryCount, null);
-    entryCount = retainedCount;
+    entries.truncateAfter(index);
   }
 
   void compactThrough(long index) {
     checkRange("compaction index", index, baseIndex, commitIndex);
     baseTerm = getTerm(index);
-    reallocateFrom(countEntriesThrough(index));
+    entries.releaseThrough(index);
     baseIndex = index;
   }
 
   /** Discards every entry and continues after a snapshot. */
   void resetTo(long snapshotIndex, long snapshotTerm) {
     checkRange("snapshot index", snapshotIndex, commitIndex, Long.MAX_VALUE);
-    reallocateFrom(entryCount);
+    entries = new PagedEntries(snapshotIndex + 1);
     baseIndex = snapshotIndex;
     baseTerm = snapshotTerm;
     commitIndex = snapshotIndex;
   }
 
-  private int countEntriesThrough(long index) {
+  private void checkIndex(long index) {
     checkRange("log index", index, baseIndex, getLastIndex());
-    return (int) (index - baseIndex);
-  }
-
-  private void reallocateFrom(int start) {
-    entryCount -= start;
-    int capacity = Math.max(MIN_CAPACITY, 2 * entryCount);
-    entries = Arrays.copyOfRange(entries, start, start + capacity);
-    offsets = Arrays.copyOfRange(offsets, start, start + capacity + 1);
   }
 }

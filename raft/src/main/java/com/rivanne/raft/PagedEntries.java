@@ -1,0 +1,99 @@
+package com.rivanne.raft;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The storage of a {@link RaftLog}, which checks every index.
+ *
+ * <p>Entries live for seconds, so as separate objects each would be copied by the garbage collector
+ * in a pause. Here they sit in pages that are too large to be moved. Only the newest entries, which
+ * are about to be sent, written and applied, are also kept as objects.
+ */
+final class PagedEntries {
+  private static final int MIN_PAGE_BYTES = 256;
+  // With its array header, a page fills one heap region of 1 MiB.
+  private static final int MAX_PAGE_BYTES = (1 << 20) - 64;
+  private static final int CACHE_CAPACITY = 32;
+  private static final int MAX_CACHED_PAYLOAD_BYTES = 64 << 10;
+
+  // Never empty. Together they hold consecutive indexes.
+  private final List<LogPage> pages = new ArrayList<>();
+  // A direct-mapped cache by index. Index 0 marks an unused slot.
+  private final Entry[] cachedEntries = new Entry[CACHE_CAPACITY];
+  private final long[] cachedIndexes = new long[CACHE_CAPACITY];
+  private LogPage lastPage;
+
+  PagedEntries(long firstIndex) {
+    lastPage = new LogPage(MIN_PAGE_BYTES, firstIndex, 0);
+    pages.add(lastPage);
+  }
+
+  long getLastIndex() {
+    return lastPage.getLastIndex();
+  }
+
+  long getTerm(long index) {
+    return findPage(index).getTerm(index);
+  }
+
+  Entry getEntry(long index) {
+    int slot = getCacheSlot(index);
+    return cachedIndexes[slot] == index ? cachedEntries[slot] : findPage(index).copyEntry(index);
+  }
+
+  /** Also accepts the index before the first entry. */
+  long getLogBytesThrough(long index) {
+    return findPage(index + 1).getLogBytesThrough(index);
+  }
+
+  void appendEntry(Entry entry) {
+    long index = getLastIndex() + 1;
+    if (!lastPage.hasSpaceFor(entry)) {
+      int doubledBytes = Math.min(2 * lastPage.getCapacityBytes(), MAX_PAGE_BYTES);
+      int capacityBytes = Math.max(doubledBytes, LogPage.measureEntry(entry));
+      lastPage = new LogPage(capacityBytes, index, getLogBytesThrough(index - 1));
+      pages.add(lastPage);
+    }
+    lastPage.appendEntry(entry);
+    if (entry.payload().length <= MAX_CACHED_PAYLOAD_BYTES) {
+      cachedEntries[getCacheSlot(index)] = entry;
+      cachedIndexes[getCacheSlot(index)] = index;
+    }
+  }
+
+  void truncateAfter(long index) {
+    pages.removeIf(page -> page.getFirstIndex() > index + 1);
+    lastPage = pages.getLast();
+    lastPage.truncateAfter(index);
+    Arrays.fill(cachedIndexes, 0);
+  }
+
+  /** Frees the pages that hold nothing after {@code index}. */
+  void releaseThrough(long index) {
+    pages.subList(0, pages.indexOf(findPage(index + 1))).clear();
+  }
+
+  /** Returns the last page that starts at or before {@code index}. */
+  private LogPage findPage(long index) {
+    if (index >= lastPage.getFirstIndex()) {
+      return lastPage;
+    }
+    int low = 0;
+    int high = pages.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (pages.get(middle).getFirstIndex() <= index) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return pages.get(low);
+  }
+
+  private static int getCacheSlot(long index) {
+    return (int) (index & (CACHE_CAPACITY - 1));
+  }
+}
