@@ -56,7 +56,9 @@ final class Event {
         && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
-  void setRejection(Reason rejectionReason) {
+  void clearResult() { reason = Reason.NONE; orderSequence = 0; }
+
+void setRejection(Reason rejectionReason) {
     reason = rejectionReason;
     orderSequence = 0;
   }

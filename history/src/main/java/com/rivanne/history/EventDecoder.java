@@ -65,7 +65,7 @@ final class EventDecoder {
     }
     return switch (tag) {
       case EventFormat.GAP_TAG -> {
-        event.orderSequence = 0;
+        event.clearResult();
         yield EventType.GAP;
       }
       case EventFormat.EXPIRED_TAG -> EventType.EXPIRED;

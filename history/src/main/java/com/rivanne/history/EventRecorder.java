@@ -65,7 +65,7 @@ final class EventRecorder {
   void skipSequences() {
     checkOrderInProgress(false);
     startEvent(EventType.GAP);
-    event.orderSequence = 0;
+    event.clearResult();
     gaps = gaps.withGap(event.sequence);
     publishEvent();
   }
