@@ -6,7 +6,7 @@ import com.rivanne.replication.ReplicationConfig;
 /** The storage keys of {@code cluster.toml}, which {@link ReplicationConfig} documents. */
 public record StorageOptions(int minFreeDiskMib, boolean trustRestartedDisk) {
   private static final int BYTES_PER_MIB = 1 << 20;
-  private static final int MAX_MIN_FREE_DISK_MIB = 1 << 20;
+  
 
   public static final StorageOptions DEFAULT =
       new StorageOptions(
@@ -16,7 +16,7 @@ public record StorageOptions(int minFreeDiskMib, boolean trustRestartedDisk) {
   static StorageOptions readFrom(TomlTable root) {
     return new StorageOptions(
         root.hasKey("min_free_disk_mib")
-            ? root.getInt("min_free_disk_mib", 0, MAX_MIN_FREE_DISK_MIB)
+            ? root.getInt("min_free_disk_mib", 0, Integer.MAX_VALUE)
             : DEFAULT.minFreeDiskMib(),
         root.hasKey("trust_restarted_disk") && root.getBoolean("trust_restarted_disk"));
   }
