@@ -33,8 +33,9 @@ class RecoveryProcedureTest extends UpFixture {
   }
 
   @Test
-  void shouldReplaceNodeUnderLoadAndIgnoreItsOldProcess() throws Exception {
-    Commands peerMachine = copyClusterDirectory("peer");
+  void shouldReplaceNodeUnderLoadAndRefuseDuplicateProcesses() throws Exception {
+    assertSecondProcessIsRefused();
+Commands peerMachine = copyClusterDirectory("peer");
     Commands oldMachine = copyClusterDirectory("old");
     try {
       stopNodes("matching-3");
@@ -120,8 +121,7 @@ void shouldHealDamagedFilesAndRefuseOrdersWithoutSpace() throws Exception {
  commands.assertAuditPasses();
 }
 
-@Test
-  void shouldRefuseSecondProcessOnOneDataDirectory() throws Exception {
+private void assertSecondProcessIsRefused() throws Exception {
     Commands other = copyClusterDirectory("other");
     Path link = new ClusterDirectory(other.clusterDirectory()).getDataDirectory("ledger-1");
     Files.createDirectories(link.getParent());
