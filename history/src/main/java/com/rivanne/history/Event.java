@@ -56,9 +56,12 @@ final class Event {
         && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
-  void clearResult() { reason = Reason.NONE; orderSequence = 0; }
+  void clearResult() {
+    reason = Reason.NONE;
+    orderSequence = 0;
+  }
 
-void setRejection(Reason rejectionReason) {
+  void setRejection(Reason rejectionReason) {
     reason = rejectionReason;
     orderSequence = 0;
   }

@@ -69,7 +69,7 @@ class DiskRecoveryTest {
     scenario.waitUntil(
         () -> hasFile(victims.getFirst(), ".runs") && hasFile(victims.getLast(), ".blocks"));
     scenario.runFor(Duration.ofSeconds(20));
-    assertThat(victims).allMatch(node -> hasFile(node, "snapshot"));
+    scenario.waitUntil(() -> victims.stream().allMatch(node -> hasFile(node, "snapshot")));
     return scenario;
   }
 

@@ -1,25 +1,27 @@
 package com.rivanne.systemtests;
 
-import java.nio.channels.FileChannel;
-import java.util.stream.Stream;
-import java.nio.file.StandardOpenOption;
-import com.rivanne.cli.config.ClusterFileReader;
-import com.rivanne.cli.local.NodeProcesses;
-import java.nio.file.Files;
-import com.rivanne.client.ClientCredential;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rivanne.cli.config.ClusterDirectory;
-import org.apache.commons.io.file.PathUtils;
-import java.net.InetAddress;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.net.ServerSocket;
+import com.rivanne.cli.config.ClusterFileReader;
+import com.rivanne.cli.local.NodeProcesses;
+import com.rivanne.client.ClientCredential;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** The procedures of docs/recovery.md, on real processes. */
 class RecoveryProcedureTest extends UpFixture {
   private static final int TRADE_COUNT = 10;
@@ -35,27 +37,32 @@ class RecoveryProcedureTest extends UpFixture {
   @Test
   void shouldReplaceNodeUnderLoadAndRefuseDuplicateProcesses() throws Exception {
     assertSecondProcessIsRefused();
-Commands peerMachine = copyClusterDirectory("peer");
+    Commands peerMachine = copyClusterDirectory("peer");
     Commands oldMachine = copyClusterDirectory("old");
     try {
       stopNodes("matching-3");
       peerMachine.runInProcess("up matching-3").assertSuccess();
       waitUntilHealthy();
-      var load = new BackgroundLoad(ClientCredential.load(getCluster().getOperatorCredentialFile()));
+      var load =
+          new BackgroundLoad(ClientCredential.load(getCluster().getOperatorCredentialFile()));
       load.waitUntilSending();
       String command = "replace matching-1 --address 127.0.0.1:" + findFreePort();
-      assertThat(commands.runInProcess(command).assertExitCode(1).stderr()).contains("still running");
+      assertThat(commands.runInProcess(command).assertExitCode(1).stderr())
+          .contains("still running");
 
       wipeNodes("matching-1");
       commands.runInProcess(command).assertSuccess();
       oldMachine.runInProcess("up matching-1").assertSuccess();
 
       Path peerLog = new ClusterDirectory(peerMachine.clusterDirectory()).getLogFile("matching-3");
-      Polling.waitUntil("a peer refuses the old process", () -> Assertions.contentOf(peerLog.toFile()).contains("was replaced"));
+      Polling.waitUntil(
+          "a peer refuses the old process",
+          () -> Assertions.contentOf(peerLog.toFile()).contains("was replaced"));
       waitUntilHealthy();
       load.stopAndVerify();
       commands.assertAuditPasses();
-      assertThat(peerMachine.clusterDirectory().resolve("cluster.toml")).hasSameTextualContentAs(getCluster().getConfigFile());
+      assertThat(peerMachine.clusterDirectory().resolve("cluster.toml"))
+          .hasSameTextualContentAs(getCluster().getConfigFile());
     } finally {
       peerMachine.runInProcess("down");
       oldMachine.runInProcess("down");
@@ -73,12 +80,26 @@ Commands peerMachine = copyClusterDirectory("peer");
         // It only follows in the other shards, so settlement must not get ahead of it.
         stopNodes(ledgerNames);
       }
-      String[] lostNames = view.get("replicas").valueStream().filter(name -> !name.equals(view.get("leader"))).map(JsonNode::asText).toArray(String[]::new);
+      String[] lostNames =
+          view.get("replicas")
+              .valueStream()
+              .filter(name -> !name.equals(view.get("leader")))
+              .map(JsonNode::asText)
+              .toArray(String[]::new);
       wipeNodes(lostNames);
-      commands.runInProcess("up " + String.join(" ", lostNames), (Object[]) ledgerNames).assertSuccess();
+      commands
+          .runInProcess("up " + String.join(" ", lostNames), (Object[]) ledgerNames)
+          .assertSuccess();
       waitForProblem("rivanne recover");
 
-      Polling.waitUntil("recover asks for confirmation", () -> commands.runInProcess("recover").assertExitCode(1).stderr().contains("--accept-data-loss"));
+      Polling.waitUntil(
+          "recover asks for confirmation",
+          () ->
+              commands
+                  .runInProcess("recover")
+                  .assertExitCode(1)
+                  .stderr()
+                  .contains("--accept-data-loss"));
       commands.runInProcess("recover --accept-data-loss").assertSuccess();
 
       submitTrades();
@@ -103,31 +124,37 @@ Commands peerMachine = copyClusterDirectory("peer");
   }
 
   @Test
-void shouldHealDamagedFilesAndRefuseOrdersWithoutSpace() throws Exception {
- commands.runInProcess("down").assertSuccess();
- truncateFiles("matching-1");
- truncateFiles("ledger-1");
- editClusterFile("min_free_disk_mib", Integer.MAX_VALUE);
- commands.runInProcess("up", ClusterFileReader.readDeployment(getCluster()).getNodeNames().toArray()).assertSuccess();
+  void shouldHealDamagedFilesAndRefuseOrdersWithoutSpace() throws Exception {
+    commands.runInProcess("down").assertSuccess();
+    truncateFiles("matching-1");
+    truncateFiles("ledger-1");
+    editClusterFile("min_free_disk_mib", Integer.MAX_VALUE);
+    commands
+        .runInProcess("up", ClusterFileReader.readDeployment(getCluster()).getNodeNames().toArray())
+        .assertSuccess();
 
- waitForProblem("refused as disk_full on shards 0-2");
- Path order = writeOrderFile("1,refused,new,RV0001,buy,limit,day,1,1,\n");
- Polling.waitUntil("an order is refused", () -> commands.runInProcess("replay --timeout 1", order).stdout().contains("busy,disk_full"));
+    waitForProblem("refused as disk_full on shards 0-2");
+    Path order = writeOrderFile("1,refused,new,RV0001,buy,limit,day,1,1,\n");
+    Polling.waitUntil(
+        "an order is refused",
+        () ->
+            commands.runInProcess("replay --timeout 1", order).stdout().contains("busy,disk_full"));
 
- commands.runInProcess("down").assertSuccess();
- editClusterFile("min_free_disk_mib", 0);
- commands.runInProcess("up").assertSuccess();
- submitTrades();
- commands.assertAuditPasses();
-}
+    commands.runInProcess("down").assertSuccess();
+    editClusterFile("min_free_disk_mib", 0);
+    commands.runInProcess("up").assertSuccess();
+    submitTrades();
+    commands.assertAuditPasses();
+  }
 
-private void assertSecondProcessIsRefused() throws Exception {
+  private void assertSecondProcessIsRefused() throws Exception {
     Commands other = copyClusterDirectory("other");
     Path link = new ClusterDirectory(other.clusterDirectory()).getDataDirectory("ledger-1");
     Files.createDirectories(link.getParent());
     Files.createSymbolicLink(link, getCluster().getDataDirectory("ledger-1"));
 
-    assertThat(other.runAsProcess("node ledger-1").assertExitCode(1).stderr()).contains("another process is using the data directory");
+    assertThat(other.runAsProcess("node ledger-1").assertExitCode(1).stderr())
+        .contains("another process is using the data directory");
   }
 
   private ClusterDirectory getCluster() {
@@ -142,14 +169,18 @@ private void assertSecondProcessIsRefused() throws Exception {
       rows.append("1,batch-%d,new,RV%04d,buy,limit,day,10,5,\n".formatted(batchCount, number));
       rows.append("2,batch-%d,new,RV%04d,sell,limit,day,10,5,\n".formatted(batchCount, number));
     }
-    commands.runInProcess("replay", writeOrderFile(rows.toString()), "--timeout", Polling.TIMEOUT.toSeconds()).assertSuccess();
+    commands
+        .runInProcess(
+            "replay", writeOrderFile(rows.toString()), "--timeout", Polling.TIMEOUT.toSeconds())
+        .assertSuccess();
     assertThat(commands.readFills()).hasSize(batchCount * TRADE_COUNT);
   }
 
   /** Stands for another machine, which has its own copy of the configuration. */
   private Commands copyClusterDirectory(String name) throws IOException {
     Path copy = directory.resolve(name);
-    FileUtils.copyDirectory(getCluster().root().toFile(), copy.toFile(), file -> !file.getName().equals("nodes"));
+    FileUtils.copyDirectory(
+        getCluster().root().toFile(), copy.toFile(), file -> !file.getName().equals("nodes"));
     return new Commands(copy);
   }
 
@@ -165,20 +196,24 @@ private void assertSecondProcessIsRefused() throws Exception {
   }
 
   private void truncateFiles(String nodeName) throws IOException {
- try (Stream<Path> paths = Files.walk(getCluster().getDataDirectory(nodeName))) {
-  for (Path file : paths.filter(Files::isRegularFile).toList()) {
-   try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) { channel.truncate(channel.size() / 2); }
+    try (Stream<Path> paths = Files.walk(getCluster().getDataDirectory(nodeName))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.truncate(channel.size() / 2);
+        }
+      }
+    }
   }
- }
-}
 
-private void editClusterFile(String key, Object value) throws IOException {
- Path file = getCluster().getConfigFile();
- Files.writeString(file, Files.readString(file).replaceFirst(key + " = .*", key + " = " + value));
-}
+  private void editClusterFile(String key, Object value) throws IOException {
+    Path file = getCluster().getConfigFile();
+    Files.writeString(
+        file, Files.readString(file).replaceFirst(key + " = .*", key + " = " + value));
+  }
 
-private void waitForProblem(String text) throws InterruptedException {
-    Polling.waitForValue("status says " + text, this::readProblems, problems -> problems.toString().contains(text));
+  private void waitForProblem(String text) throws InterruptedException {
+    Polling.waitForValue(
+        "status says " + text, this::readProblems, problems -> problems.toString().contains(text));
   }
 
   private void waitUntilHealthy() throws InterruptedException {

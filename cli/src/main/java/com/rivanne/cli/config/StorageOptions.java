@@ -6,7 +6,6 @@ import com.rivanne.replication.ReplicationConfig;
 /** The storage keys of {@code cluster.toml}, which {@link ReplicationConfig} documents. */
 public record StorageOptions(int minFreeDiskMib, boolean trustRestartedDisk) {
   private static final int BYTES_PER_MIB = 1 << 20;
-  
 
   public static final StorageOptions DEFAULT =
       new StorageOptions(
