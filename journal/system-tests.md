@@ -36,3 +36,11 @@ not, because its nodes may run for days.
 A test cannot ask for 3,000,000 fills/s on two cores. One market order that sweeps 300,000 resting
 orders gives an epoch of that size on any machine. It exercises the size of one shard's delta and
 80,000 ledger rows. It does not show a sustained rate, or a peak spread over all shards.
+
+## Whether the tests can fail
+
+No fault test failed on its first run, so a mutant checked two classes. A lag limit of 103 epochs
+failed the P4 test. A mutable static field in `settlement` that read the clock and the thread failed
+three architecture rules. The other tests have had no such check.
+
+All 40 tests passed on two cores in 10 min 19 s, before the compiler change above.

@@ -90,6 +90,7 @@ record Commands(Path clusterDirectory) {
 
   private static CompletableFuture<String> readInBackground(BufferedReader reader) {
     return CompletableFuture.supplyAsync(
-        () -> reader.lines().collect(Collectors.joining("\n")), Thread::startVirtualThread);
+        () -> reader.lines().map(line -> line + "\n").collect(Collectors.joining()),
+        Thread::startVirtualThread);
   }
 }
