@@ -19,6 +19,8 @@ final class ShardSender {
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Multiplies the limit by 8 in each round trip.
   private static final int IN_FLIGHT_LIMIT_INCREMENT = 7;
+  // After an outage all clients log on at once, and their whole backlogs would only be refused.
+  private static final int IN_FLIGHT_LIMIT_AFTER_LOGON = 8;
   private static final int MAX_POOLED_WINDOW_CAPACITY = 64;
 
   private final RequestWindow window = new RequestWindow();
@@ -104,9 +106,9 @@ final class ShardSender {
     }
   }
 
-  /** Sends every pending request on the new connection. */
+  /** Starts to send the pending requests on the new connection. */
   void onLogon() {
-    restartSending(options.maxPendingPerShard());
+    restartSending(IN_FLIGHT_LIMIT_AFTER_LOGON);
   }
 
   /**
