@@ -37,7 +37,7 @@ record ResultCheck(RecordIndex index, Findings findings) {
             () -> "another order has the order ID of " + history);
       }
     }
-    checkUnknownResults();
+    checkRefusals();
   }
 
   private void checkRetry(RequestHistory history, Attempt attempt) {
@@ -64,7 +64,13 @@ record ResultCheck(RecordIndex index, Findings findings) {
     return index.getStream(attempt.sent().clientId()).getParticipant().retryRefusals();
   }
 
-  private void checkUnknownResults() {
+  private void checkCancelPasses(Attempt attempt) {
+Event.Answered answer = attempt.answer();
+if (answer != null && attempt.sent().request().action() == Action.CANCEL && !isRetriedByClient(attempt)) {
+ findings.checkThat(Promise.REFUSALS, answer.reason() != Reason.SETTLEMENT_LAG, () -> "settlement lag refused the cancel " + attempt);
+}}
+
+private void checkRefusals() {
     record ClientRequest(int clientId, Request request) {}
     Set<ClientRequest> unknownRequests = new HashSet<>();
     List<Attempt> attempts =
@@ -74,6 +80,7 @@ record ResultCheck(RecordIndex index, Findings findings) {
     for (Attempt attempt : attempts) {
       var request = new ClientRequest(attempt.sent().clientId(), attempt.sent().request());
       if (attempt.isRefused()) {
+ checkCancelPasses(attempt);
         findings.checkThat(
             Promise.REFUSALS,
             !unknownRequests.contains(request),

@@ -244,7 +244,12 @@ class CheckerTest {
   }
 
   @Test
-  void shouldDetectQueryThatMissesAcknowledgedOrder() {
+void shouldDetectCancelRefusedForSettlementLag() {
+record.submitRequest(SELL.toCancel("cancel"), Reason.SETTLEMENT_LAG);
+assertViolated(Promise.REFUSALS);
+}
+
+@Test void shouldDetectQueryThatMissesAcknowledgedOrder() {
     record.acceptOrder(SELL);
     record.queryOrders(OrderQuery.ofOrderId(1, 1));
     assertViolated(Promise.LINEARIZABILITY);
