@@ -116,21 +116,25 @@ class RequestDeliveryTest {
   }
 
   @Test
-void shouldResendBacklogGraduallyAfterReconnecting() {
-RivanneClient client = fixture.connectClient(RETRYING);
-venue.killGateways();
-var futures = IntStream.rangeClosed(1, 1_000).mapToObj(id -> client.submitRequest(createOrder("id" + id, "AAA"))).toList();
-fixture.runForMs(500);
-venue.resultsDropped = true;
+  void shouldResendBacklogGraduallyAfterReconnecting() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+    venue.killGateways();
+    var futures =
+        IntStream.rangeClosed(1, 1_000)
+            .mapToObj(id -> client.submitRequest(createOrder("id" + id, "AAA")))
+            .toList();
+    fixture.runForMs(500);
+    venue.resultsDropped = true;
 
-venue.startGateways();
-fixture.runForMs(3_000);
+    venue.startGateways();
+    fixture.runForMs(3_000);
 
-assertThat(venue.attemptCount).isBetween(1, 10);
-assertThat(futures).noneMatch(future -> future.isDone());
-}
+    assertThat(venue.attemptCount).isBetween(1, 10);
+    assertThat(futures).noneMatch(future -> future.isDone());
+  }
 
-@Test void shouldGiveEachExpiredRequestALastAttemptOfItsOwn() {
+  @Test
+  void shouldGiveEachExpiredRequestALastAttemptOfItsOwn() {
     RivanneClient client = fixture.connectClient(RETRYING);
     refuseNewOrders();
     var first = client.submitRequest(ORDER);

@@ -12,18 +12,27 @@ class FaultRunnerTest {
   @TempDir Path directory;
 
   @Test
-  void shouldTestEveryPromiseAndLeaveRecordForOfflineCheck() throws IOException, InterruptedException {
+  void shouldTestEveryPromiseAndLeaveRecordForOfflineCheck()
+      throws IOException, InterruptedException {
     Commands commands = new Commands(directory);
     Path outputDirectory = directory.resolve("output");
 
-    JsonNode report = commands.runAsProcess("fault-test --seed 2 --faults 3 --rate 100 --load-rate 500 --shards 4 --format json --output", outputDirectory).assertSuccess().parseJson();
+    JsonNode report =
+        commands
+            .runAsProcess(
+                "fault-test --seed 2 --faults 3 --rate 100 --load-rate 500 --shards 4 --format json --output",
+                outputDirectory)
+            .assertSuccess()
+            .parseJson();
 
     JsonNode verdict = report.get("check");
     assertThat(verdict.at("/coverage/fault").asInt()).isEqualTo(3);
-    assertThat(verdict.get("promises")).allMatch(promise -> promise.get("check_count").asLong() > 0);
+    assertThat(verdict.get("promises"))
+        .allMatch(promise -> promise.get("check_count").asLong() > 0);
     assertThat(report.get("load_request_count").asLong()).isPositive();
     Path recordFile = outputDirectory.resolve("record.jsonl.gz");
-    assertThat(commands.runInProcess("check --format json", recordFile).assertSuccess().parseJson()).isEqualTo(verdict);
+    assertThat(commands.runInProcess("check --format json", recordFile).assertSuccess().parseJson())
+        .isEqualTo(verdict);
     commands.runInProcess("check", outputDirectory.resolve("gateway-1.log")).assertExitCode(2);
   }
 }

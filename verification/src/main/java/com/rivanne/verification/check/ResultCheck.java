@@ -65,12 +65,18 @@ record ResultCheck(RecordIndex index, Findings findings) {
   }
 
   private void checkCancelPasses(Attempt attempt) {
-Event.Answered answer = attempt.answer();
-if (answer != null && attempt.sent().request().action() == Action.CANCEL && !isRetriedByClient(attempt)) {
- findings.checkThat(Promise.REFUSALS, answer.reason() != Reason.SETTLEMENT_LAG, () -> "settlement lag refused the cancel " + attempt);
-}}
+    Event.Answered answer = attempt.answer();
+    if (answer != null
+        && attempt.sent().request().action() == Action.CANCEL
+        && !isRetriedByClient(attempt)) {
+      findings.checkThat(
+          Promise.REFUSALS,
+          answer.reason() != Reason.SETTLEMENT_LAG,
+          () -> "settlement lag refused the cancel " + attempt);
+    }
+  }
 
-private void checkRefusals() {
+  private void checkRefusals() {
     record ClientRequest(int clientId, Request request) {}
     Set<ClientRequest> unknownRequests = new HashSet<>();
     List<Attempt> attempts =
@@ -80,7 +86,7 @@ private void checkRefusals() {
     for (Attempt attempt : attempts) {
       var request = new ClientRequest(attempt.sent().clientId(), attempt.sent().request());
       if (attempt.isRefused()) {
- checkCancelPasses(attempt);
+        checkCancelPasses(attempt);
         findings.checkThat(
             Promise.REFUSALS,
             !unknownRequests.contains(request),

@@ -244,12 +244,13 @@ class CheckerTest {
   }
 
   @Test
-void shouldDetectCancelRefusedForSettlementLag() {
-record.submitRequest(SELL.toCancel("cancel"), Reason.SETTLEMENT_LAG);
-assertViolated(Promise.REFUSALS);
-}
+  void shouldDetectCancelRefusedForSettlementLag() {
+    record.submitRequest(SELL.toCancel("cancel"), Reason.SETTLEMENT_LAG);
+    assertViolated(Promise.REFUSALS);
+  }
 
-@Test void shouldDetectQueryThatMissesAcknowledgedOrder() {
+  @Test
+  void shouldDetectQueryThatMissesAcknowledgedOrder() {
     record.acceptOrder(SELL);
     record.queryOrders(OrderQuery.ofOrderId(1, 1));
     assertViolated(Promise.LINEARIZABILITY);
