@@ -3,7 +3,6 @@ package com.rivanne.load;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
-import com.rivanne.load.traffic.TrackedRequest;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.NetChange;
@@ -89,12 +88,8 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onResult(long correlationId, OrderRequest message, Reason reason, long orderId) {
     // A closing session abandons its requests, which must stay counted as pending.
-    if (session.isClosed()) {
-      return;
-    }
-    TrackedRequest request = context.tracker().getRequest(correlationId);
-    if (context.tracker().recordResult(request, reason, orderId)) {
-      context.measurements().recordResult(request, reason, context.loop().getTimeNs());
+    if (!session.isClosed()) {
+      context.answers().addResult(correlationId, reason, orderId, context.loop().getTimeNs());
     }
   }
 
@@ -106,14 +101,9 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onReport(ExecutionReport fill) {
     onProgress(OrderIds.getShard(fill.getOrderId()), fill.getEpoch());
-    context.verifier().addFill(fill);
-    TrackedRequest order = context.tracker().recordFill(fill);
-    if (order != null && fill.isAggressor()) {
-      context.measurements().recordFill(order);
-      unsettledFills.addFill(fill.getEpoch(), order);
-      if (fill.getEpoch() <= settledEpoch) {
-        onEpochSettled(settledEpoch);
-      }
+    context.answers().addFill(fill, unsettledFills);
+    if (fill.isAggressor() && fill.getEpoch() <= settledEpoch) {
+      onEpochSettled(settledEpoch);
     }
   }
 
@@ -133,6 +123,7 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onEpochSettled(long epoch) {
     settledEpoch = epoch;
+    context.answers().checkAnswers();
     unsettledFills.settleFills(epoch, context.loop().getTimeNs(), context.measurements());
   }
 }

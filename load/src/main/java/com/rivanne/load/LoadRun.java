@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** Sends a workload to a cluster, measures the answers and verifies them. Never blocks. */
 public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions options) {
@@ -23,27 +21,13 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
   /**
    * Starts the run on {@code loops}, which must share one clock. Callable from any thread.
    *
-   * @param progressListener called once a second on the first loop
    * @return the report, or a {@link LoadException} if the phases could not start
    */
-  public CompletableFuture<LoadReport> start(
-      List<EventLoop> loops, Consumer<LoadProgress> progressListener) {
-    return start(loops, progressListener, () -> false);
-  }
-
-  /**
-   * Starts a run that skips the rest of its phases once {@code stopCondition}, which is polled on
-   * the first loop, holds. What was sent is verified; rates still refer to the planned durations.
-   */
-  public CompletableFuture<LoadReport> start(
-      List<EventLoop> loops,
-      Consumer<LoadProgress> progressListener,
-      BooleanSupplier stopCondition) {
+  public CompletableFuture<LoadReport> start(List<EventLoop> loops, RunObserver observer) {
     EventLoop firstLoop = loops.getFirst();
     LogonProbe probe = new LogonProbe();
     firstLoop.execute(() -> connectProbe(probe, firstLoop));
-    return probe.logon.thenComposeAsync(
-        logon -> startWorkers(logon, loops, progressListener, stopCondition), firstLoop);
+    return probe.logon.thenComposeAsync(logon -> startWorkers(logon, loops, observer), firstLoop);
   }
 
   /** Logs on once to learn the venue's firms and instruments. */
@@ -60,10 +44,7 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
   }
 
   private CompletableFuture<LoadReport> startWorkers(
-      LogonAccepted logon,
-      List<EventLoop> loops,
-      Consumer<LoadProgress> progressListener,
-      BooleanSupplier stopCondition) {
+      LogonAccepted logon, List<EventLoop> loops, RunObserver observer) {
     SplittableRandom random = new SplittableRandom(options.seed());
     TrafficPlan plan = createPlan(logon, random);
     List<LoadWorker> workers = new ArrayList<>();
@@ -74,7 +55,7 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
       workers.add(worker);
       loop.execute(() -> worker.openConnections(cluster));
     }
-    return new RunCoordinator(workers, plan, options, progressListener, stopCondition).start();
+    return new RunCoordinator(workers, plan, options, observer).start();
   }
 
   private TrafficPlan createPlan(LogonAccepted logon, SplittableRandom random) {

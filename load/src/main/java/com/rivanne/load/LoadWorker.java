@@ -51,7 +51,9 @@ final class LoadWorker implements ReportPositions {
     Violations violations = new Violations();
     RequestTracker tracker = new RequestTracker(plan, firms, violations);
     EpochVerifier verifier = new EpochVerifier(plan.getReferenceData());
-    context = new WorkerContext(loop, tracker, verifier, new Measurements(plan), violations);
+    Measurements measurements = new Measurements(plan);
+    AnswerBatch answers = new AnswerBatch(tracker, verifier, measurements);
+    context = new WorkerContext(loop, tracker, verifier, measurements, violations, answers);
     connectionByFirm = new LoadConnection[plan.getHighestFirm() + 1];
     generator = new RequestGenerator(plan, firms, tracker, random, this::submitRequest);
   }
@@ -89,6 +91,7 @@ final class LoadWorker implements ReportPositions {
   }
 
   WorkerStatus takeStatus() {
+    context.answers().checkAnswers();
     // Visiting every shard of every connection would delay requests, so only an idle worker does.
     boolean isSending = generator.isRunning();
     List<LoadConnection> visited = isSending ? List.of() : connections;
@@ -107,6 +110,7 @@ final class LoadWorker implements ReportPositions {
   WorkerContext closeConnections() {
     generator.stopPhases();
     connections.forEach(connection -> connection.getSession().close());
+    context.answers().checkAnswers();
     return context;
   }
 
@@ -138,6 +142,7 @@ final class LoadWorker implements ReportPositions {
   }
 
   private void runTick() {
+    context.answers().checkAnswers();
     long nowNs = context.loop().getTimeNs();
     int freeCount = maxPendingCount - context.tracker().getPendingCount();
     int sentCount = generator.sendDueRequests(nowNs, Math.min(MAX_REQUESTS_PER_TICK, freeCount));

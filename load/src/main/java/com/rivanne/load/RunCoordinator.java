@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,7 +23,7 @@ final class RunCoordinator {
   private final List<LoadWorker> workers;
   private final TrafficPlan plan;
   private final LoadOptions options;
-  private final BooleanSupplier stopCondition;
+  private final RunObserver observer;
   private final EventLoop loop;
   private final ProgressReporter progress;
   private final ReportAssembler report;
@@ -49,17 +48,13 @@ final class RunCoordinator {
   }
 
   RunCoordinator(
-      List<LoadWorker> workers,
-      TrafficPlan plan,
-      LoadOptions options,
-      Consumer<LoadProgress> progressListener,
-      BooleanSupplier stopCondition) {
+      List<LoadWorker> workers, TrafficPlan plan, LoadOptions options, RunObserver observer) {
     this.workers = workers;
     this.plan = plan;
     this.options = options;
-    this.stopCondition = stopCondition;
+    this.observer = observer;
     loop = workers.getFirst().getLoop();
-    progress = new ProgressReporter(progressListener, loop.getTimeNs());
+    progress = new ProgressReporter(observer::onProgress, loop.getTimeNs());
     report = new ReportAssembler(plan, options.seed());
   }
 
@@ -79,7 +74,7 @@ final class RunCoordinator {
             ? plan.getPhases().get(statuses.getFirst().phaseIndex()).getPhase().name()
             : stage.name().toLowerCase(Locale.ROOT);
     progress.addStatuses(statuses, activity, loop.getTimeNs());
-    if (stage == Stage.SENDING && stopCondition.getAsBoolean()) {
+    if (stage == Stage.SENDING && observer.shouldStop()) {
       runOnWorkers(LoadWorker::stopPhases);
     }
     boolean shouldContinue =
@@ -115,7 +110,10 @@ final class RunCoordinator {
         enterStage(Stage.ALIGNING);
       }
       case ALIGNING -> startPhases(Stage.FILLING, 0, 1, MAX_PENDING_WHILE_FILLING);
-      case FILLING -> startPhases(Stage.SENDING, 1, plan.getPhases().size(), MAX_PENDING);
+      case FILLING -> {
+        observer.onBooksFilled();
+        startPhases(Stage.SENDING, 1, plan.getPhases().size(), MAX_PENDING);
+      }
       case SENDING -> enterStage(Stage.DRAINING);
       case DRAINING -> {
         awaitedEpoch = futureEpoch;

@@ -11,4 +11,5 @@ record WorkerContext(
     RequestTracker tracker,
     EpochVerifier verifier,
     Measurements measurements,
-    Violations violations) {}
+    Violations violations,
+    AnswerBatch answers) {}

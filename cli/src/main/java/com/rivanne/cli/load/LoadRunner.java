@@ -8,6 +8,7 @@ import com.rivanne.load.LoadOptions;
 import com.rivanne.load.LoadProgress;
 import com.rivanne.load.LoadReport;
 import com.rivanne.load.LoadRun;
+import com.rivanne.load.RunObserver;
 import com.rivanne.load.workload.Phase;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.transport.netty.NettyEventLoops;
@@ -50,7 +51,7 @@ public record LoadRunner(ClientCredential credential, int threadCount) {
         NettyEventLoops.createForClient(
             "load", threadCount, credential.authority(), loopFailure::completeExceptionally)) {
       return new LoadRun(cluster, workload, options)
-          .start(loops.getEventLoops(), progressListener, stopCondition)
+          .start(loops.getEventLoops(), new Observer(progressListener, stopCondition))
           .applyToEither(loopFailure, Function.identity())
           .join();
     } catch (CompletionException exception) {
@@ -58,6 +59,25 @@ public record LoadRunner(ClientCredential credential, int threadCount) {
         throw new CommandException("cannot start the load: " + cause.getMessage(), exception);
       }
       throw exception;
+    }
+  }
+
+  private record Observer(Consumer<LoadProgress> progressListener, BooleanSupplier stopCondition)
+      implements RunObserver {
+    @Override
+    public void onProgress(LoadProgress progress) {
+      progressListener.accept(progress);
+    }
+
+    /** Promotes the records of the resting orders now, so that no measured pause copies them. */
+    @Override
+    public void onBooksFilled() {
+      System.gc();
+    }
+
+    @Override
+    public boolean shouldStop() {
+      return stopCondition.getAsBoolean();
     }
   }
 }

@@ -52,9 +52,7 @@ final class EndedOrders {
       return 0;
     }
     int removedCount = Math.min(closedKeys.size(), maxCount);
-    for (int index = 0; index < removedCount; index++) {
-      openOrders.removeOrder(closedKeys.popLong());
-    }
+    openOrders.removeOrders(closedKeys, removedCount);
     return removedCount;
   }
 }

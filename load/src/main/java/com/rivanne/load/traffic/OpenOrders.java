@@ -2,6 +2,7 @@ package com.rivanne.load.traffic;
 
 import java.util.SplittableRandom;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ final class OpenOrders {
   private final OrderIndex index;
   // Roughly from oldest to newest: a removal moves the last element into the gap.
   private final IntArrayList restingPoolIndexes = new IntArrayList();
+  private final int[] prefetchedPoolIndexes = new int[OrderIndex.MAX_BATCH_SIZE];
+  private final long[] removedKeys = new long[OrderIndex.MAX_BATCH_SIZE];
 
   OpenOrders(RequestPool pool, int expectedCount) {
     this.pool = pool;
@@ -27,6 +30,30 @@ final class OpenOrders {
 
   @Nullable TrackedRequest findOrder(long key) {
     return key == RequestKeys.NONE ? null : index.findOrder(key);
+  }
+
+  /** Loads the orders of the first {@code count} keys into the CPU cache, one level at a time. */
+  void prefetchOrders(long[] keys, int count) {
+    for (int position = 0; position < count; position++) {
+      prefetchedPoolIndexes[position] = index.predictPoolIndex(keys[position]);
+    }
+    for (int position = 0; position < count; position++) {
+      pool.prefetchRequest(prefetchedPoolIndexes[position]);
+    }
+  }
+
+  /** Pops {@code count} elements of {@code keys}, and removes their orders. */
+  void removeOrders(LongArrayList keys, int count) {
+    for (int remainingCount = count; remainingCount > 0; remainingCount -= removedKeys.length) {
+      int batchSize = Math.min(remainingCount, removedKeys.length);
+      for (int position = 0; position < batchSize; position++) {
+        removedKeys[position] = keys.popLong();
+      }
+      prefetchOrders(removedKeys, batchSize);
+      for (int position = 0; position < batchSize; position++) {
+        removeOrder(removedKeys[position]);
+      }
+    }
   }
 
   /** Does nothing if the order is absent. */

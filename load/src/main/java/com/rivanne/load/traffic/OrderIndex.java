@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * general-purpose map does. See journal/load-generator.md.
  */
 final class OrderIndex {
+  static final int MAX_BATCH_SIZE = 128;
+
   private static final int END_OF_CHAIN = -1;
 
   private final RequestPool pool;
+  // Added orders wait here, since the bucket misses overlap if they are linked in one loop.
+  private final int[] unlinkedPoolIndexes = new int[MAX_BATCH_SIZE];
+  private int unlinkedCount;
   private int[] buckets;
   private int orderCount;
 
@@ -29,10 +34,22 @@ final class OrderIndex {
     if (++orderCount > buckets.length) {
       growBuckets();
     }
-    linkOrder(order);
+    unlinkedPoolIndexes[unlinkedCount++] = order.poolIndex;
+    if (unlinkedCount == MAX_BATCH_SIZE) {
+      linkAddedOrders();
+    }
+  }
+
+  /**
+   * Returns the pool index of the first order that a search for {@code key} reads, or 0 if there is
+   * none. Reads no request and does not branch.
+   */
+  int predictPoolIndex(long key) {
+    return Math.max(0, buckets[computeBucket(key)]);
   }
 
   @Nullable TrackedRequest findOrder(long key) {
+    linkAddedOrders();
     TrackedRequest order = getOrder(buckets[computeBucket(key)]);
     while (order != null && order.key != key) {
       order = getOrder(order.nextInBucket);
@@ -42,6 +59,7 @@ final class OrderIndex {
 
   /** Returns the removed order, or null if it was absent. */
   @Nullable TrackedRequest removeOrder(long key) {
+    linkAddedOrders();
     int bucket = computeBucket(key);
     TrackedRequest previous = null;
     TrackedRequest order = getOrder(buckets[bucket]);
@@ -59,6 +77,12 @@ final class OrderIndex {
     }
     orderCount--;
     return order;
+  }
+
+  private void linkAddedOrders() {
+    while (unlinkedCount > 0) {
+      linkOrder(pool.getRequest(unlinkedPoolIndexes[--unlinkedCount]));
+    }
   }
 
   private void linkOrder(TrackedRequest order) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * resting orders and the requests in flight. Owned by that loop.
  */
 public final class RequestTracker {
+  /** The most requests or orders that one call can prefetch. */
+  public static final int MAX_PREFETCH_COUNT = OrderIndex.MAX_BATCH_SIZE;
+
   private static final int RECENT_ORDER_COUNT = 256;
   private static final int MAX_PRESIZED_ORDER_COUNT = 8_000_000;
   // The generator never reuses an ID or names an unsent one, and the client keeps the send order.
@@ -73,6 +76,23 @@ public final class RequestTracker {
     return pool.getRequest((int) correlationId);
   }
 
+  /** Loads the requests of the first {@code count} correlation IDs into the CPU cache. */
+  public void prefetchRequests(long[] correlationIds, int count) {
+    for (int index = 0; index < count; index++) {
+      pool.prefetchRequest((int) correlationIds[index]);
+    }
+  }
+
+  /** Loads the orders of the first {@code count} keys into the CPU cache. */
+  public void prefetchOrders(long[] orderKeys, int count) {
+    openOrders.prefetchOrders(orderKeys, count);
+  }
+
+  /** Returns the key that {@link #prefetchOrders} and {@link #recordFill} take for {@code fill}. */
+  public long findOrderKey(ExecutionReport fill) {
+    return keys.parseId(fill.getFirm(), fill.getClientOrderId());
+  }
+
   /** Checks the result of a submission, and returns whether it is the request's first result. */
   public boolean recordResult(TrackedRequest request, Reason reason, long orderId) {
     if (request.pendingAttemptCount == 0) {
@@ -96,8 +116,7 @@ public final class RequestTracker {
   /**
    * Checks one side of a fill, and returns its order unless that is not an open one of this run.
    */
-  public @Nullable TrackedRequest recordFill(ExecutionReport fill) {
-    long key = keys.parseId(fill.getFirm(), fill.getClientOrderId());
+  public @Nullable TrackedRequest recordFill(long key, ExecutionReport fill) {
     TrackedRequest order = openOrders.findOrder(key);
     if (order == null) {
       if (key != RequestKeys.NONE) {
