@@ -13,7 +13,7 @@ enum Fault {
   FAILED_SYNC,
   STALLED_DISK,
   FULL_DISK,
-  /** A bit flips in the write-ahead log, a snapshot or the identity of a stopped node. */
+  /** A bit flips in any file of a stopped node. */
   BIT_FLIP,
   WIPED_DISK,
   ROLLED_BACK_DISK,
