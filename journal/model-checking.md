@@ -30,7 +30,8 @@ Intact restarts are the expensive kind: the fault model does not limit them to a
 
 A partial search of five explicit replicas was tried and dropped. With crash vectors removed, it had
 not found the known violation after 10.9 million states, so its silence would have meant nothing. A
-complete search with one fixed candidate and one fixed restarting replica replaced it.
+complete search with one fixed candidate and one fixed restarting replica replaced it. Hash
+compaction (`-DHC4`) fitted that search into 1.2 GB, but visited only 22.1 of its 24.0 million states.
 
 ## Fitting settlement into memory
 
