@@ -34,14 +34,15 @@ final class NetsCursor {
   }
 
   /** Starts a firm's rows of one epoch, which are sent all or not at all. */
-  void beginFirm(long epoch, int firm) {
+  void beginFirm(long epoch, int firm, boolean metered) {
     receivingFirm =
         receivingPage
             && (epoch > position.epoch() || (epoch == position.epoch() && firm >= position.firm()));
     if (!receivingFirm) {
       return;
     }
-    if (subscription.getSession().checkCongestion()) {
+    Session session = subscription.getSession();
+ if (session.checkCongestion() || (metered && !session.chargeReports(0))) {
       position = new NetsPosition(epoch, firm);
       receivingPage = false;
       receivingFirm = false;
@@ -51,8 +52,7 @@ final class NetsCursor {
     }
   }
 
-  void offerRow(long epoch, NetsReader rows) {
-    if (receivingFirm) {
+  void offerRow(long epoch, NetsReader rows, boolean metered) { if (receivingFirm) { if (metered) { subscription.getSession().chargeReports(1); }
       subscription.getSession().sendNet(epoch, rows);
     }
   }

@@ -1,5 +1,6 @@
 package com.rivanne.gateway;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class PageScheduler<T> {
   // Never iterated. It has at most one entry for each configured credential.
   private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
   private long turn;
+ private @Nullable Session pageOwner;
 
   /**
    * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
@@ -41,7 +43,7 @@ final class PageScheduler<T> {
   /** Returns the page's members among {@code lagging}, which starts with the longest wait. */
   List<T> selectMembers(Stream<T> lagging) {
     List<T> ready =
-        lagging.filter(cursor -> !sessionGetter.apply(cursor).checkCongestion()).toList();
+        lagging.filter(cursor -> sessionGetter.apply(cursor).canReceivePage()).toList();
     if (ready.isEmpty()) {
       return ready;
     }
@@ -51,6 +53,7 @@ final class PageScheduler<T> {
             Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
     CredentialUsage owner = getUsage(first);
     lastTurns.put(owner, ++turn);
+ pageOwner = sessionGetter.apply(first);
     long position = positionGetter.applyAsLong(first);
     List<T> nearby =
         ready.stream()
@@ -60,6 +63,11 @@ final class PageScheduler<T> {
     T start =
         nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
     return nearby.stream().filter(cursor -> order.compare(cursor, start) >= 0).toList();
+  }
+
+  /** Charges the rows of the delivered page to the credential whose turn it was. */
+  void chargePage(int rowCount) {
+    if (pageOwner != null) { pageOwner.chargeReports(rowCount); pageOwner = null; }
   }
 
   private CredentialUsage getUsage(T cursor) {

@@ -41,6 +41,7 @@ final class Session {
   private boolean outputFull;
   private boolean throttled;
   private long throttleEndNs;
+ private boolean pageTimerScheduled;
   private boolean closed;
 
   Session(LoopContext context, Connection connection) {
@@ -131,6 +132,21 @@ final class Session {
       enterCongestion();
     }
     return congested;
+  }
+
+  /** Counts reports or nets against the credential's rate, and returns whether that covers them. */
+  boolean chargeReports(int reportCount) {
+    return getUsage().getReportLimiter().acquireUnits(reportCount, loop.getTimeNs()) == 0;
+  }
+
+  /** Returns whether a page may be read for this session. If not, the drain listener runs later. */
+  boolean canReceivePage() {
+    long delayNs = getUsage().getReportLimiter().acquireUnits(0, loop.getTimeNs());
+    if (delayNs > 0 && !pageTimerScheduled) {
+      pageTimerScheduled = true;
+      loop.schedule(delayNs + DRAIN_POLL_NS, () -> { pageTimerScheduled = false; drainListener.run(); });
+    }
+    return !pageTimerScheduled && !checkCongestion();
   }
 
   void setDrainListener(Runnable listener) {

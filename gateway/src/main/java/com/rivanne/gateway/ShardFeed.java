@@ -145,9 +145,9 @@ final class ShardFeed {
     }
     pageMembers.removeIf(member -> !lagging.remove(member));
     pageMembers.forEach(member -> member.setReceivingPage(true));
-    while (page.hasNextReport()) {
-      deliverPageReport(readReport(page));
-    }
+    int reportCount = 0;
+while (page.hasNextReport()) { deliverPageReport(readReport(page)); reportCount++; }
+ pageScheduler.chargePage(reportCount);
     for (Subscription member : pageMembers) {
       if (member.isReceivingPage()) {
         member.setReceivingPage(false);
@@ -171,31 +171,34 @@ final class ShardFeed {
   }
 
   private void deliverLiveReport(ExecutionReport report) {
-    for (Subscription subscription : subscribers.getSubscribers(report)) {
-      if (subscription.isLive(shard) && !trySendReport(subscription, report)) {
+    Subscription[] receivers = subscribers.getSubscribers(report);
+for (Subscription subscription : receivers) {
+      if (subscription.isLive(shard) && !trySendReport(subscription, report, receivers.length)) {
         startLagging(subscription);
       }
     }
   }
 
   private void deliverPageReport(ExecutionReport report) {
-    for (Subscription subscription : subscribers.getSubscribers(report)) {
-      if (subscription.isReceivingPage() && !trySendReport(subscription, report)) {
+    Subscription[] receivers = subscribers.getSubscribers(report);
+for (Subscription subscription : receivers) {
+      if (subscription.isReceivingPage() && !trySendReport(subscription, report, receivers.length)) {
         subscription.setReceivingPage(false);
       }
     }
   }
 
-  /** Returns false, with the cursor just before {@code report}, if the session is congested. */
-  private boolean trySendReport(Subscription subscription, ExecutionReport report) {
+  /** Returns false, with the cursor just before {@code report}, if the session must wait. */
+  private boolean trySendReport(Subscription subscription, ExecutionReport report, int subscriberCount) {
     if (report.getSequence() <= subscription.getCursor(shard)) {
       return true;
     }
-    if (subscription.getSession().checkCongestion()) {
+    Session session = subscription.getSession();
+ if (session.checkCongestion() || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS && !session.chargeReports(1))) {
       subscription.advanceCursor(shard, report.getSequence() - 1);
       return false;
     }
-    subscription.getSession().sendReport(report);
+    session.sendReport(report);
     return true;
   }
 

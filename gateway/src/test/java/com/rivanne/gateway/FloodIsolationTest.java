@@ -147,6 +147,23 @@ class FloodIsolationTest {
   }
 
   @Test
+  void shouldPaceReportsThatOneCredentialMultipliesWithSubscriptions() {
+    List<TestClient> copies = IntStream.range(0, 40).mapToObj(_ -> fixture.logOn("firm-2")).toList();
+    TestClient bureau = fixture.logOn("bureau");
+    bureau.subscribeFromNow(GatewayFixture.ALL_FIRMS);
+    copies.forEach(copy -> copy.subscribeFromNow(FirmSet.of(2)));
+    fixture.runForMs(10);
+    for (int count = 0; count < 10_000; count++) { shard.appendReport(2, ReportKind.FILL, ClientOrderId.of(1)); }
+    leader.flushFeeds();
+    fixture.runForMs(10);
+
+    assertThat(bureau.reports).hasSize(10_000);
+    assertThat(copies).allMatch(copy -> copy.reports.size() < 5_000);
+    fixture.runForMs(200);
+    assertThat(copies).allMatch(copy -> copy.reports.size() == 10_000);
+  }
+
+  @Test
   void shouldServePastNetsAfterFutureCursorArrivedBeforeLedgerAnswered() {
     fixture.runEpochs(3);
     fixture.gatewayHost.kill();
