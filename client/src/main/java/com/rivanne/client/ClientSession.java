@@ -1,5 +1,6 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.NetChange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Action;
@@ -209,15 +210,17 @@ public final class ClientSession {
         case RESULT -> requests.onAnswer(decoder.readResult());
         case REPORT -> {
           decoder.readReport(resources.report);
+ checkInstrument(resources.report.getInstrumentId());
           getSubscribedStream().onReport(resources.report);
         }
         case NET -> {
           decoder.readNet(resources.net);
+ if (resources.net.getAsset() != NetChange.CASH) { checkInstrument(resources.net.getAsset()); }
           getSubscribedStream().onNet(resources.net);
         }
         case PROGRESS -> getSubscribedStream().onProgress(decoder.readProgress());
         case EPOCH_SETTLED -> getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
-        case QUERY_RESULT -> queries.onAnswer(decoder.readQueryResult());
+        case QUERY_RESULT -> { QueryResult result = decoder.readQueryResult(); result.matches().forEach(match -> checkInstrument(match.instrumentId())); queries.onAnswer(result); }
         case LOGON_ACCEPTED -> onLogon(decoder.readLogonAccepted(this::findReferenceData));
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
         case HEARTBEAT -> {}
@@ -264,7 +267,11 @@ public final class ClientSession {
       }
     }
 
-    private ReportStream getSubscribedStream() {
+    private void checkInstrument(int instrumentId) {
+  if (logon == null || !logon.referenceData().hasInstrument(instrumentId)) { throw new MalformedDataException("gateway sent the unlisted instrumentId " + instrumentId); }
+}
+
+private ReportStream getSubscribedStream() {
       if (reports == null) {
         throw new MalformedDataException("gateway sent a report without a subscription");
       }
