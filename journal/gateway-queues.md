@@ -18,7 +18,7 @@ Shares now go by credential, and all 20 are accepted. Dead shards could exhaust 
 the same way, so each shard also has a reserve. What remains: about 17 credentials that flood a
 stalled shard in turn can fill its 131,072 slots. The queue is also FIFO, so a flooder adds its
 backlog to other firms' latency on that shard; removing that takes a rate limit or a queue for each
-credential. Neither was built.
+credential. [client-isolation.md](client-isolation.md) continues from here.
 
 ## Leader tracking
 

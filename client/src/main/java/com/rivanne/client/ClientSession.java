@@ -1,11 +1,11 @@
 package com.rivanne.client;
 
-import com.rivanne.protocol.NetChange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -210,17 +210,23 @@ public final class ClientSession {
         case RESULT -> requests.onAnswer(decoder.readResult());
         case REPORT -> {
           decoder.readReport(resources.report);
- checkInstrument(resources.report.getInstrumentId());
+          checkInstrument(resources.report.getInstrumentId());
           getSubscribedStream().onReport(resources.report);
         }
         case NET -> {
           decoder.readNet(resources.net);
- if (resources.net.getAsset() != NetChange.CASH) { checkInstrument(resources.net.getAsset()); }
+          if (resources.net.getAsset() != NetChange.CASH) {
+            checkInstrument(resources.net.getAsset());
+          }
           getSubscribedStream().onNet(resources.net);
         }
         case PROGRESS -> getSubscribedStream().onProgress(decoder.readProgress());
         case EPOCH_SETTLED -> getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
-        case QUERY_RESULT -> { QueryResult result = decoder.readQueryResult(); result.matches().forEach(match -> checkInstrument(match.instrumentId())); queries.onAnswer(result); }
+        case QUERY_RESULT -> {
+          QueryResult result = decoder.readQueryResult();
+          result.matches().forEach(match -> checkInstrument(match.instrumentId()));
+          queries.onAnswer(result);
+        }
         case LOGON_ACCEPTED -> onLogon(decoder.readLogonAccepted(this::findReferenceData));
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
         case HEARTBEAT -> {}
@@ -268,10 +274,12 @@ public final class ClientSession {
     }
 
     private void checkInstrument(int instrumentId) {
-  if (logon == null || !logon.referenceData().hasInstrument(instrumentId)) { throw new MalformedDataException("gateway sent the unlisted instrumentId " + instrumentId); }
-}
+      if (logon == null || !logon.referenceData().hasInstrument(instrumentId)) {
+        throw new MalformedDataException("gateway sent the unlisted instrumentId " + instrumentId);
+      }
+    }
 
-private ReportStream getSubscribedStream() {
+    private ReportStream getSubscribedStream() {
       if (reports == null) {
         throw new MalformedDataException("gateway sent a report without a subscription");
       }

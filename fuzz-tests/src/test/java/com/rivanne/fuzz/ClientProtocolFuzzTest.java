@@ -1,8 +1,7 @@
 package com.rivanne.fuzz;
 
-import com.rivanne.cluster.shard.RequestRecord;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import  static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.rivanne.client.ClientException;
@@ -12,6 +11,7 @@ import com.rivanne.client.ReportCursor;
 import com.rivanne.client.ReportListener;
 import com.rivanne.client.Request;
 import com.rivanne.client.RivanneClient;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
@@ -173,41 +173,44 @@ class ClientProtocolFuzzTest {
   }
 
   @MethodSource({"createClientFrames", "createGatewayFrames"})
-@FuzzTest
-void shouldDecodeOrRefuseEveryClientMessage(byte[] input) {
-  MessageDecoder decoder = new MessageDecoder();
-  FrameList.decodeFrames(input, frame -> {
-    switch (decoder.wrap(frame)) {
-      case REQUEST -> assertLeaderReadsSameRequest(decoder);
-      case LOGON -> decoder.readLogon();
-      case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
-      case SESSION_ERROR -> decoder.readSessionError();
-      case RESULT -> decoder.readResult();
-      case SUBSCRIBE -> decoder.readSubscribe();
-      case REPORT -> decoder.readReport(new ExecutionReport());
-      case PROGRESS -> decoder.readProgress();
-      case NET -> decoder.readNet(new NetChange());
-      case EPOCH_SETTLED -> decoder.readEpochSettled();
-      case QUERY -> decoder.readQuery();
-      case QUERY_RESULT -> decoder.readQueryResult();
-      case HEARTBEAT -> {}
-    }
-  });
-}
+  @FuzzTest
+  void shouldDecodeOrRefuseEveryClientMessage(byte[] input) {
+    MessageDecoder decoder = new MessageDecoder();
+    FrameList.decodeFrames(
+        input,
+        frame -> {
+          switch (decoder.wrap(frame)) {
+            case REQUEST -> assertLeaderReadsSameRequest(decoder);
+            case LOGON -> decoder.readLogon();
+            case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
+            case SESSION_ERROR -> decoder.readSessionError();
+            case RESULT -> decoder.readResult();
+            case SUBSCRIBE -> decoder.readSubscribe();
+            case REPORT -> decoder.readReport(new ExecutionReport());
+            case PROGRESS -> decoder.readProgress();
+            case NET -> decoder.readNet(new NetChange());
+            case EPOCH_SETTLED -> decoder.readEpochSettled();
+            case QUERY -> decoder.readQuery();
+            case QUERY_RESULT -> decoder.readQueryResult();
+            case HEARTBEAT -> {}
+          }
+        });
+  }
 
-/** A record that a leader refuses would close the link that all sessions of a loop share. */
-private static void assertLeaderReadsSameRequest(MessageDecoder decoder) {
-  RequestRecord sent = new RequestRecord();
-  sent.setStreamPosition(1, decoder.readRequest(sent.getRequest()), decoder.isPredecessorRequired());
-  // A gateway forwards only existing firms and instruments.
- sent.getRequest().setFirm(1).setInstrumentId(0);
-byte[] bytes = Seeds.encodeBytes(sent::writeTo);
-  RequestRecord received = new RequestRecord();
-  assertThatCode(() -> received.readFrom(new ByteReader(bytes))).doesNotThrowAnyException();
-  assertThat(Seeds.encodeBytes(received::writeTo)).isEqualTo(bytes);
-}
+  /** A record that a leader refuses would close the link that all sessions of a loop share. */
+  private static void assertLeaderReadsSameRequest(MessageDecoder decoder) {
+    RequestRecord sent = new RequestRecord();
+    sent.setStreamPosition(
+        1, decoder.readRequest(sent.getRequest()), decoder.isPredecessorRequired());
+    // A gateway forwards only existing firms and instruments.
+    sent.getRequest().setFirm(1).setInstrumentId(0);
+    byte[] bytes = Seeds.encodeBytes(sent::writeTo);
+    RequestRecord received = new RequestRecord();
+    assertThatCode(() -> received.readFrom(new ByteReader(bytes))).doesNotThrowAnyException();
+    assertThat(Seeds.encodeBytes(received::writeTo)).isEqualTo(bytes);
+  }
 
-static Stream<Object> createStreams() {
+  static Stream<Object> createStreams() {
     return Seeds.addMutations(new byte[] {2, 0, 0, 0, 7, 7, 0, 0, 0, 0, 1, 0, 0, 0, 9});
   }
 

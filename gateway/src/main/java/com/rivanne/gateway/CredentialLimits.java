@@ -11,15 +11,18 @@ package com.rivanne.gateway;
  * @param workUnitsPerSecond the rate of work that no window bounds, beyond which reading pauses;
  *     answering a heartbeat or refusing a request is one unit
  * @param logonsPerSecond the rate beyond which logons are refused
- * @param reportsPerSecond the rate of past reports and nets, and of those of a firm with many subscribers, beyond which they wait
+ * @param reportsPerSecond the rate of past reports and nets, and of those of a firm with many
+ *     subscribers, beyond which they wait
  */
 public record CredentialLimits(
     int maxWeight,
     int requestWindow,
     int queryWindow,
     int workUnitsPerSecond,
-    int logonsPerSecond, int reportsPerSecond) {
-  public static final CredentialLimits DEFAULT = new CredentialLimits(128, 256, 16, 100_000, 50, 500_000);
+    int logonsPerSecond,
+    int reportsPerSecond) {
+  public static final CredentialLimits DEFAULT =
+      new CredentialLimits(128, 256, 16, 100_000, 50, 500_000);
 
   /** Windows that a simulated workload fills. */
   public static final CredentialLimits SMALL = new CredentialLimits(2, 8, 2, 100_000, 50, 500_000);

@@ -9,14 +9,14 @@ import java.util.concurrent.TimeUnit;
 final class CredentialUsage {
   private static final long WORK_BURST_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long LOGON_BURST_NS = TimeUnit.SECONDS.toNanos(4);
- private static final long REPORT_BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long REPORT_BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final int[] requestCounts;
   private final int requestWindow;
   private final int queryWindow;
   private final RateLimiter workLimiter;
   private final RateLimiter logonLimiter;
- private final RateLimiter reportLimiter;
+  private final RateLimiter reportLimiter;
   private int forwardedQueryCount;
   private int sessionCount;
   private int shardQueryCount;
@@ -32,7 +32,8 @@ final class CredentialUsage {
     workLimiter =
         new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs);
     logonLimiter = new RateLimiter((long) weight * limits.logonsPerSecond(), LOGON_BURST_NS, nowNs);
- reportLimiter = new RateLimiter((long) weight * limits.reportsPerSecond(), REPORT_BURST_NS, nowNs);
+    reportLimiter =
+        new RateLimiter((long) weight * limits.reportsPerSecond(), REPORT_BURST_NS, nowNs);
   }
 
   int getRequestWindow() {
@@ -47,9 +48,11 @@ final class CredentialUsage {
     return logonLimiter;
   }
 
-  RateLimiter getReportLimiter() { return reportLimiter; }
+  RateLimiter getReportLimiter() {
+    return reportLimiter;
+  }
 
- boolean canForwardQuery() {
+  boolean canForwardQuery() {
     return forwardedQueryCount < queryWindow;
   }
 

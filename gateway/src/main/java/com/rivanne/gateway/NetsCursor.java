@@ -42,7 +42,7 @@ final class NetsCursor {
       return;
     }
     Session session = subscription.getSession();
- if (session.checkCongestion() || (metered && !session.chargeReports(0))) {
+    if (session.checkCongestion() || (metered && !session.chargeReports(0))) {
       position = new NetsPosition(epoch, firm);
       receivingPage = false;
       receivingFirm = false;
@@ -52,7 +52,11 @@ final class NetsCursor {
     }
   }
 
-  void offerRow(long epoch, NetsReader rows, boolean metered) { if (receivingFirm) { if (metered) { subscription.getSession().chargeReports(1); }
+  void offerRow(long epoch, NetsReader rows, boolean metered) {
+    if (receivingFirm) {
+      if (metered) {
+        subscription.getSession().chargeReports(1);
+      }
       subscription.getSession().sendNet(epoch, rows);
     }
   }

@@ -131,7 +131,10 @@ final class NetsFeed {
       cursors.putLast(member.getSubscription(), member);
     }
     NetsPosition from = Collections.min(members.stream().map(NetsCursor::getPosition).toList());
-    catchUpPoller.requestPage(from, firms.toFirmSet(), page -> pageScheduler.chargePage(deliverPage(from, page, members)));
+    catchUpPoller.requestPage(
+        from,
+        firms.toFirmSet(),
+        page -> pageScheduler.chargePage(deliverPage(from, page, members)));
   }
 
   private List<NetsCursor> selectCatchUpMembers() {
@@ -143,23 +146,31 @@ final class NetsFeed {
   }
 
   /** Returns the number of rows in {@code page}. */
- private int deliverPage(NetsPosition from, NetsPage page, List<NetsCursor> members) {
+  private int deliverPage(NetsPosition from, NetsPage page, List<NetsCursor> members) {
     members.forEach(member -> member.beginPage(from, page.next()));
     int rowCount = page.slices().stream().mapToInt(this::deliverSlice).sum();
     int idleIntervalEpochs = Math.ceilDiv(cursors.size(), IDLE_NOTICES_PER_EPOCH);
-    members.forEach(member -> member.endPage(page.next(), idleIntervalEpochs)); requestCatchUpPage(); return rowCount;
+    members.forEach(member -> member.endPage(page.next(), idleIntervalEpochs));
+    requestCatchUpPage();
+    return rowCount;
   }
 
-  private int deliverSlice(EpochSlice slice) { int rowCount = 0;
+  private int deliverSlice(EpochSlice slice) {
+    int rowCount = 0;
     rows.wrap(slice.rows());
     while (rows.nextFirm()) {
       NetsCursor[] subscribers = cursorsByFirm.getSubscribers(rows.getFirm());
- boolean metered = subscribers.length > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS;
+      boolean metered = subscribers.length > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS;
       for (NetsCursor cursor : subscribers) {
         cursor.beginFirm(slice.epoch(), rows.getFirm(), metered);
       }
       while (rows.nextRow()) {
         for (NetsCursor cursor : subscribers) {
-          cursor.offerRow(slice.epoch(), rows, metered); } rowCount++; } } return rowCount;
+          cursor.offerRow(slice.epoch(), rows, metered);
+        }
+        rowCount++;
+      }
+    }
+    return rowCount;
   }
 }

@@ -1,6 +1,5 @@
 package com.rivanne.gateway;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the lagging cursors that share the next page of reports or nets. Credentials take turns,
@@ -23,7 +23,7 @@ final class PageScheduler<T> {
   // Never iterated. It has at most one entry for each configured credential.
   private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
   private long turn;
- private @Nullable Session pageOwner;
+  private @Nullable Session pageOwner;
 
   /**
    * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
@@ -42,8 +42,7 @@ final class PageScheduler<T> {
 
   /** Returns the page's members among {@code lagging}, which starts with the longest wait. */
   List<T> selectMembers(Stream<T> lagging) {
-    List<T> ready =
-        lagging.filter(cursor -> sessionGetter.apply(cursor).canReceivePage()).toList();
+    List<T> ready = lagging.filter(cursor -> sessionGetter.apply(cursor).canReceivePage()).toList();
     if (ready.isEmpty()) {
       return ready;
     }
@@ -53,7 +52,7 @@ final class PageScheduler<T> {
             Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
     CredentialUsage owner = getUsage(first);
     lastTurns.put(owner, ++turn);
- pageOwner = sessionGetter.apply(first);
+    pageOwner = sessionGetter.apply(first);
     long position = positionGetter.applyAsLong(first);
     List<T> nearby =
         ready.stream()
@@ -67,7 +66,10 @@ final class PageScheduler<T> {
 
   /** Charges the rows of the delivered page to the credential whose turn it was. */
   void chargePage(int rowCount) {
-    if (pageOwner != null) { pageOwner.chargeReports(rowCount); pageOwner = null; }
+    if (pageOwner != null) {
+      pageOwner.chargeReports(rowCount);
+      pageOwner = null;
+    }
   }
 
   private CredentialUsage getUsage(T cursor) {

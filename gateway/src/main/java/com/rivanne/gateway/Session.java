@@ -41,7 +41,7 @@ final class Session {
   private boolean outputFull;
   private boolean throttled;
   private long throttleEndNs;
- private boolean pageTimerScheduled;
+  private boolean pageTimerScheduled;
   private boolean closed;
 
   Session(LoopContext context, Connection connection) {
@@ -144,7 +144,12 @@ final class Session {
     long delayNs = getUsage().getReportLimiter().acquireUnits(0, loop.getTimeNs());
     if (delayNs > 0 && !pageTimerScheduled) {
       pageTimerScheduled = true;
-      loop.schedule(delayNs + DRAIN_POLL_NS, () -> { pageTimerScheduled = false; drainListener.run(); });
+      loop.schedule(
+          delayNs + DRAIN_POLL_NS,
+          () -> {
+            pageTimerScheduled = false;
+            drainListener.run();
+          });
     }
     return !pageTimerScheduled && !checkCongestion();
   }

@@ -146,8 +146,11 @@ final class ShardFeed {
     pageMembers.removeIf(member -> !lagging.remove(member));
     pageMembers.forEach(member -> member.setReceivingPage(true));
     int reportCount = 0;
-while (page.hasNextReport()) { deliverPageReport(readReport(page)); reportCount++; }
- pageScheduler.chargePage(reportCount);
+    while (page.hasNextReport()) {
+      deliverPageReport(readReport(page));
+      reportCount++;
+    }
+    pageScheduler.chargePage(reportCount);
     for (Subscription member : pageMembers) {
       if (member.isReceivingPage()) {
         member.setReceivingPage(false);
@@ -172,7 +175,7 @@ while (page.hasNextReport()) { deliverPageReport(readReport(page)); reportCount+
 
   private void deliverLiveReport(ExecutionReport report) {
     Subscription[] receivers = subscribers.getSubscribers(report);
-for (Subscription subscription : receivers) {
+    for (Subscription subscription : receivers) {
       if (subscription.isLive(shard) && !trySendReport(subscription, report, receivers.length)) {
         startLagging(subscription);
       }
@@ -181,20 +184,24 @@ for (Subscription subscription : receivers) {
 
   private void deliverPageReport(ExecutionReport report) {
     Subscription[] receivers = subscribers.getSubscribers(report);
-for (Subscription subscription : receivers) {
-      if (subscription.isReceivingPage() && !trySendReport(subscription, report, receivers.length)) {
+    for (Subscription subscription : receivers) {
+      if (subscription.isReceivingPage()
+          && !trySendReport(subscription, report, receivers.length)) {
         subscription.setReceivingPage(false);
       }
     }
   }
 
   /** Returns false, with the cursor just before {@code report}, if the session must wait. */
-  private boolean trySendReport(Subscription subscription, ExecutionReport report, int subscriberCount) {
+  private boolean trySendReport(
+      Subscription subscription, ExecutionReport report, int subscriberCount) {
     if (report.getSequence() <= subscription.getCursor(shard)) {
       return true;
     }
     Session session = subscription.getSession();
- if (session.checkCongestion() || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS && !session.chargeReports(1))) {
+    if (session.checkCongestion()
+        || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS
+            && !session.chargeReports(1))) {
       subscription.advanceCursor(shard, report.getSequence() - 1);
       return false;
     }

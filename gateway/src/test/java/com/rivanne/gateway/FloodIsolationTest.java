@@ -148,12 +148,15 @@ class FloodIsolationTest {
 
   @Test
   void shouldPaceReportsThatOneCredentialMultipliesWithSubscriptions() {
-    List<TestClient> copies = IntStream.range(0, 40).mapToObj(_ -> fixture.logOn("firm-2")).toList();
+    List<TestClient> copies =
+        IntStream.range(0, 40).mapToObj(_ -> fixture.logOn("firm-2")).toList();
     TestClient bureau = fixture.logOn("bureau");
     bureau.subscribeFromNow(GatewayFixture.ALL_FIRMS);
     copies.forEach(copy -> copy.subscribeFromNow(FirmSet.of(2)));
     fixture.runForMs(10);
-    for (int count = 0; count < 10_000; count++) { shard.appendReport(2, ReportKind.FILL, ClientOrderId.of(1)); }
+    for (int count = 0; count < 10_000; count++) {
+      shard.appendReport(2, ReportKind.FILL, ClientOrderId.of(1));
+    }
     leader.flushFeeds();
     fixture.runForMs(10);
 
