@@ -29,10 +29,14 @@ public final class ByteReader {
     return wrap(source, 0, source.length);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public ByteReader wrap(byte[] source, int offset, int length) {
     position = Objects.checkFromIndexSize(offset, length, source.length);
     limit = offset + length;
-    bytes = source;
+    // Skips the write barrier for consecutive frames of one buffer.
+    if (bytes != source) {
+      bytes = source;
+    }
     return this;
   }
 

@@ -37,7 +37,7 @@ final class DecodedBlock {
     FirstUse use = new FirstUse();
     block.visitEvents(
         event -> {
-          switch (event.type) {
+          switch (event.getType()) {
             case ACCEPTED, REPLACED, CANCELLED, REJECTED -> addUse(use.setToOwnId(event));
             case FILL, EXPIRED, CONTINUATION, GAP -> {}
           }

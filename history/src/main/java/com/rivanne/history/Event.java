@@ -11,16 +11,21 @@ import com.rivanne.protocol.Side;
  * before it, so recording and decoding yield the same values.
  */
 final class Event {
-  EventType type = EventType.REJECTED;
+  private static final EventType[] TYPES = EventType.values();
+  private static final Reason[] REASONS = Reason.values();
+  private static final Side[] SIDES = Side.values();
+
+  // Enums are held as ordinals, because G1 follows a reference store with a memory fence.
+  private int typeOrdinal = EventType.REJECTED.ordinal();
   long sequence;
   long epoch;
 
   final OrderRequest request = new OrderRequest();
-  Reason reason = Reason.NONE;
+  private int reasonOrdinal = Reason.NONE.ordinal();
 
   // The order that the request created or named; its sequence is 0 for a rejection.
   long orderSequence;
-  Side side = Side.BUY;
+  private int sideOrdinal = Side.BUY.ordinal();
   long orderPrice;
   long filledQuantity;
   // For CANCELLED and EXPIRED, the quantity that was removed.
@@ -38,31 +43,55 @@ final class Event {
   final ClientOrderId passiveClientOrderId = new ClientOrderId();
   long passiveRemainingQuantity;
 
+  EventType getType() {
+    return TYPES[typeOrdinal];
+  }
+
+  void setType(EventType type) {
+    typeOrdinal = type.ordinal();
+  }
+
+  Reason getReason() {
+    return REASONS[reasonOrdinal];
+  }
+
+  void setReason(Reason reason) {
+    reasonOrdinal = reason.ordinal();
+  }
+
+  Side getSide() {
+    return SIDES[sideOrdinal];
+  }
+
+  void setSide(Side side) {
+    sideOrdinal = side.ordinal();
+  }
+
   long getLastSequence() {
-    return sequence + type.getSequenceCount() - 1;
+    return sequence + getType().getSequenceCount() - 1;
   }
 
   /** Returns the ID of the request that created or last replaced the order. */
   ClientOrderId getOrderClientOrderId() {
-    return type == EventType.CANCELLED
+    return getType() == EventType.CANCELLED
         ? request.getOriginalClientOrderId()
         : request.getClientOrderId();
   }
 
   /** Returns whether this is a cancel that arrived before the order that it names. */
   boolean usesUpOriginalId() {
-    return reason == Reason.UNKNOWN_ORDER
+    return getReason() == Reason.UNKNOWN_ORDER
         && request.getAction() == Action.CANCEL
         && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
   void clearResult() {
-    reason = Reason.NONE;
+    setReason(Reason.NONE);
     orderSequence = 0;
   }
 
   void setRejection(Reason rejectionReason) {
-    reason = rejectionReason;
+    setReason(rejectionReason);
     orderSequence = 0;
   }
 
@@ -77,9 +106,9 @@ final class Event {
   }
 
   void setOrder(long acceptanceSequence, Side orderSide, long price, long filled, long remaining) {
-    reason = Reason.NONE;
+    setReason(Reason.NONE);
     orderSequence = acceptanceSequence;
-    side = orderSide;
+    setSide(orderSide);
     orderPrice = price;
     filledQuantity = filled;
     remainingQuantity = remaining;

@@ -50,8 +50,8 @@ final class EventDecoder {
       tag = block.readByte();
     }
     event.sequence = nextSequence;
-    event.type = readBody(tag);
-    nextSequence += event.type.getSequenceCount();
+    event.setType(readBody(tag));
+    nextSequence += event.getType().getSequenceCount();
     return true;
   }
 

@@ -54,7 +54,7 @@ final class EventEncoder {
       block.writeVarLong(event.epoch - epoch);
       epoch = event.epoch;
     }
-    switch (event.type) {
+    switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
       case FILL -> writeFill(event);
       case GAP -> block.writeByte(EventFormat.GAP_TAG);
@@ -66,7 +66,7 @@ final class EventEncoder {
       }
       case REJECTED -> {
         block.writeByte(EventFormat.REJECTED_TAG);
-        block.writeByte(event.reason.getCode());
+        block.writeByte(event.getReason().getCode());
         writeRequest(event.request);
       }
     }
@@ -105,9 +105,9 @@ final class EventEncoder {
 
   private void writeRequestWithOrder(Event event) {
     writeRequest(event.request);
-    block.writeVarLong(((event.sequence - event.orderSequence) << 1) | event.side.getCode());
+    block.writeVarLong(((event.sequence - event.orderSequence) << 1) | event.getSide().getCode());
     EventFormat.writeAmount(block, event.filledQuantity);
-    if (event.type == EventType.CANCELLED) {
+    if (event.getType() == EventType.CANCELLED) {
       writePrice(event.orderPrice);
       EventFormat.writeAmount(block, event.remainingQuantity);
     }

@@ -180,7 +180,7 @@ final class EventRecorder {
     if (getBlockNumber(event.sequence) != log.getOpenBlockNumber()) {
       startNextBlock();
     }
-    event.type = type;
+    event.setType(type);
   }
 
   private void startNextBlock() {
@@ -190,7 +190,7 @@ final class EventRecorder {
       index.rotateTable(log.getOpenBlockNumber());
     }
     if (orderInProgress) {
-      event.type = EventType.CONTINUATION;
+      event.setType(EventType.CONTINUATION);
       log.appendEvent(event);
       indexOrder();
     }

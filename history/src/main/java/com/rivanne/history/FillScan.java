@@ -29,16 +29,16 @@ final class FillScan {
     if (event.getLastSequence() <= request.afterSequence()) {
       return true;
     }
-    if (event.type == EventType.FILL
+    if (event.getType() == EventType.FILL
         && request
             .selection()
             .includesFill(
                 event.request.getInstrumentId(), event.request.getFirm(), event.passiveFirm)) {
       fill.setPosition(
           event.fillCount, event.epoch, event.request.getInstrumentId(), event.fillSequence);
-      fill.setTrade(event.fillPrice, event.fillQuantity, event.side);
-      fill.setParty(event.side, event.request.getFirm(), event.request.getClientOrderId());
-      fill.setParty(event.side.getOpposite(), event.passiveFirm, event.passiveClientOrderId);
+      fill.setTrade(event.fillPrice, event.fillQuantity, event.getSide());
+      fill.setParty(event.getSide(), event.request.getFirm(), event.request.getClientOrderId());
+      fill.setParty(event.getSide().getOpposite(), event.passiveFirm, event.passiveClientOrderId);
       codec.writeFill(rows, fill);
     }
     throughSequence = event.getLastSequence();

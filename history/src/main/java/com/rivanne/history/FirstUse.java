@@ -33,7 +33,7 @@ final class FirstUse {
   /** Takes the use of the ID that the request of {@code event} carried. */
   FirstUse setToOwnId(Event event) {
     request.copyFrom(event.request);
-    reason = event.reason;
+    reason = event.getReason();
     orderSequence = event.orderSequence;
     return this;
   }

@@ -38,11 +38,11 @@ final class OrderSearch implements CandidateBlocks.BlockSearch {
 
   private EndedOrder deriveEndedOrder(Event event) {
     boolean cancelled =
-        event.type == EventType.CANCELLED
-            || event.type == EventType.EXPIRED
-            || (event.type == EventType.REPLACED && event.remainingQuantity == 0);
+        event.getType() == EventType.CANCELLED
+            || event.getType() == EventType.EXPIRED
+            || (event.getType() == EventType.REPLACED && event.remainingQuantity == 0);
     long quantity =
-        event.type == EventType.CANCELLED
+        event.getType() == EventType.CANCELLED
             ? event.filledQuantity + event.remainingQuantity
             : event.request.getQuantity();
     return new EndedOrder(
@@ -50,7 +50,7 @@ final class OrderSearch implements CandidateBlocks.BlockSearch {
         event.request.getFirm(),
         event.request.getInstrumentId(),
         new ClientOrderId().copyFrom(event.getOrderClientOrderId()),
-        event.side,
+        event.getSide(),
         event.orderPrice,
         quantity,
         cancelled ? OrderStatus.CANCELLED : OrderStatus.FILLED,

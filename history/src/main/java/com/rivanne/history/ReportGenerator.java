@@ -36,7 +36,7 @@ final class ReportGenerator {
     if (event.sequence > throughSequence) {
       long totalQuantity = event.request.getQuantity();
       long remaining = event.remainingQuantity;
-      switch (event.type) {
+      switch (event.getType()) {
         case ACCEPTED -> emitOwnReport(event, ReportKind.ACCEPTED, totalQuantity, remaining);
         case REPLACED -> emitOwnReport(event, ReportKind.REPLACED, totalQuantity, remaining);
         case CANCELLED, EXPIRED -> emitOwnReport(event, ReportKind.CANCELLED, remaining, 0);
@@ -45,7 +45,7 @@ final class ReportGenerator {
       }
     }
     if (event.getLastSequence() > throughSequence) {
-      if (event.type == EventType.FILL) {
+      if (event.getType() == EventType.FILL) {
         emitPassiveFill(event);
       }
       throughSequence = event.getLastSequence();
@@ -66,7 +66,7 @@ final class ReportGenerator {
             .setFirm(event.request.getFirm())
             .setInstrumentId(event.request.getInstrumentId())
             .setOrderId(OrderIds.createOrderId(shard, event.orderSequence))
-            .setSide(event.side)
+            .setSide(event.getSide())
             .setPrice(isFill ? event.fillPrice : event.orderPrice)
             .setQuantity(quantity)
             .setRemainingQuantity(openQuantity)
@@ -87,7 +87,7 @@ final class ReportGenerator {
             .setFirm(event.passiveFirm)
             .setInstrumentId(event.request.getInstrumentId())
             .setOrderId(OrderIds.createOrderId(shard, event.passiveOrderSequence))
-            .setSide(event.side.getOpposite())
+            .setSide(event.getSide().getOpposite())
             .setPrice(event.fillPrice)
             .setQuantity(event.fillQuantity)
             .setRemainingQuantity(event.passiveRemainingQuantity)

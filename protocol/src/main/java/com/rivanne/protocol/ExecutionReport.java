@@ -6,13 +6,14 @@ package com.rivanne.protocol;
  */
 public final class ExecutionReport {
   private final ClientOrderId clientOrderId = new ClientOrderId();
-  private ReportKind kind = ReportKind.ACCEPTED;
+  // Enums are held as codes, because G1 follows a reference store with a memory fence.
+  private int kindCode = ReportKind.ACCEPTED.getCode();
   private long sequence;
   private long epoch;
   private int firm;
   private int instrumentId;
   private long orderId;
-  private Side side = Side.BUY;
+  private int sideCode = Side.BUY.getCode();
   private long price;
   private long quantity;
   private long remainingQuantity;
@@ -25,11 +26,11 @@ public final class ExecutionReport {
   }
 
   public ReportKind getKind() {
-    return kind;
+    return ReportKind.fromCode(kindCode);
   }
 
   public ExecutionReport setKind(ReportKind value) {
-    kind = value;
+    kindCode = value.getCode();
     return this;
   }
 
@@ -81,11 +82,11 @@ public final class ExecutionReport {
   }
 
   public Side getSide() {
-    return side;
+    return Side.fromCode(sideCode);
   }
 
   public ExecutionReport setSide(Side value) {
-    side = value;
+    sideCode = value.getCode();
     return this;
   }
 
@@ -144,13 +145,13 @@ public final class ExecutionReport {
 
   public ExecutionReport copyFrom(ExecutionReport source) {
     clientOrderId.copyFrom(source.clientOrderId);
-    kind = source.kind;
+    kindCode = source.kindCode;
     sequence = source.sequence;
     epoch = source.epoch;
     firm = source.firm;
     instrumentId = source.instrumentId;
     orderId = source.orderId;
-    side = source.side;
+    sideCode = source.sideCode;
     price = source.price;
     quantity = source.quantity;
     remainingQuantity = source.remainingQuantity;
@@ -164,14 +165,14 @@ public final class ExecutionReport {
     return ("%s sequence=%s epoch=%s firm=%s instrument=%s orderId=%s id=%s %s price=%s quantity=%s"
             + " remaining=%s fillSequence=%s aggressor=%s")
         .formatted(
-            kind,
+            getKind(),
             sequence,
             epoch,
             firm,
             instrumentId,
             orderId,
             clientOrderId,
-            side,
+            getSide(),
             price,
             quantity,
             remainingQuantity,
