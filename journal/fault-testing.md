@@ -1,0 +1,80 @@
+# Checking real processes under faults
+
+## Problem
+
+The simulator has no CPU cost, JIT or TCP, and the load generator compares only digests. Neither
+shows whether real processes under load keep each promise, or how long they take to recover.
+
+## The checker
+
+| Option | Verdict |
+|---|---|
+| A general linearizability search | Not built: exponential in the number of open `unknown` requests |
+| Record the whole load | Not built: one recorded request makes about 20 events |
+| Record 500 requests/s on reserved firms and instruments, beside the load on the same shards | Chosen |
+
+The report stream gives the order of accepted requests, and the recorder retries every `unknown`
+until it is final. Each query and rejection can then take its earliest possible position, with no
+search.
+
+The model book was written from the documentation, and its first run reported 63 violations. None
+was a bug in the nodes. The documentation did not say which ID a cancellation carries, how a replace
+that ends its order is reported, or that such a replace passes post-only. It does now.
+
+Streams give only a lower bound on the settled epoch, and P4 needs an upper one. So the recorder also
+reads the ledger linearizably every 200 ms.
+
+## What it found
+
+No run gave a wrong answer. Every failure was one of progress. Seeds 100 to 123 ran three times,
+with unchanged limits, on 8-core virtual machines at 0 to 300,000 requests/s.
+
+| Round | Outcome | Cause | Fix |
+|---|---|---|---|
+| 1 | 3 clusters did not start | The ephemeral port range began at 16384, so proxies took nodes' ports | Read the range |
+| 1 | 4 did not recover in 120 s; round stopped | Each retry decoded a history block | The retry cache; see history.md |
+| 2 | Stalls of 17 to 27 s at only 30,000/s | Query fan-out | Below |
+| 2 | 2 missed the 30 s limit, 4 the 120 s limit | Replay after a restart | Below |
+| 2 | The kernel killed a JVM on 6 machines | The runner's 12 GiB heap and the nodes' exceeded the memory | 18% for the runner |
+| 3 | All 24 passed, and so did 19 new seeds | | |
+
+**Query fan-out.** The wrong guess was duplicate lookups again. A profile showed a matching loop
+saturated in `HistoryReader.queryRequest`, although only about 3 queries a second named no
+instrument. The gateway sent such a query to shard after shard until it met an unavailable one, and
+then failed it, which freed its window. Clients repeated it every 50 ms, and each shard searched all
+of its instruments. The loops then missed pings, which made more shards unavailable. So one dead
+shard could stop the others, against F1. The gateway now checks all shards before it asks any.
+
+**Replay.** The 64 MiB snapshot threshold applied to each group, but one thread replays all groups of
+a loop. It now applies to their sum. The price is a shorter log in memory, so a lagging follower
+needs a snapshot sooner; one was seen downloading a shard twice. The cost in throughput was not
+measured. Having slow followers download a snapshot was rejected: it does not help when all restart.
+
+These two fixes were measured only together. Seed 117's worst time until trading resumed fell from
+27 s to 11 s, and seed 102's worst time until all nodes were up from 53 s to 19 s.
+
+**Resend after logon.** Round 3 still came close to the 30 s limit after `kill_all`. Each client sent
+its whole backlog, up to 4M requests in all, to cold nodes. It now starts with 8 requests for each
+shard, and grows as it does after a refusal. Worst time until trading resumed, with `--kinds kill_all
+--faults 4 --load-rate 300000 --matching-nodes 5`, each run on its own machine:
+
+| Seed | Whole backlog | Gradual |
+|---|---|---|
+| 301 | 19.8 s | 17.3 s |
+| 302 | 29.7 s | 17.8 s |
+| 303 | 12.9 s | 14.7 s |
+| 304 | 38.8 s, failed | 16.0 s |
+
+## Separate machines
+
+The run at 300,000/s preceded the last fix. It passed, but fell behind even before the first fault.
+The load machine's tunnel process used a whole core, and its interface dropped 906,106 packets beside
+8.5M sent.
+
+A second run, with all fixes, offered 100,000/s. Through a set-up error its replacement node started
+only after the load. The audit failed with 64 unchecked replicas until then, and passed afterwards.
+
+## Open
+
+On a saturated machine the worst recovery in the final 56 runs took 29 s of the 30 s allowed. It was
+not profiled.
