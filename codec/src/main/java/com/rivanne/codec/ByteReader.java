@@ -100,17 +100,21 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
-    long value = 0;
-    int offset = position;
-    for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
-      byte next = bytes[offset++];
-      value |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        position = offset;
-        return value;
-      }
+    if (position > bytes.length - Long.BYTES) {
+      return readVarLongTail(0, 0);
     }
-    throw new MalformedDataException("unterminated varint at offset " + position);
+    // The word may extend past the limit, so the varint's end is checked afterwards.
+    long word = LittleEndian.getLong(bytes, position);
+    long endFlags = ~word & Varints.CONTINUATION_FLAGS;
+    if (endFlags == 0) {
+      return readVarLongTail(Long.BYTES, Varints.gatherBits(word));
+    }
+    int end = position + (Long.numberOfTrailingZeros(endFlags) >>> 3) + 1;
+    if (end > limit) {
+      throw createUnterminatedException();
+    }
+    position = end;
+    return Varints.gatherBits(word & (endFlags ^ (endFlags - 1)));
   }
 
   public long readSignedVarLong() {
@@ -155,6 +159,25 @@ public final class ByteReader {
 
   public String readString() {
     return new String(readByteArray(), StandardCharsets.UTF_8);
+  }
+
+  /** Finishes, byte by byte, a varint whose first {@code byteCount} bytes hold {@code lowBits}. */
+  private long readVarLongTail(int byteCount, long lowBits) {
+    long value = lowBits;
+    int offset = position + byteCount;
+    for (int shift = 7 * byteCount; shift < Long.SIZE && offset < limit; shift += 7) {
+      byte next = bytes[offset++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        position = offset;
+        return value;
+      }
+    }
+    throw createUnterminatedException();
+  }
+
+  private MalformedDataException createUnterminatedException() {
+    return new MalformedDataException("unterminated varint at offset " + position);
   }
 
   private MalformedDataException createUnderflowException(int byteCount) {

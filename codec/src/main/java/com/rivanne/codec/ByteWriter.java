@@ -104,15 +104,13 @@ public final class ByteWriter {
   /** Writes {@code value}, taken as unsigned, in 1 to 10 bytes. */
   public void writeVarLong(long value) {
     ensureWritable(MAX_VARINT_BYTES);
-    byte[] target = bytes;
-    int offset = length;
-    long remainingBits = value;
-    while ((remainingBits & ~0x7FL) != 0) {
-      target[offset++] = (byte) (remainingBits | 0x80);
-      remainingBits >>>= 7;
+    if (value >>> Varints.WORD_VALUE_BITS != 0) {
+      writeWideVarLong(value);
+      return;
     }
-    target[offset] = (byte) remainingBits;
-    length = offset + 1;
+    int byteCount = Varints.getByteCount(value);
+    LittleEndian.putLong(bytes, length, Varints.encodeWord(value, byteCount));
+    length += byteCount;
   }
 
   /** Writes {@code value} in zigzag encoding, which keeps small negative numbers short. */
@@ -145,6 +143,15 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, length);
+  }
+
+  /** Writes a varint of 9 or 10 bytes. Bit 63 of {@code value} is also the ninth byte's flag. */
+  private void writeWideVarLong(long value) {
+    int topBit = (int) (value >>> 63);
+    int ninthByte = (int) (value >>> Varints.WORD_VALUE_BITS);
+    LittleEndian.putLong(bytes, length, Varints.spreadBits(value) | Varints.CONTINUATION_FLAGS);
+    LittleEndian.putShort(bytes, length + Long.BYTES, ninthByte | (topBit << Byte.SIZE));
+    length += Long.BYTES + 1 + topBit;
   }
 
   private void growArray(int byteCount) {
