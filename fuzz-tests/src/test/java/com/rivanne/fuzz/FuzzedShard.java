@@ -1,5 +1,6 @@
 package com.rivanne.fuzz;
 
+import com.rivanne.matching.RecordWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
@@ -54,7 +55,7 @@ final class FuzzedShard {
             store.getFilesDirectory(),
             HistoryConfig.SMALL,
             reader);
-    state = new ShardState(history, reader, 1);
+    state = new ShardState(history, reader, 1, new RecordWindow());
     history.start();
     applyEntry(
         ShardEntries.encodeConfigure(
@@ -64,7 +65,7 @@ final class FuzzedShard {
   /** Returns the reason and the order ID of each result. */
   List<String> applyEntry(byte[] payload) {
     List<String> results = new ArrayList<>();
-    state.prefetchEntry(++lastIndex, payload);
+    state.prefetchEntry(++lastIndex, payload, true);
     for (int stepCount = 0;
         !state.applyEntry(
             lastIndex, payload, (reason, orderId) -> results.add(reason + " " + orderId));

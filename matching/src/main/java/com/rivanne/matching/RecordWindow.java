@@ -7,18 +7,18 @@ import java.util.Arrays;
 
 /**
  * The next few requests of a log entry, decoded together so that the cache misses of deciding them
- * can be taken ahead and in parallel. Reusable and not thread-safe.
+ * can be taken ahead and in parallel. The shards of an event loop share one instance, which therefore stays in the CPU cache. It holds nothing between calls of {@link ShardState}.
  */
-final class RecordWindow {
+public final class RecordWindow {
   // More than the misses that a core can have outstanding, and small enough for the L1 cache.
-  static final int CAPACITY = 32;
+  public static final int CAPACITY = 32;
 
   private final RequestRecord[] records = new RequestRecord[CAPACITY];
   private final OrderRequest[] requests = new OrderRequest[CAPACITY];
   private final int[] offsets = new int[CAPACITY];
   private int count;
 
-  RecordWindow() {
+  public RecordWindow() {
     Arrays.setAll(records, _ -> new RequestRecord());
     Arrays.setAll(requests, index -> records[index].getRequest());
   }

@@ -31,7 +31,7 @@ public final class ShardState {
   private final MatchingEngine engine;
   private final OrderQueries queries;
   private final BookPreloader bookPreloader;
-  private final RecordWindow window = new RecordWindow();
+  private final RecordWindow window;
   private final ByteReader entry = new ByteReader();
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
@@ -42,8 +42,10 @@ public final class ShardState {
    * @param snapshot the output of {@link #captureSnapshot}, whose first part {@code history} has
    *     consumed, or null
    * @param hashSeed a secret that changes only the layout of hash tables
+   * @param window the scratch space of the event loop
    */
-  public ShardState(ShardHistory history, @Nullable ByteReader snapshot, long hashSeed) {
+  public ShardState(ShardHistory history, @Nullable ByteReader snapshot, long hashSeed, RecordWindow window) {
+    this.window = window;
     this.history = history;
     markets = new Markets(hashSeed);
     streams = new StreamTable(hashSeed);
@@ -77,8 +79,14 @@ public final class ShardState {
     return queries;
   }
 
-  /** Starts the disk reads that applying {@code payload} will probably need. */
-  public void prefetchEntry(long index, byte[] payload) {
+  /**
+   * Starts the disk reads that applying {@code payload} will probably need. Few entries need any,
+   * so a follower, which no client waits for, looks for them only while it is suspended.
+   */
+  public void prefetchEntry(long index, byte[] payload, boolean leading) {
+    if (!leading && resumeOffset == 0) {
+      return;
+    }
     if (ShardEntries.readType(entry.wrap(payload)) != ShardEntries.Type.REQUESTS) {
       return;
     }

@@ -1,5 +1,7 @@
 package com.rivanne.matching;
 
+import java.util.ArrayList;
+import java.util.List;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
 import static com.rivanne.matching.Requests.createMarketBuy;
@@ -22,6 +24,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** One example for each rule of docs/matching.md. */
 class MatchingRulesTest {
   private TestShard shard = new TestShard();
+
+  @Test
+  void shouldAcceptAnEntryThatHoldsOnlyReplaces() {
+    List<OrderRequest> replaces = new ArrayList<>();
+    for (int index = 0; index < 3 * RecordWindow.CAPACITY; index++) {
+      assertAccepted(createBuy("old" + index, 5, 100));
+      replaces.add(createReplace("old" + index, createBuy("new" + index, 5, 101)));
+    }
+
+    assertThat(shard.submitRequests(replaces)).hasSameSizeAs(replaces).allMatch(result -> result.reason() == Reason.NONE);
+  }
 
   @Test
   void shouldTradeAtRestingPricesInPriceTimePriority() {

@@ -108,9 +108,7 @@ final class TestShard implements ReportSink {
   List<Result> applyEntry(byte[] payload) {
     List<Result> results = new ArrayList<>();
     lastIndex++;
-    if (lastIndex % 2 == 0) {
-      state.prefetchEntry(lastIndex, payload);
-    }
+    state.prefetchEntry(lastIndex, payload, lastIndex % 2 == 0);
     while (!state.applyEntry(
         lastIndex, payload, (reason, orderId) -> results.add(new Result(reason, orderId)))) {
       suspensionCount++;
@@ -183,7 +181,7 @@ final class TestShard implements ReportSink {
             store.getFilesDirectory(),
             HistoryConfig.SMALL,
             snapshot);
-    state = new ShardState(history, snapshot, simulator.createRandom().nextLong());
+    state = new ShardState(history, snapshot, simulator.createRandom().nextLong(), new RecordWindow());
     history.start();
     history.setLiveSink(this);
   }

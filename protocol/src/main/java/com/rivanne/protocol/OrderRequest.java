@@ -72,7 +72,7 @@ public final class OrderRequest {
   }
 
   public Side getSide() {
-    return (attributes & SELL) == 0 ? Side.BUY : Side.SELL;
+    return Side.fromCode((attributes & SELL) / SELL);
   }
 
   public OrderRequest setSide(Side value) {

@@ -24,6 +24,6 @@ public enum Side {
   }
 
   public Side getOpposite() {
-    return this == BUY ? SELL : BUY;
+    return BY_CODE[ordinal() ^ 1];
   }
 }

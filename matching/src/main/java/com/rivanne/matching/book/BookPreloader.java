@@ -24,10 +24,15 @@ public final class BookPreloader {
   private final int[] keyHashes;
   private final int[] namedOrders;
   private int namedCount;
-  // Orders that may trade, together with their successors.
+  // The sides that new orders will trade with, and then the first orders of their best levels.
+  private final LevelTree[] tradedSides;
   private final int[] headOrders;
-  private int headCount;
-  // Orders of which only a link will change.
+  private int tradedCount;
+  // The levels that the other new orders will join.
+  private final LevelTree[] joinedSides;
+  private final long[] joinedRanks;
+  private int joinedCount;
+  // Orders of which only a link will change. A replace has three: two neighbors and a new one.
   private final int[] linkedOrders;
   private int linkedCount;
 
@@ -42,8 +47,11 @@ public final class BookPreloader {
     this.booksByInstrument = booksByInstrument;
     keyHashes = new int[maxRequestCount];
     namedOrders = new int[maxRequestCount];
+    tradedSides = new LevelTree[maxRequestCount];
+    joinedSides = new LevelTree[maxRequestCount];
+    joinedRanks = new long[maxRequestCount];
     headOrders = new int[maxRequestCount];
-    linkedOrders = new int[2 * maxRequestCount];
+    linkedOrders = new int[3 * maxRequestCount];
   }
 
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
@@ -51,12 +59,12 @@ public final class BookPreloader {
     if (orders.getOrderCount() == 0) {
       return;
     }
-    headCount = 0;
-    linkedCount = 0;
     preloadNamedOrders(requests, requestCount);
     long sum = preloadBooks(requests, requestCount);
-    selectQueueEnds(requests, requestCount);
-    loadSink += sum + preloadOrders(headOrders, headCount) + preloadNeighbors();
+    selectSides(requests, requestCount);
+    sum += preloadSides(tradedSides, tradedCount) + preloadSides(joinedSides, joinedCount);
+    selectQueueEnds();
+    loadSink += sum + preloadOrders(headOrders, tradedCount) + preloadNeighbors();
   }
 
   /** Preloads only the orders that cancels and replaces name. */
@@ -85,26 +93,48 @@ public final class BookPreloader {
     for (int index = 0; index < requestCount; index++) {
       OrderBook book = booksByInstrument.apply(requests[index].getInstrumentId());
       if (book != null) {
-        sum += book.preloadBestLevels();
+        sum += book.getLevels(Side.BUY).getBestRank() + book.getLevels(Side.SELL).getBestRank();
       }
     }
     return sum;
   }
 
-  private void selectQueueEnds(OrderRequest[] requests, int requestCount) {
+  private void selectSides(OrderRequest[] requests, int requestCount) {
+    tradedCount = 0;
+    joinedCount = 0;
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       OrderBook book = booksByInstrument.apply(request.getInstrumentId());
-      if (book == null || request.getAction() != Action.NEW) {
+      if (book == null || request.getAction() == Action.CANCEL) {
         continue;
       }
       Side side = request.getSide();
       if (book.canTrade(side, OrderBook.getLimitPrice(request))) {
-        headOrders[headCount++] = book.findBestOrder(side.getOpposite());
+        tradedSides[tradedCount++] = book.getLevels(side.getOpposite());
       } else {
-        linkedOrders[linkedCount++] = book.findLastOrder(side, request.getPrice());
+        joinedSides[joinedCount] = book.getLevels(side);
+        joinedRanks[joinedCount++] = OrderBook.toRank(side, request.getPrice());
       }
     }
+  }
+
+  private static long preloadSides(LevelTree[] sides, int sideCount) {
+    long sum = 0;
+    for (int index = 0; index < sideCount; index++) {
+      sum += sides[index].preloadBestLevels();
+    }
+    return sum;
+  }
+
+  private void selectQueueEnds() {
+    for (int index = 0; index < tradedCount; index++) {
+      LevelTree side = tradedSides[index];
+      headOrders[index] = OrderBook.getHead(side.findQueue(side.getBestRank()));
+    }
+    for (int index = 0; index < joinedCount; index++) {
+      linkedOrders[index] = OrderBook.getTail(joinedSides[index].findQueue(joinedRanks[index]));
+    }
+    linkedCount = joinedCount;
   }
 
   private long preloadOrders(int[] handles, int handleCount) {
@@ -124,7 +154,7 @@ public final class BookPreloader {
       }
     }
     long sum = 0;
-    for (int index = 0; index < headCount; index++) {
+    for (int index = 0; index < tradedCount; index++) {
       sum += orders.preloadOrder(orders.preloadLinks(headOrders[index]));
     }
     for (int index = 0; index < linkedCount; index++) {

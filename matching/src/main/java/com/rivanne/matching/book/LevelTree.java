@@ -27,7 +27,7 @@ final class LevelTree {
   private long bestRank = NO_RANK;
   // The selected level, valid until the next call that adds or removes a level.
   private Node selectedLeaf = root;
-  private int selectedOffset;
+  private int selectedIndex;
 
   long getBestRank() {
     return bestRank;
@@ -70,10 +70,16 @@ final class LevelTree {
     selectLevel(node, index);
   }
 
-  /** Returns the quantity of the best level of a non-empty tree. */
-  long getBestQuantity() {
+  /** Selects the best level of a non-empty tree, and subtracts and returns up to {@code maxQuantity}. */
+  long takeBestQuantity(long maxQuantity) {
     Node leaf = findBestLeaf();
-    return leaf.getQuantity(leaf.count - 1);
+    long quantity = Math.min(maxQuantity, leaf.getQuantity(leaf.count - 1));
+    leaf.addQuantity(leaf.count - 1, -quantity);
+    for (Node node = root; !node.leaf; node = node.children[node.count - 1]) {
+      node.addQuantity(node.count - 1, -quantity);
+    }
+    selectLevel(leaf, leaf.count - 1);
+    return quantity;
   }
 
   /** Reads the best levels into the CPU cache, and returns an arbitrary value. */
@@ -94,18 +100,23 @@ final class LevelTree {
   }
 
   long getSelectedQueue() {
-    return selectedLeaf.entries[selectedOffset];
+    return selectedLeaf.getQueue(selectedIndex);
   }
 
   void setSelectedQueue(long queue) {
-    selectedLeaf.entries[selectedOffset] = queue;
+    selectedLeaf.entries[selectedIndex * ENTRY_WORDS + QUEUE] = queue;
   }
 
-  /** Removes the existing level at {@code rank}, whose quantity must be zero. */
-  void removeLevel(long rank) {
-    root.removeLevel(rank);
-    while (!root.leaf && root.count == 1) {
-      root = root.children[0];
+  /** Removes the selected level, whose quantity must be zero. */
+  void removeSelectedLevel() {
+    long rank = selectedLeaf.getRank(selectedIndex);
+    if (root.leaf) {
+      root.removeEntry(selectedIndex);
+    } else {
+      root.removeLevel(rank);
+      while (!root.leaf && root.count == 1) {
+        root = root.children[0];
+      }
     }
     if (rank == bestRank) {
       Node leaf = findBestLeaf();
@@ -141,7 +152,7 @@ final class LevelTree {
     if (selectedLeaf != leaf) {
       selectedLeaf = leaf;
     }
-    selectedOffset = index * ENTRY_WORDS + QUEUE;
+    selectedIndex = index;
   }
 
   /** Entries in ascending rank. Only a root that is a leaf can be empty. */

@@ -15,8 +15,8 @@ import com.rivanne.protocol.Side;
  */
 public final class OrderBook {
   private final OrderStore orders;
-  private final LevelTree bids = new LevelTree();
-  private final LevelTree asks = new LevelTree();
+  // Indexed by the code of the side, so that selecting one takes no unpredictable branch.
+  private final LevelTree[] sides = {new LevelTree(), new LevelTree()};
 
   public OrderBook(OrderStore orders) {
     this.orders = orders;
@@ -53,23 +53,19 @@ public final class OrderBook {
     long minRank = toRank(restingSide, limitPrice);
     long remainingQuantity = quantity;
     while (remainingQuantity > 0 && levels.getBestRank() >= minRank) {
-      long levelQuantity = Math.min(remainingQuantity, levels.getBestQuantity());
-      fillBestLevel(levels, levelQuantity, listener);
-      remainingQuantity -= levelQuantity;
+      remainingQuantity -= fillBestLevel(levels, remainingQuantity, listener);
     }
     return remainingQuantity;
   }
 
   /** Queues an order, which must not cross the book, last at its price. Returns its handle. */
   public int addOrder(long orderId, OrderRequest terms, long remainingQuantity) {
-    int order = orders.createOrder(orderId, terms, remainingQuantity);
     Side side = terms.getSide();
     LevelTree levels = getLevels(side);
     levels.addQuantity(toRank(side, terms.getPrice()), remainingQuantity);
     long queue = levels.getSelectedQueue();
     int tail = getTail(queue);
-    orders.setPrevious(order, tail);
-    orders.setNext(order, NONE);
+    int order = orders.createOrder(orderId, terms, remainingQuantity, tail);
     if (tail == NONE) {
       levels.setSelectedQueue(toQueue(order, order));
     } else {
@@ -81,38 +77,23 @@ public final class OrderBook {
 
   /** Lowers an order's quantity by less than its remaining quantity. It keeps its priority. */
   public void reduceOrder(int order, long reduction) {
-    Side side = orders.getSide(order);
-    getLevels(side).subtractQuantity(toRank(side, orders.getPrice(order)), reduction);
+    long rank = orders.getRank(order);
+    getLevelsOfRank(rank).subtractQuantity(rank, reduction);
     orders.reduceQuantity(order, reduction);
   }
 
   /** Removes an order from the book and deletes it from the store. */
   public void cancelOrder(int order) {
-    Side side = orders.getSide(order);
-    LevelTree levels = getLevels(side);
-    long rank = toRank(side, orders.getPrice(order));
+    long rank = orders.getRank(order);
+    LevelTree levels = getLevelsOfRank(rank);
     levels.subtractQuantity(rank, orders.getRemainingQuantity(order));
-    removeFromSelectedLevel(levels, rank, order);
+    removeFromSelectedLevel(levels, order);
   }
 
-  long preloadBestLevels() {
-    return bids.preloadBestLevels() + asks.preloadBestLevels();
-  }
-
-  /** Returns the resting order of {@code side} that trades next, or NONE. */
-  int findBestOrder(Side side) {
-    LevelTree levels = getLevels(side);
-    return getHead(levels.findQueue(levels.getBestRank()));
-  }
-
-  /** Returns the newest resting order of {@code side} at {@code price}, or NONE. */
-  int findLastOrder(Side side, long price) {
-    return getTail(getLevels(side).findQueue(toRank(side, price)));
-  }
-
-  private void fillBestLevel(LevelTree levels, long quantity, FillListener listener) {
+  /** Returns the quantity that was filled. */
+  private long fillBestLevel(LevelTree levels, long maxQuantity, FillListener listener) {
     long rank = levels.getBestRank();
-    levels.subtractQuantity(rank, quantity);
+    long quantity = levels.takeBestQuantity(maxQuantity);
     long unfilledQuantity = quantity;
     while (unfilledQuantity > 0) {
       int order = getHead(levels.getSelectedQueue());
@@ -122,16 +103,17 @@ public final class OrderBook {
       orders.setRemainingQuantity(order, orderQuantity - fillQuantity);
       listener.onFill(order, Math.abs(rank), fillQuantity);
       if (fillQuantity == orderQuantity) {
-        removeFromSelectedLevel(levels, rank, order);
+        removeFromSelectedLevel(levels, order);
       }
     }
+    return quantity;
   }
 
-  private void removeFromSelectedLevel(LevelTree levels, long rank, int order) {
+  private void removeFromSelectedLevel(LevelTree levels, int order) {
     int previous = orders.getPrevious(order);
     int next = orders.getNext(order);
     if (previous == NONE && next == NONE) {
-      levels.removeLevel(rank);
+      levels.removeSelectedLevel();
     } else if (previous == NONE) {
       orders.setPrevious(next, NONE);
       levels.setSelectedQueue(toQueue(next, getTail(levels.getSelectedQueue())));
@@ -145,13 +127,17 @@ public final class OrderBook {
     orders.deleteOrder(order);
   }
 
-  private LevelTree getLevels(Side side) {
-    return side == Side.BUY ? bids : asks;
+  LevelTree getLevels(Side side) {
+    return sides[side.getCode()];
+  }
+
+  private LevelTree getLevelsOfRank(long rank) {
+    return sides[(int) (rank >>> 63)];
   }
 
   /** Negates ask prices, so that on both sides a higher rank is better. */
-  private static long toRank(Side side, long price) {
-    return side == Side.BUY ? price : -price;
+  static long toRank(Side side, long price) {
+    return price * (1 - 2L * side.getCode());
   }
 
   /** Packs the ends of a queue. {@link LevelTree#EMPTY_QUEUE} unpacks to NONE for both. */
@@ -159,11 +145,11 @@ public final class OrderBook {
     return ((long) head << Integer.SIZE) | tail;
   }
 
-  private static int getHead(long queue) {
+  static int getHead(long queue) {
     return (int) (queue >> Integer.SIZE);
   }
 
-  private static int getTail(long queue) {
+  static int getTail(long queue) {
     return (int) queue;
   }
 }

@@ -28,8 +28,8 @@ public final class OrderStore {
   private static final int ORDER_ID = 3;
   private static final int FIRM_AND_INSTRUMENT = 4;
   private static final int CLIENT_ORDER_ID = 5;
-  // Negated for a sell order.
-  private static final int SIGNED_PRICE = 6;
+  // The price, negated for a sell order.
+  private static final int RANK = 6;
   private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
 
@@ -95,11 +95,11 @@ public final class OrderStore {
   }
 
   public Side getSide(int order) {
-    return records.getWord(order, SIGNED_PRICE) > 0 ? Side.BUY : Side.SELL;
+    return getRank(order) > 0 ? Side.BUY : Side.SELL;
   }
 
   public long getPrice(int order) {
-    return Math.abs(records.getWord(order, SIGNED_PRICE));
+    return Math.abs(getRank(order));
   }
 
   /** Returns the total quantity, fills included. */
@@ -135,7 +135,7 @@ public final class OrderStore {
         .boxed()
         .sorted(
             Comparator.comparingInt(this::getInstrumentId)
-                .thenComparingLong(head -> records.getWord(head, SIGNED_PRICE)))
+                .thenComparingLong(this::getRank))
         .forEachOrdered(
             head -> {
               for (int order = head; order != NONE; order = getNext(order)) {
@@ -168,15 +168,17 @@ public final class OrderStore {
     return getNext(Math.max(order, 0));
   }
 
-  int createOrder(long orderId, OrderRequest request, long remainingQuantity) {
+  int createOrder(long orderId, OrderRequest request, long remainingQuantity, int previous) {
     int order = records.allocateRecord();
-    long price = request.getPrice();
-    records.setWord(order, REMAINING_QUANTITY, remainingQuantity);
-    records.setWord(order, QUANTITY, request.getQuantity());
-    records.setWord(order, SIGNED_PRICE, request.getSide() == Side.BUY ? price : -price);
-    records.setWord(order, ORDER_ID, orderId);
-    records.setWord(
-        order, FIRM_AND_INSTRUMENT, packInts(request.getFirm(), request.getInstrumentId()));
+    long[] page = records.getWritablePage(order);
+    int offset = records.getOffset(order);
+    page[offset + PREVIOUS] = previous;
+    page[offset + NEXT] = NONE;
+    page[offset + REMAINING_QUANTITY] = remainingQuantity;
+    page[offset + ORDER_ID] = orderId;
+    page[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
+    page[offset + RANK] = OrderBook.toRank(request.getSide(), request.getPrice());
+    page[offset + QUANTITY] = request.getQuantity();
     addKey(order, request.getClientOrderId());
     orderCount++;
     if (firmOrderCounts != null) {
@@ -194,6 +196,10 @@ public final class OrderStore {
   void reduceQuantity(int order, long reduction) {
     records.setWord(order, QUANTITY, getQuantity(order) - reduction);
     setRemainingQuantity(order, getRemainingQuantity(order) - reduction);
+  }
+
+  long getRank(int order) {
+    return records.getWord(order, RANK);
   }
 
   int getPrevious(int order) {

@@ -1,26 +1,34 @@
 package com.rivanne.matching.table;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
  * A multimap from a 32-bit hash to non-negative record indexes. Not thread-safe.
  *
- * <p>The top bits of the hash select one of many linear-probing segments, which grow separately.
- * One insertion therefore rehashes only a small fraction of the entries.
+ * <p>Entries are in linear-probing segments. A small index is one segment, which doubles as it
+ * fills. A segment of the largest size is split instead, by the next of the hash's top bits
+ * (extendible hashing), so one insertion rehashes a bounded number of entries.
  *
- * <p>Almost every update misses the CPU cache. Updates are therefore buffered and applied in
- * groups, whose slots are first read in a tight loop so that the misses overlap.
+ * <p>Almost every access to a segment misses the CPU cache, and most entries are removed soon. So
+ * a new entry stays in a small direct-mapped table until another displaces it. Updates of segments
+ * are buffered and applied in groups, whose slots are first read in a loop that overlaps the misses.
  */
 public final class HashIndex {
-  private static final int SEGMENT_BITS = 5;
   private static final int INITIAL_SEGMENT_CAPACITY = 8;
+  private static final int MAX_SEGMENT_CAPACITY = 1 << 16;
+  // The hash bits that no slot number uses.
+  private static final int MAX_PREFIX_BITS = 16;
+  private static final int RECENT_CAPACITY = 512;
   private static final int UPDATE_BUFFER_CAPACITY = 32;
   private static final long EMPTY = 0;
   private static final long REMOVAL_FLAG = 1L << 31;
 
-  // An entry holds the hash in its high half and the record index plus 1 in its low half.
-  private final long[][] segments = new long[1 << SEGMENT_BITS][INITIAL_SEGMENT_CAPACITY];
-  private final int[] entryCounts = new int[1 << SEGMENT_BITS];
+  // Indexed by the top directoryBits of a hash. A segment with a shorter prefix occurs repeatedly.
+  private Segment[] directory = {new Segment(0, INITIAL_SEGMENT_CAPACITY)};
+  private int directoryBits;
+
+  private final long[] recentEntries = new long[RECENT_CAPACITY];
   private final long[] updates = new long[UPDATE_BUFFER_CAPACITY];
   private int updateCount;
 
@@ -33,7 +41,11 @@ public final class HashIndex {
    * The matcher may also be offered recently removed indexes, so it must check the record itself.
    */
   public int findEntry(int hash, IntPredicate matcher) {
-    long[] entries = segments[getSegment(hash)];
+    int recentIndex = findRecentEntry(hash);
+    if (recentIndex != RecordPool.NONE && matcher.test(recentIndex)) {
+      return recentIndex;
+    }
+    long[] entries = getSegment(hash).entries;
     int mask = entries.length - 1;
     for (int slot = hash & mask; entries[slot] != EMPTY; slot = (slot + 1) & mask) {
       int recordIndex = getRecordIndex(entries[slot]);
@@ -54,7 +66,7 @@ public final class HashIndex {
 
   /** Reads the first slot of {@code hash} into the CPU cache, and returns an arbitrary value. */
   public long preloadSlot(int hash) {
-    long[] entries = segments[getSegment(hash)];
+    long[] entries = getSegment(hash).entries;
     return entries[hash & (entries.length - 1)];
   }
 
@@ -63,7 +75,11 @@ public final class HashIndex {
    * RecordPool#NONE}.
    */
   public int guessEntry(int hash) {
-    long[] entries = segments[getSegment(hash)];
+    int recentIndex = findRecentEntry(hash);
+    if (recentIndex != RecordPool.NONE) {
+      return recentIndex;
+    }
+    long[] entries = getSegment(hash).entries;
     int mask = entries.length - 1;
     int slot = hash & mask;
     while (getHash(entries[slot]) != hash && entries[slot] != EMPTY) {
@@ -73,11 +89,25 @@ public final class HashIndex {
   }
 
   public void addEntry(int hash, int recordIndex) {
-    bufferUpdate(createEntry(hash, recordIndex));
+    long displaced = recentEntries[getRecentSlot(hash)];
+    recentEntries[getRecentSlot(hash)] = createEntry(hash, recordIndex);
+    if (displaced != EMPTY) {
+      bufferUpdate(displaced);
+    }
   }
 
   public void removeEntry(int hash, int recordIndex) {
-    bufferUpdate(createEntry(hash, recordIndex) | REMOVAL_FLAG);
+    long entry = createEntry(hash, recordIndex);
+    if (recentEntries[getRecentSlot(hash)] == entry) {
+      recentEntries[getRecentSlot(hash)] = EMPTY;
+    } else {
+      bufferUpdate(entry | REMOVAL_FLAG);
+    }
+  }
+
+  private int findRecentEntry(int hash) {
+    long entry = recentEntries[getRecentSlot(hash)];
+    return getHash(entry) == hash ? getRecordIndex(entry) : RecordPool.NONE;
   }
 
   private void bufferUpdate(long update) {
@@ -104,18 +134,17 @@ public final class HashIndex {
   }
 
   private void applyAddition(long entry) {
-    int segment = getSegment(getHash(entry));
-    entryCounts[segment]++;
-    if (2 * entryCounts[segment] > segments[segment].length) {
-      growSegment(segment);
+    Segment segment = getSegment(getHash(entry));
+    segment.insertEntry(entry);
+    if (2 * segment.entryCount > segment.entries.length) {
+      growSegment(segment, getHash(entry));
     }
-    insertEntry(segments[segment], entry);
   }
 
   private void applyRemoval(long entry) {
     int hash = getHash(entry);
-    int segment = getSegment(hash);
-    long[] entries = segments[segment];
+    Segment segment = getSegment(hash);
+    long[] entries = segment.entries;
     int mask = entries.length - 1;
     int gap = hash & mask;
     for (; entries[gap] != entry; gap = (gap + 1) & mask) {
@@ -131,26 +160,48 @@ public final class HashIndex {
       }
     }
     entries[gap] = EMPTY;
-    entryCounts[segment]--;
+    segment.entryCount--;
   }
 
-  private void growSegment(int segment) {
-    long[] grown = new long[2 * segments[segment].length];
-    for (long entry : segments[segment]) {
+  /** Replaces {@code full}, the segment of {@code hash}, by a larger one or by two halves. */
+  private void growSegment(Segment full, int hash) {
+    int capacity = full.entries.length;
+    if (capacity < MAX_SEGMENT_CAPACITY || full.prefixBits == MAX_PREFIX_BITS) {
+      installSegment(new Segment(full.prefixBits, 2 * capacity), hash);
+    } else {
+      int splitBit = Integer.MIN_VALUE >>> full.prefixBits;
+      installSegment(new Segment(full.prefixBits + 1, capacity), hash);
+      installSegment(new Segment(full.prefixBits + 1, capacity), hash ^ splitBit);
+    }
+    for (long entry : full.entries) {
       if (entry != EMPTY) {
-        insertEntry(grown, entry);
+        getSegment(getHash(entry)).insertEntry(entry);
       }
     }
-    segments[segment] = grown;
   }
 
-  private static void insertEntry(long[] entries, long entry) {
-    int mask = entries.length - 1;
-    int slot = getHash(entry) & mask;
-    while (entries[slot] != EMPTY) {
-      slot = (slot + 1) & mask;
+  /** Makes {@code segment} the segment of every hash that shares its prefix with {@code hash}. */
+  private void installSegment(Segment segment, int hash) {
+    if (segment.prefixBits > directoryBits) {
+      Segment[] oldDirectory = directory;
+      directory = new Segment[1 << ++directoryBits];
+      Arrays.setAll(directory, index -> oldDirectory[index / 2]);
     }
-    entries[slot] = entry;
+    int indexCount = 1 << (directoryBits - segment.prefixBits);
+    int firstIndex = getDirectoryIndex(hash) & -indexCount;
+    Arrays.fill(directory, firstIndex, firstIndex + indexCount, segment);
+  }
+
+  private Segment getSegment(int hash) {
+    return directory[getDirectoryIndex(hash)];
+  }
+
+  private int getDirectoryIndex(int hash) {
+    return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryBits));
+  }
+
+  private static int getRecentSlot(int hash) {
+    return hash & (RECENT_CAPACITY - 1);
   }
 
   private static long createEntry(int hash, int recordIndex) {
@@ -165,7 +216,26 @@ public final class HashIndex {
     return (int) (entry >>> Integer.SIZE);
   }
 
-  private static int getSegment(int hash) {
-    return hash >>> (Integer.SIZE - SEGMENT_BITS);
+  /** The entries whose hashes agree in their top {@code prefixBits}. */
+  private static final class Segment {
+    final int prefixBits;
+    // An entry holds the hash in its high half and the record index plus 1 in its low half.
+    final long[] entries;
+    int entryCount;
+
+    Segment(int prefixBits, int capacity) {
+      this.prefixBits = prefixBits;
+      this.entries = new long[capacity];
+    }
+
+    void insertEntry(long entry) {
+      int mask = entries.length - 1;
+      int slot = getHash(entry) & mask;
+      while (entries[slot] != EMPTY) {
+        slot = (slot + 1) & mask;
+      }
+      entries[slot] = entry;
+      entryCount++;
+    }
   }
 }

@@ -11,7 +11,7 @@ import java.util.Arrays;
 public final class RecordPool {
   public static final int NONE = -1;
 
-  private static final int PAGE_SHIFT = 8;
+  private static final int PAGE_SHIFT = 10;
   private static final int RECORDS_PER_PAGE = 1 << PAGE_SHIFT;
   private static final int FREE_LINK_WORD = 0;
 
@@ -55,11 +55,16 @@ public final class RecordPool {
   }
 
   public void setWord(int index, int word, long value) {
+    getWritablePage(index)[getOffset(index) + word] = value;
+  }
+
+  /** Returns the array that holds a record at {@link #getOffset}, valid until the next capture. */
+  public long[] getWritablePage(int index) {
     int pageIndex = index >>> PAGE_SHIFT;
     if (!exclusive[pageIndex]) {
       setExclusivePage(pageIndex, pages[pageIndex].clone());
     }
-    pages[pageIndex][getOffset(index) + word] = value;
+    return pages[pageIndex];
   }
 
   /** Returns a copy that another thread may read, in time proportional to the page count. */
@@ -72,7 +77,7 @@ public final class RecordPool {
     return copy;
   }
 
-  private int getOffset(int index) {
+  public int getOffset(int index) {
     return (index & (RECORDS_PER_PAGE - 1)) * wordsPerRecord;
   }
 

@@ -35,13 +35,15 @@ class LevelTreeTest {
             Objects.requireNonNullElse(expected.ceilingKey(target), expected.lastKey());
         tree.subtractQuantity(removedRank, expected.remove(removedRank));
         assertThat(tree.getSelectedQueue()).isEqualTo(removedRank);
-        tree.removeLevel(removedRank);
+        tree.removeSelectedLevel();
       }
       assertThat(tree.getBestRank())
           .isEqualTo(expected.isEmpty() ? LevelTree.NO_RANK : expected.lastKey());
       if (step % 50 == 0 && !expected.isEmpty()) {
         long minRank = random.nextLong(expected.firstKey() - 10, expected.lastKey() + 10);
-        assertThat(tree.getBestQuantity()).isEqualTo(expected.lastEntry().getValue());
+        long takenQuantity = Math.min(500, expected.lastEntry().getValue());
+        assertThat(tree.takeBestQuantity(500)).isEqualTo(takenQuantity);
+        expected.merge(expected.lastKey(), -takenQuantity, Long::sum);
         assertThat(tree.sumQuantity(minRank))
             .isEqualTo(
                 expected.tailMap(minRank).values().stream().mapToLong(Long::longValue).sum());

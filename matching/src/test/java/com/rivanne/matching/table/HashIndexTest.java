@@ -15,7 +15,7 @@ class HashIndexTest {
   @Property(tries = 30, seed = "1")
   void shouldFindExactlyTheIndexedRecordsDespiteCollisions(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    // Hashes near zero repeat, share two segments, and wrap around the end of one.
+    // Hashes near zero repeat, and wrap around the end of the segment.
     int[] hashes = random.ints(RECORD_COUNT, -60, 60).toArray();
     HashIndex index = new HashIndex();
     BitSet indexed = new BitSet();
@@ -35,6 +35,23 @@ class HashIndexTest {
       int expected = record;
       assertThat(index.findEntry(hashes[record], candidate -> candidate == expected))
           .isEqualTo(indexed.get(record) ? record : RecordPool.NONE);
+    }
+  }
+
+  @Example
+  void shouldKeepEveryEntryWhenSegmentsSplitUnevenly() {
+    SplittableRandom random = new SplittableRandom(3);
+    // Skewed toward zero, so that prefixes of several lengths coexist.
+    int[] hashes = random.ints(300_000).map(hash -> hash >>> random.nextInt(4)).toArray();
+    HashIndex index = new HashIndex();
+    for (int record = 0; record < hashes.length; record++) {
+      index.addEntry(hashes[record], record);
+    }
+
+    for (int record = 0; record < hashes.length; record++) {
+      int expected = record;
+      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected)).isEqualTo(record);
+      index.removeEntry(hashes[record], record);
     }
   }
 

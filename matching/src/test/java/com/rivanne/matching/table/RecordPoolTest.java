@@ -21,7 +21,7 @@ class RecordPoolTest {
 
   @Test
   void shouldIsolateEachCopyFromLaterWritesAndGrowth() {
-    int recordCount = 1000;
+    int recordCount = 4000;
     for (int index = 0; index < recordCount; index++) {
       pool.setWord(pool.allocateRecord(), 1, index);
     }

@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.matching.RecordWindow;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
@@ -41,6 +42,7 @@ public final class MatchingRole implements StateMachineFactory {
   private final Sealer sealer;
   private final HistoryService historyService;
   private final RetryCache retryCache;
+  private final RecordWindow recordWindow = new RecordWindow();
   private final Map<Integer, ShardState> startedShards = new HashMap<>();
 
   public MatchingRole(
@@ -70,7 +72,7 @@ public final class MatchingRole implements StateMachineFactory {
         config.history().withHashSeed(cluster.clusterId().getLeastSignificantBits());
     ShardHistory history =
         ShardHistory.restore(replica, loop, retryCache, retainedFiles, historyConfig, state);
-    return new Shard(replica, new ShardState(history, state, hashSeed));
+    return new Shard(replica, new ShardState(history, state, hashSeed, recordWindow));
   }
 
   /** One shard replica, which has a {@link ShardLeader} for as long as it leads. */
@@ -100,7 +102,7 @@ public final class MatchingRole implements StateMachineFactory {
 
     @Override
     public void onAppend(long index, byte[] payload) {
-      state.prefetchEntry(index, payload);
+      state.prefetchEntry(index, payload, leader != null);
     }
 
     @Override
