@@ -30,6 +30,7 @@
     <module>simulation</module>
     <module>fuzz-tests</module>
     <module>system-tests</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

@@ -1,0 +1,174 @@
+package com.rivanne.benchmarks;
+
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.ReportSink;
+import com.rivanne.load.traffic.RequestGenerator;
+import com.rivanne.load.traffic.RequestTracker;
+import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.load.verification.Violations;
+import com.rivanne.load.workload.Workload;
+import com.rivanne.matching.ResultListener;
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.settlement.ShardEpochs;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * Records the log entries that the load generator's burst produces. The generator cancels only
+ * orders that still rest, so it needs results and fills: the recorder applies each entry to shards
+ * of its own, and the generator's tracker verifies their answers. Not thread-safe.
+ */
+final class FlowRecorder implements AutoCloseable {
+  private static final double BURST_DURATION_S = TimeUnit.HOURS.toSeconds(12);
+  private static final long END_OF_TIME_NS = TimeUnit.DAYS.toNanos(1);
+  private static final int SETTLEMENT_LAG_EPOCHS = 2;
+
+  private final Venue venue;
+  private final int requestsPerRound;
+  private final long requestsPerEpoch;
+  private final ShardGroup shards;
+  private final List<ShardLog> logs = new ArrayList<>();
+  private final Violations violations = new Violations();
+  private final TrafficPlan plan;
+  private final RequestTracker tracker;
+  private final RequestGenerator generator;
+  private final RequestRecord record = new RequestRecord();
+  private long nowNs;
+  private long requestCount;
+  private long sealedEpoch;
+
+  /** The workload's rate and resting orders are scaled to the instruments of {@code venue}. */
+  FlowRecorder(Venue venue, Traffic traffic, int meanRequestsPerEntry) throws IOException {
+    this.venue = venue;
+    requestsPerRound = meanRequestsPerEntry * venue.shardCount();
+    double share = (double) venue.instrumentCount() / Venue.FULL_INSTRUMENT_COUNT;
+    Workload full = traffic.loadWorkload();
+    Workload workload =
+        full.withRate(full.rate() * share)
+            .withRestingOrders((int) (full.restingOrders() * share))
+            .withBurstDuration(BURST_DURATION_S);
+    requestsPerEpoch = (long) (workload.rate() * ShardEpochs.EPOCH_DURATION_NS / 1e9);
+    FirmSet firms = FirmSet.ofRange(1, Venue.FIRM_COUNT);
+    SplittableRandom random = new SplittableRandom();
+    plan = new TrafficPlan(workload, firms, venue.createReferenceData(), random);
+    tracker = new RequestTracker(plan, firms, violations);
+    tracker.setFirstEpoch(1);
+    generator = new RequestGenerator(plan, firms, tracker, random, this::addRequest);
+    shards = new ShardGroup(venue);
+    for (int shard = 0; shard < venue.shardCount(); shard++) {
+      logs.add(new ShardLog(shard));
+      shards.setLiveSink(shard, logs.getLast());
+    }
+  }
+
+  /** Records the orders that fill the books. Call it once, before {@link #recordBurst}. */
+  List<Round> recordFilling() {
+    generator.startPhases(0, 1, 0);
+    List<Round> rounds = recordBurst(Integer.MAX_VALUE);
+    generator.startPhases(plan.getBurstIndex(), plan.getBurstIndex() + 1, nowNs);
+    return rounds;
+  }
+
+  /** Records the next {@code count} requests, with a seal for each 100 ms of the burst's rate. */
+  List<Round> recordBurst(int count) {
+    List<Round> rounds = new ArrayList<>();
+    int remainingCount = count;
+    while (remainingCount > 0 && generator.isRunning()) {
+      remainingCount -=
+          generator.sendDueRequests(END_OF_TIME_NS, Math.min(remainingCount, requestsPerRound));
+      rounds.add(finishRound());
+    }
+    if (!violations.getMessages().isEmpty()) {
+      throw new IllegalStateException("verification failed: " + violations.getMessages());
+    }
+    return rounds;
+  }
+
+  /** Returns {@link ShardGroup#countSequences} after all rounds so far. */
+  long countSequences() {
+    return shards.countSequences();
+  }
+
+  @Override
+  public void close() throws IOException {
+    shards.close();
+  }
+
+  private void addRequest(OrderRequest request, long correlationId) {
+    nowNs = tracker.getRequest(correlationId).getScheduledNs();
+    requestCount++;
+    logs.get(venue.getShard(request.getInstrumentId())).addRequest(request, correlationId);
+  }
+
+  private Round finishRound() {
+    List<Round.Entry> entries = new ArrayList<>();
+    for (ShardLog log : logs) {
+      if (!log.records.isEmpty()) {
+        entries.add(log.commitEntry(ShardEntries.encodeRequests(log.records, 0, false)));
+      }
+    }
+    if (requestCount / requestsPerEpoch > sealedEpoch) {
+      sealedEpoch++;
+      long settledEpoch = Math.max(0, sealedEpoch - SETTLEMENT_LAG_EPOCHS);
+      byte[] seal = ShardEntries.encodeSealEpoch(sealedEpoch, settledEpoch);
+      logs.forEach(log -> entries.add(log.commitEntry(seal)));
+    }
+    tracker.removeEndedOrders((_, _) -> true, nowNs, Integer.MAX_VALUE);
+    return new Round(entries);
+  }
+
+  /** The log of one shard, and the requests that wait for its next entry. */
+  private final class ShardLog implements ResultListener, ReportSink {
+    private final int shard;
+    private final ByteWriter records = new ByteWriter();
+    private final LongArrayQueue correlationIds = new LongArrayQueue();
+    private final long[] sequenceByConnection = new long[Venue.getConnection(Venue.FIRM_COUNT) + 1];
+    private long lastIndex = ShardGroup.FIRST_INDEX;
+
+    ShardLog(int shard) {
+      this.shard = shard;
+    }
+
+    void addRequest(OrderRequest request, long correlationId) {
+      int connection = Venue.getConnection(request.getFirm());
+      long streamId = ClientOrderId.hashNumber(connection);
+      record.getRequest().copyFrom(request);
+      record.setStreamPosition(streamId, ++sequenceByConnection[connection], false);
+      record.writeTo(records);
+      correlationIds.addLong(correlationId);
+    }
+
+    Round.Entry commitEntry(byte[] payload) {
+      Round.Entry entry = new Round.Entry(shard, ++lastIndex, payload, records.getLength());
+      records.clear();
+      shards.applyEntry(entry, this);
+      return entry;
+    }
+
+    @Override
+    public void onResult(Reason reason, long orderId) {
+      tracker.recordResult(tracker.getRequest(correlationIds.removeLong()), reason, orderId);
+    }
+
+    @Override
+    public boolean isSelected(int firm, ReportKind kind) {
+      return kind == ReportKind.FILL;
+    }
+
+    @Override
+    public void onReport(ExecutionReport report) {
+      tracker.recordFill(report);
+    }
+  }
+}
