@@ -42,7 +42,8 @@ public final class CpuTimeProfiler implements InternalProfiler {
     double operationCount = benchmark.getOpsPerInvocation();
     return List.of(
         new ScalarResult("cpu.thread", threadNs / operationCount, "ns/op", AggregationPolicy.AVG),
-        new ScalarResult("cpu.process", processNs / operationCount, "ns/op", AggregationPolicy.AVG));
+        new ScalarResult(
+            "cpu.process", processNs / operationCount, "ns/op", AggregationPolicy.AVG));
   }
 
   private static long getThreadCpuNs() {

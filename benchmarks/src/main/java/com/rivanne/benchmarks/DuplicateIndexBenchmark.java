@@ -40,7 +40,10 @@ public class DuplicateIndexBenchmark extends FlowBenchmark {
   public void openIndex() throws IOException, RocksDBException {
     Arrays.setAll(window, _ -> new RequestRecord());
     int shardCount = Venue.EVENT_LOOP.shardCount();
-    index = variant == Implementation.RIVANNE ? new HistoryIndex(shardCount) : new RocksDbIndex(shardCount);
+    index =
+        variant == Implementation.RIVANNE
+            ? new HistoryIndex(shardCount)
+            : new RocksDbIndex(shardCount);
     recorder = new FlowRecorder(Venue.EVENT_LOOP, traffic, MEAN_REQUESTS_PER_ENTRY);
     rounds = recorder.recordFilling();
     firstRound = rounds.getFirst();

@@ -38,7 +38,10 @@ final class ExchangeCoreBooks extends BookSet {
         books,
         id ->
             new OrderBookDirectImpl(
-                CoreSymbolSpecification.builder().symbolId(id).type(SymbolType.FUTURES_CONTRACT).build(),
+                CoreSymbolSpecification.builder()
+                    .symbolId(id)
+                    .type(SymbolType.FUTURES_CONTRACT)
+                    .build(),
                 pool,
                 OrderBookEventsHelper.NON_POOLED_EVENTS_HELPER,
                 LoggingConfiguration.DEFAULT));

@@ -23,7 +23,16 @@ import org.openjdk.jmh.annotations.Warmup;
 @Measurement(iterations = 4)
 @Fork(
     value = 3,
-    jvmArgs = {"-Xms4g", "-Xmx4g", "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=2", "--enable-native-access=ALL-UNNAMED"})
+    jvmArgs = {
+      "-Xms4g",
+      "-Xmx4g",
+      "-XX:+UseG1GC",
+      "-XX:MaxTenuringThreshold=1",
+      "-XX:+UseCompactObjectHeaders",
+      "-XX:+UseTransparentHugePages",
+      "-XX:ParallelGCThreads=2",
+      "--enable-native-access=ALL-UNNAMED"
+    })
 public abstract class FlowBenchmark {
   static final int REQUESTS_PER_ITERATION = 500_000;
   static final int MEAN_REQUESTS_PER_ENTRY = 32;

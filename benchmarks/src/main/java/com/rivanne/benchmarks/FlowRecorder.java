@@ -168,7 +168,7 @@ final class FlowRecorder implements AutoCloseable {
 
     @Override
     public void onReport(ExecutionReport report) {
-      tracker.recordFill(report);
+      tracker.recordFill(tracker.findOrderKey(report), report);
     }
   }
 }

@@ -52,7 +52,8 @@ final class RivanneBooks extends BookSet implements FillListener {
     OrderBook book = books[request.getInstrumentId()];
     if (request.getAction() == Action.CANCEL) {
       int order =
-          orders.findOrder(request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
+          orders.findOrder(
+              request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
       if (order != OrderStore.NONE) {
         book.cancelOrder(order);
       }

@@ -20,8 +20,8 @@ import org.rocksdb.WriteOptions;
 
 /**
  * The alternative to the history's index: one RocksDB for an event loop, from a request's key to
- * its terms. Like the history, it skips the lookup of a rising ID, has Bloom filters, and has no WAL
- * of its own. Writes are batched.
+ * its terms. Like the history, it skips the lookup of a rising ID, has Bloom filters, and has no
+ * WAL of its own. Writes are batched.
  */
 final class RocksDbIndex implements DuplicateIndex {
   private static final double MEMTABLE_FILTER_SHARE = 0.03;
@@ -31,7 +31,8 @@ final class RocksDbIndex implements DuplicateIndex {
   }
 
   private final Path directory = Files.createTempDirectory("rivanne-benchmark");
-  private final BloomFilter filter = new BloomFilter(HistoryConfig.DEFAULT.layout().filterBitsPerId());
+  private final BloomFilter filter =
+      new BloomFilter(HistoryConfig.DEFAULT.layout().filterBitsPerId());
   private final Options options =
       new Options()
           .setCreateIfMissing(true)

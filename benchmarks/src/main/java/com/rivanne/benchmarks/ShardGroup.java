@@ -1,7 +1,7 @@
 package com.rivanne.benchmarks;
 
-import com.rivanne.matching.RecordWindow;
 import com.rivanne.history.ReportSink;
+import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;

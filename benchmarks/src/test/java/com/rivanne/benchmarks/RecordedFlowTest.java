@@ -18,7 +18,9 @@ class RecordedFlowTest {
       replayer.replayRounds(recorder.recordFilling());
       replayer.replayRounds(recorder.recordBurst(20_000));
 
-      assertThat(replayer.countSequences()).isGreaterThan(20_000).isEqualTo(recorder.countSequences());
+      assertThat(replayer.countSequences())
+          .isGreaterThan(20_000)
+          .isEqualTo(recorder.countSequences());
     }
   }
 

@@ -1,10 +1,11 @@
 package com.rivanne.codec;
 
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.function.LongUnaryOperator;
+
 /**
  * Converts between a value and the little-endian word that holds its varint. Nothing here branches
  * on the length, which the CPU cannot predict for firms, quantities and IDs.
@@ -33,7 +34,8 @@ final class Varints {
 
   /** Returns the varint of a {@code value} whose {@code byteCount} is at most 8. */
   static long encodeWord(long value, int byteCount) {
-    return spreadBits(value) | (CONTINUATION_FLAGS >>> Byte.SIZE >>> (Long.SIZE - byteCount * Byte.SIZE));
+    return spreadBits(value)
+        | (CONTINUATION_FLAGS >>> Byte.SIZE >>> (Long.SIZE - byteCount * Byte.SIZE));
   }
 
   /** Moves each 7-bit group of the low 56 bits of {@code value} into a byte of its own. */
@@ -58,7 +60,9 @@ final class Varints {
     return (bits & 0x0FFF_FFFFL) | (bits >>> 32 << 28);
   }
 
-  /** Returns the {@link Long} method {@code methodName}, with the value bits of a word as its mask. */
+  /**
+   * Returns the {@link Long} method {@code methodName}, with the value bits of a word as its mask.
+   */
   private static LongUnaryOperator bindToValueBits(String methodName) {
     try {
       MethodType type = MethodType.methodType(long.class, long.class, long.class);

@@ -1,6 +1,5 @@
 package com.rivanne.fuzz;
 
-import com.rivanne.matching.RecordWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
@@ -8,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardLimits;

@@ -15,7 +15,6 @@ final class EventDecoder {
   private final ByteReader block;
   private final Event event = new Event();
   private final InstrumentSlots slots = new InstrumentSlots();
-  private InstrumentSlots.Slot slot = new InstrumentSlots.Slot();
   private long nextSequence;
 
   EventDecoder(byte[] payload) {
@@ -98,14 +97,15 @@ final class EventDecoder {
 
   private void readRequest(int attributes) {
     int slotIndex = block.readVarInt();
-    slot =
-        slotIndex == slots.getUsedCount()
-            ? slots.addSlot(block.readVarInt())
-            : slots.getSlot(slotIndex);
+    if (slotIndex == slots.getUsedCount()) {
+      slots.addSlot(block.readVarInt());
+    } else {
+      slots.selectSlot(slotIndex);
+    }
     OrderRequest request = event.request;
     request
         .setAttributes(attributes)
-        .setInstrumentId(slot.instrumentId)
+        .setInstrumentId(slots.getInstrumentId())
         .setFirm(block.readVarInt());
     request.getClientOrderId().readFrom(block);
     if (request.getAction() == Action.NEW) {
@@ -136,12 +136,12 @@ final class EventDecoder {
   }
 
   private void readFill(int tag) {
-    slot.lastFillSequence =
+    slots.setLastFillSequence(
         (tag & EventFormat.HAS_FILL_SEQUENCE) != 0
             ? block.readVarLong()
-            : slot.lastFillSequence + 1;
-    event.fillSequence = slot.lastFillSequence;
-    event.fillPrice = (tag & EventFormat.HAS_PRICE) != 0 ? readPrice() : slot.lastPrice;
+            : slots.getLastFillSequence() + 1);
+    event.fillSequence = slots.getLastFillSequence();
+    event.fillPrice = (tag & EventFormat.HAS_PRICE) != 0 ? readPrice() : slots.getLastPrice();
     event.addFill(
         (tag & EventFormat.HAS_QUANTITY) != 0
             ? EventFormat.readAmount(block)
@@ -154,7 +154,7 @@ final class EventDecoder {
   }
 
   private long readPrice() {
-    slot.lastPrice += EventFormat.readAmount(block);
-    return slot.lastPrice;
+    slots.setLastPrice(slots.getLastPrice() + EventFormat.readAmount(block));
+    return slots.getLastPrice();
   }
 }

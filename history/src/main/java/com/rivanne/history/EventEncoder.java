@@ -14,7 +14,6 @@ final class EventEncoder {
   private final ByteWriter block = new ByteWriter();
   private final InstrumentSlots slots = new InstrumentSlots();
   private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(NO_SLOT);
-  private InstrumentSlots.Slot slot = new InstrumentSlots.Slot();
   private long epoch;
 
   /** Returns a copy of the block so far. */
@@ -96,10 +95,10 @@ final class EventEncoder {
       slotIndexByInstrument.put(instrumentId, slots.getUsedCount());
       block.writeVarInt(slots.getUsedCount());
       block.writeVarInt(instrumentId);
-      slot = slots.addSlot(instrumentId);
+      slots.addSlot(instrumentId);
     } else {
       block.writeVarInt(index);
-      slot = slots.getSlot(index);
+      slots.selectSlot(index);
     }
   }
 
@@ -116,12 +115,12 @@ final class EventEncoder {
   private void writeFill(Event event) {
     int tagOffset = block.reserveBytes(1);
     int tag = EventFormat.FILL_TAG;
-    if (event.fillSequence != slot.lastFillSequence + 1) {
+    if (event.fillSequence != slots.getLastFillSequence() + 1) {
       tag |= EventFormat.HAS_FILL_SEQUENCE;
       block.writeVarLong(event.fillSequence);
     }
-    slot.lastFillSequence = event.fillSequence;
-    if (event.fillPrice != slot.lastPrice) {
+    slots.setLastFillSequence(event.fillSequence);
+    if (event.fillPrice != slots.getLastPrice()) {
       tag |= EventFormat.HAS_PRICE;
       writePrice(event.fillPrice);
     }
@@ -140,7 +139,7 @@ final class EventEncoder {
   }
 
   private void writePrice(long price) {
-    EventFormat.writeAmount(block, price - slot.lastPrice);
-    slot.lastPrice = price;
+    EventFormat.writeAmount(block, price - slots.getLastPrice());
+    slots.setLastPrice(price);
   }
 }

@@ -1,43 +1,61 @@
 package com.rivanne.history;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
  * The instruments of one block in order of first use, each with the values that its next event is
- * encoded against.
+ * encoded against. The accessors apply to the slot that was last selected or added.
  */
 final class InstrumentSlots {
-  private final List<Slot> slots = new ArrayList<>();
+  private static final int INSTRUMENT_ID = 0;
+  private static final int LAST_PRICE = 1;
+  private static final int LAST_FILL_SEQUENCE = 2;
+  private static final int SLOT_WORDS = 3;
+
+  private long[] words = new long[SLOT_WORDS];
   private int usedCount;
+  private int selectedOffset;
 
   int getUsedCount() {
     return usedCount;
   }
 
-  Slot getSlot(int index) {
-    return slots.get(Objects.checkIndex(index, usedCount));
+  void selectSlot(int index) {
+    selectedOffset = Objects.checkIndex(index, usedCount) * SLOT_WORDS;
   }
 
-  Slot addSlot(int instrumentId) {
-    if (usedCount == slots.size()) {
-      slots.add(new Slot());
+  void addSlot(int instrumentId) {
+    selectedOffset = usedCount++ * SLOT_WORDS;
+    if (selectedOffset == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
     }
-    Slot slot = slots.get(usedCount++);
-    slot.instrumentId = instrumentId;
-    slot.lastPrice = 0;
-    slot.lastFillSequence = 0;
-    return slot;
+    words[selectedOffset + INSTRUMENT_ID] = instrumentId;
+    setLastPrice(0);
+    setLastFillSequence(0);
   }
 
   void clear() {
     usedCount = 0;
   }
 
-  static final class Slot {
-    int instrumentId;
-    long lastPrice;
-    long lastFillSequence;
+  int getInstrumentId() {
+    return (int) words[selectedOffset + INSTRUMENT_ID];
+  }
+
+  long getLastPrice() {
+    return words[selectedOffset + LAST_PRICE];
+  }
+
+  void setLastPrice(long price) {
+    words[selectedOffset + LAST_PRICE] = price;
+  }
+
+  long getLastFillSequence() {
+    return words[selectedOffset + LAST_FILL_SEQUENCE];
+  }
+
+  void setLastFillSequence(long fillSequence) {
+    words[selectedOffset + LAST_FILL_SEQUENCE] = fillSequence;
   }
 }

@@ -24,8 +24,8 @@ final class MatchingEngine implements FillListener {
   private final ShardEpochs epochs;
   private final OrderQueries queries;
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
-  // The request that is being decided.
-  private OrderRequest request = new OrderRequest();
+  // A copy of the request that is being decided. Under G1, storing a reference costs a fence.
+  private final OrderRequest request = new OrderRequest();
 
   MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
     this.markets = markets;
@@ -42,7 +42,7 @@ final class MatchingEngine implements FillListener {
    * @return false, with nothing changed, if the result depends on a pending read of the history
    */
   boolean decideRequest(OrderRequest admitted, ResultListener results) {
-    request = admitted;
+    request.copyFrom(admitted);
     Market market = markets.getMarket(request.getInstrumentId());
     Action action = request.getAction();
     if (action != Action.CANCEL) {

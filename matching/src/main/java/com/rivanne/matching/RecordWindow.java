@@ -7,7 +7,8 @@ import java.util.Arrays;
 
 /**
  * The next few requests of a log entry, decoded together so that the cache misses of deciding them
- * can be taken ahead and in parallel. The shards of an event loop share one instance, which therefore stays in the CPU cache. It holds nothing between calls of {@link ShardState}.
+ * can be taken ahead and in parallel. The shards of an event loop share one instance, which
+ * therefore stays in the CPU cache. It holds nothing between calls of {@link ShardState}.
  */
 public final class RecordWindow {
   // More than the misses that a core can have outstanding, and small enough for the L1 cache.

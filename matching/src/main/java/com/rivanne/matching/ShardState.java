@@ -44,7 +44,8 @@ public final class ShardState {
    * @param hashSeed a secret that changes only the layout of hash tables
    * @param window the scratch space of the event loop
    */
-  public ShardState(ShardHistory history, @Nullable ByteReader snapshot, long hashSeed, RecordWindow window) {
+  public ShardState(
+      ShardHistory history, @Nullable ByteReader snapshot, long hashSeed, RecordWindow window) {
     this.window = window;
     this.history = history;
     markets = new Markets(hashSeed);

@@ -1,7 +1,5 @@
 package com.rivanne.matching;
 
-import java.util.ArrayList;
-import java.util.List;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
 import static com.rivanne.matching.Requests.createMarketBuy;
@@ -17,6 +15,8 @@ import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult.Match;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +33,9 @@ class MatchingRulesTest {
       replaces.add(createReplace("old" + index, createBuy("new" + index, 5, 101)));
     }
 
-    assertThat(shard.submitRequests(replaces)).hasSameSizeAs(replaces).allMatch(result -> result.reason() == Reason.NONE);
+    assertThat(shard.submitRequests(replaces))
+        .hasSameSizeAs(replaces)
+        .allMatch(result -> result.reason() == Reason.NONE);
   }
 
   @Test

@@ -181,7 +181,8 @@ final class TestShard implements ReportSink {
             store.getFilesDirectory(),
             HistoryConfig.SMALL,
             snapshot);
-    state = new ShardState(history, snapshot, simulator.createRandom().nextLong(), new RecordWindow());
+    state =
+        new ShardState(history, snapshot, simulator.createRandom().nextLong(), new RecordWindow());
     history.start();
     history.setLiveSink(this);
   }

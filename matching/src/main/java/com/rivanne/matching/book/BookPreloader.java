@@ -5,6 +5,7 @@ import static com.rivanne.matching.book.OrderStore.NONE;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +25,11 @@ public final class BookPreloader {
   private final int[] keyHashes;
   private final int[] namedOrders;
   private int namedCount;
-  // The sides that new orders will trade with, and then the first orders of their best levels.
-  private final LevelTree[] tradedSides;
+  // The best levels that new orders will trade with, and then their first orders.
+  private final LevelList tradedLevels;
   private final int[] headOrders;
-  private int tradedCount;
   // The levels that the other new orders will join.
-  private final LevelTree[] joinedSides;
-  private final long[] joinedRanks;
-  private int joinedCount;
+  private final LevelList joinedLevels;
   // Orders of which only a link will change. A replace has three: two neighbors and a new one.
   private final int[] linkedOrders;
   private int linkedCount;
@@ -47,9 +45,8 @@ public final class BookPreloader {
     this.booksByInstrument = booksByInstrument;
     keyHashes = new int[maxRequestCount];
     namedOrders = new int[maxRequestCount];
-    tradedSides = new LevelTree[maxRequestCount];
-    joinedSides = new LevelTree[maxRequestCount];
-    joinedRanks = new long[maxRequestCount];
+    tradedLevels = new LevelList(maxRequestCount);
+    joinedLevels = new LevelList(maxRequestCount);
     headOrders = new int[maxRequestCount];
     linkedOrders = new int[3 * maxRequestCount];
   }
@@ -61,10 +58,10 @@ public final class BookPreloader {
     }
     preloadNamedOrders(requests, requestCount);
     long sum = preloadBooks(requests, requestCount);
-    selectSides(requests, requestCount);
-    sum += preloadSides(tradedSides, tradedCount) + preloadSides(joinedSides, joinedCount);
+    selectLevels(requests, requestCount);
+    sum += tradedLevels.preloadSides() + joinedLevels.preloadSides();
     selectQueueEnds();
-    loadSink += sum + preloadOrders(headOrders, tradedCount) + preloadNeighbors();
+    loadSink += sum + preloadOrders(headOrders, tradedLevels.count) + preloadNeighbors();
   }
 
   /** Preloads only the orders that cancels and replaces name. */
@@ -99,9 +96,9 @@ public final class BookPreloader {
     return sum;
   }
 
-  private void selectSides(OrderRequest[] requests, int requestCount) {
-    tradedCount = 0;
-    joinedCount = 0;
+  private void selectLevels(OrderRequest[] requests, int requestCount) {
+    tradedLevels.count = 0;
+    joinedLevels.count = 0;
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       OrderBook book = booksByInstrument.apply(request.getInstrumentId());
@@ -110,31 +107,21 @@ public final class BookPreloader {
       }
       Side side = request.getSide();
       if (book.canTrade(side, OrderBook.getLimitPrice(request))) {
-        tradedSides[tradedCount++] = book.getLevels(side.getOpposite());
+        tradedLevels.addLevel(request, book.getLevels(side.getOpposite()).getBestRank());
       } else {
-        joinedSides[joinedCount] = book.getLevels(side);
-        joinedRanks[joinedCount++] = OrderBook.toRank(side, request.getPrice());
+        joinedLevels.addLevel(request, OrderBook.toRank(side, request.getPrice()));
       }
     }
   }
 
-  private static long preloadSides(LevelTree[] sides, int sideCount) {
-    long sum = 0;
-    for (int index = 0; index < sideCount; index++) {
-      sum += sides[index].preloadBestLevels();
-    }
-    return sum;
-  }
-
   private void selectQueueEnds() {
-    for (int index = 0; index < tradedCount; index++) {
-      LevelTree side = tradedSides[index];
-      headOrders[index] = OrderBook.getHead(side.findQueue(side.getBestRank()));
+    for (int index = 0; index < tradedLevels.count; index++) {
+      headOrders[index] = OrderBook.getHead(tradedLevels.findQueue(index));
     }
-    for (int index = 0; index < joinedCount; index++) {
-      linkedOrders[index] = OrderBook.getTail(joinedSides[index].findQueue(joinedRanks[index]));
+    for (int index = 0; index < joinedLevels.count; index++) {
+      linkedOrders[index] = OrderBook.getTail(joinedLevels.findQueue(index));
     }
-    linkedCount = joinedCount;
+    linkedCount = joinedLevels.count;
   }
 
   private long preloadOrders(int[] handles, int handleCount) {
@@ -154,12 +141,46 @@ public final class BookPreloader {
       }
     }
     long sum = 0;
-    for (int index = 0; index < tradedCount; index++) {
+    for (int index = 0; index < tradedLevels.count; index++) {
       sum += orders.preloadOrder(orders.preloadLinks(headOrders[index]));
     }
     for (int index = 0; index < linkedCount; index++) {
       sum += orders.preloadLinks(linkedOrders[index]);
     }
     return sum;
+  }
+
+  /** Levels by instrument and rank. It holds no references, whose stores cost a fence under G1. */
+  private final class LevelList {
+    final int[] instrumentIds;
+    final long[] ranks;
+    int count;
+
+    LevelList(int capacity) {
+      instrumentIds = new int[capacity];
+      ranks = new long[capacity];
+    }
+
+    void addLevel(OrderRequest request, long rank) {
+      instrumentIds[count] = request.getInstrumentId();
+      ranks[count++] = rank;
+    }
+
+    long preloadSides() {
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += getSide(index).preloadBestLevels();
+      }
+      return sum;
+    }
+
+    long findQueue(int index) {
+      return getSide(index).findQueue(ranks[index]);
+    }
+
+    private LevelTree getSide(int index) {
+      OrderBook book = Objects.requireNonNull(booksByInstrument.apply(instrumentIds[index]));
+      return book.getLevelsOfRank(ranks[index]);
+    }
   }
 }

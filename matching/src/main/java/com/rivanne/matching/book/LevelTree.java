@@ -70,7 +70,10 @@ final class LevelTree {
     selectLevel(node, index);
   }
 
-  /** Selects the best level of a non-empty tree, and subtracts and returns up to {@code maxQuantity}. */
+  /**
+   * Selects the best level of a non-empty tree, and subtracts and returns up to {@code
+   * maxQuantity}.
+   */
   long takeBestQuantity(long maxQuantity) {
     Node leaf = findBestLeaf();
     long quantity = Math.min(maxQuantity, leaf.getQuantity(leaf.count - 1));

@@ -131,7 +131,7 @@ public final class OrderBook {
     return sides[side.getCode()];
   }
 
-  private LevelTree getLevelsOfRank(long rank) {
+  LevelTree getLevelsOfRank(long rank) {
     return sides[(int) (rank >>> 63)];
   }
 

@@ -133,9 +133,7 @@ public final class OrderStore {
     IntStream.range(0, records.getIndexLimit())
         .filter(order -> isLive(order) && getPrevious(order) == NONE)
         .boxed()
-        .sorted(
-            Comparator.comparingInt(this::getInstrumentId)
-                .thenComparingLong(this::getRank))
+        .sorted(Comparator.comparingInt(this::getInstrumentId).thenComparingLong(this::getRank))
         .forEachOrdered(
             head -> {
               for (int order = head; order != NONE; order = getNext(order)) {

@@ -10,9 +10,10 @@ import java.util.function.IntPredicate;
  * fills. A segment of the largest size is split instead, by the next of the hash's top bits
  * (extendible hashing), so one insertion rehashes a bounded number of entries.
  *
- * <p>Almost every access to a segment misses the CPU cache, and most entries are removed soon. So
- * a new entry stays in a small direct-mapped table until another displaces it. Updates of segments
- * are buffered and applied in groups, whose slots are first read in a loop that overlaps the misses.
+ * <p>Almost every access to a segment misses the CPU cache, and most entries are removed soon. So a
+ * new entry stays in a small direct-mapped table until another displaces it. Updates of segments
+ * are buffered and applied in groups, whose slots are first read in a loop that overlaps the
+ * misses.
  */
 public final class HashIndex {
   private static final int INITIAL_SEGMENT_CAPACITY = 8;

@@ -50,7 +50,8 @@ class HashIndexTest {
 
     for (int record = 0; record < hashes.length; record++) {
       int expected = record;
-      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected)).isEqualTo(record);
+      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected))
+          .isEqualTo(record);
       index.removeEntry(hashes[record], record);
     }
   }
@@ -63,9 +64,11 @@ class HashIndexTest {
     assertThatIllegalStateException().isThrownBy(() -> flushUpdates(index));
   }
 
-  /** Adds enough unrelated entries to overflow the update buffer. */
+  /**
+   * Adds enough unrelated entries to overflow the table of recent entries and the update buffer.
+   */
   private static void flushUpdates(HashIndex index) {
-    for (int record = RECORD_COUNT; record < 2 * RECORD_COUNT; record++) {
+    for (int record = RECORD_COUNT; record < 4 * RECORD_COUNT; record++) {
       index.addEntry(record, record);
     }
   }

@@ -1,6 +1,5 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.matching.RecordWindow;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
@@ -9,6 +8,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
