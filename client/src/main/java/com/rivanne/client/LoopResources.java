@@ -18,12 +18,13 @@ final class LoopResources {
   final MessageDecoder decoder = new MessageDecoder();
   final ExecutionReport report = new ExecutionReport();
   final NetChange net = new NetChange();
+  final PendingRequestPool requestPool = new PendingRequestPool();
 
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 
-  // Stacks, so that the object reused next is the one most likely to be in the CPU cache.
-  private final ArrayDeque<PendingRequest> requestPool = new ArrayDeque<>();
+  // A stack, so that the object reused next is the one most likely to be in the CPU cache.
+
   private final ArrayDeque<ShardSender> senderPool = new ArrayDeque<>();
 
   LoopResources(EventLoop loop) {
@@ -42,17 +43,6 @@ final class LoopResources {
   void releaseSender(ShardSender sender) {
     if (senderPool.size() < MAX_POOL_SIZE) {
       senderPool.addLast(sender);
-    }
-  }
-
-  PendingRequest acquireRequest() {
-    PendingRequest pooled = requestPool.pollLast();
-    return pooled != null ? pooled : new PendingRequest();
-  }
-
-  void releaseRequest(PendingRequest pending) {
-    if (requestPool.size() < MAX_POOL_SIZE) {
-      requestPool.addLast(pending);
     }
   }
 }

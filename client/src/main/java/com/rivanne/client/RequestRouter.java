@@ -53,7 +53,7 @@ final class RequestRouter {
     if (sender.isFull()) {
       return unknownRequests.recordResult(request, Reason.CLIENT_QUEUE_FULL);
     }
-    PendingRequest pending = resources.acquireRequest();
+    PendingRequest pending = resources.requestPool.acquireRequest();
     pending.initialize(request, correlationId, resources.loop.getTimeNs() + requestTimeoutNs);
     pending.request.setTradingDay(logon.tradingDay());
     pendingCount++;
@@ -115,7 +115,7 @@ final class RequestRouter {
     pendingCount--;
     Reason reportedReason = unknownRequests.recordResult(pending.request, reason);
     listener.onResult(pending.correlationId, pending.request, reportedReason, orderId);
-    resources.releaseRequest(pending);
+    resources.requestPool.releaseRequest(pending);
   }
 
   private ShardSender getSender(int shard) {

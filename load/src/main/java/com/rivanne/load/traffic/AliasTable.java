@@ -42,6 +42,8 @@ final class AliasTable {
     long bits = random.nextLong();
     int index = (int) (((bits >>> Integer.SIZE) * entries.length) >>> Integer.SIZE);
     long entry = entries[index];
-    return (bits & Integer.MAX_VALUE) < (entry >>> Integer.SIZE) ? index : (int) entry;
+    // A branch here would be unpredictable, and would wait for the load of the entry.
+    int keepMask = (int) (((bits & Integer.MAX_VALUE) - (entry >>> Integer.SIZE)) >> Integer.SIZE);
+    return (index & keepMask) | ((int) entry & ~keepMask);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 
 /** Draws the fields of one phase's requests for the firms of one event loop, which owns it. */
 final class PhaseSampler {
@@ -24,8 +25,9 @@ final class PhaseSampler {
   private final SplittableRandom random;
   private final int[] firms;
   private final double requestShare;
-  private final AliasTable takers;
-  private final AliasTable makers;
+  private final BufferedSampler takers;
+  private final BufferedSampler makers;
+  private final BufferedSampler instruments;
   private final AliasTable kinds;
   private final AliasTable aggressiveTypes;
   private final AliasTable cancelTargets;
@@ -36,8 +38,9 @@ final class PhaseSampler {
     this.random = random;
     firms = firmSet.streamFirms().toArray();
     requestShare = plan.sumRequestShares(firmSet);
-    takers = new AliasTable(getFirmShares(RequestKind.AGGRESSIVE));
-    makers = new AliasTable(getFirmShares(RequestKind.PASSIVE));
+    takers = createFirmSampler(RequestKind.AGGRESSIVE);
+    makers = createFirmSampler(RequestKind.PASSIVE);
+    instruments = new BufferedSampler(plan.getInstruments(), IntUnaryOperator.identity(), random);
     // A loop with market makers sends more than its share of quotes.
     Map<RequestKind, Double> localMix = new EnumMap<>(flow.mix());
     localMix.replaceAll((kind, weight) -> weight * Arrays.stream(getFirmShares(kind)).sum());
@@ -70,11 +73,11 @@ final class PhaseSampler {
   }
 
   int drawFirm(RequestKind kind) {
-    return firms[(kind.takesLiquidity() ? takers : makers).drawIndex(random)];
+    return (kind.takesLiquidity() ? takers : makers).drawValue();
   }
 
   int drawInstrument() {
-    return plan.getInstruments().drawIndex(random);
+    return instruments.drawValue();
   }
 
   Side drawSide() {
@@ -111,6 +114,10 @@ final class PhaseSampler {
             : -1 - (long) (random.nextExponential() * prices.meanPassiveOffsetTicks());
     long priceTicks = side == Side.BUY ? midTicks + ticksPastMid : midTicks - ticksPastMid;
     return Math.clamp(priceTicks, 1, MAX_PRICE_TICKS);
+  }
+
+  private BufferedSampler createFirmSampler(RequestKind kind) {
+    return new BufferedSampler(new AliasTable(getFirmShares(kind)), index -> firms[index], random);
   }
 
   private double[] getFirmShares(RequestKind kind) {

@@ -9,6 +9,7 @@ import org.agrona.collections.IntArrayList;
  */
 final class RequestPool {
   private static final int GROWTH_COUNT = 64;
+  private static final int PREFETCH_COUNT = 32;
 
   private final IntArrayList freeIndexes = new IntArrayList();
   // Not a List, whose type check would wait for each element's header. Never empty.
@@ -27,6 +28,11 @@ final class RequestPool {
   TrackedRequest allocateRequest() {
     if (freeIndexes.isEmpty()) {
       createRequests();
+    }
+    if (freeIndexes.size() % PREFETCH_COUNT == 0) {
+      for (int depth = 1; depth <= PREFETCH_COUNT; depth++) {
+        prefetchRequest(freeIndexes.getInt(freeIndexes.size() - depth));
+      }
     }
     TrackedRequest request = requests[freeIndexes.popInt()];
     request.resetOutcome();

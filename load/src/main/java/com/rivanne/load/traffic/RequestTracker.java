@@ -37,7 +37,7 @@ public final class RequestTracker {
   private final Violations violations;
   private final RequestKeys keys;
   private final RequestPool pool = new RequestPool();
-  private final RequestSample filledOrders = new RequestSample(pool, RECENT_ORDER_COUNT);
+  private final RequestSample filledOrders;
   private final OpenOrders openOrders;
   private final EndedOrders[] endedOrdersByShard;
   private int nextCleanupShard;
@@ -47,6 +47,7 @@ public final class RequestTracker {
     this.referenceData = plan.getReferenceData();
     this.violations = violations;
     keys = new RequestKeys(plan.getHighestFirm());
+    filledOrders = new RequestSample(pool, targetsFilledOrders(plan) ? RECENT_ORDER_COUNT : 0);
     openOrders = new OpenOrders(pool, estimateOpenOrderCount(plan, firms));
     endedOrdersByShard = new EndedOrders[referenceData.getShardCount()];
     Arrays.setAll(endedOrdersByShard, EndedOrders::new);
@@ -271,6 +272,12 @@ public final class RequestTracker {
     violations.addViolation(
         "request %s of firm %s for %s %s"
             .formatted(id, RequestKeys.getFirm(request.key), symbol, problem));
+  }
+
+  private static boolean targetsFilledOrders(TrafficPlan plan) {
+    return plan.getPhases().stream()
+        .map(phase -> phase.getPhase().flow().cancelTargets())
+        .anyMatch(weights -> weights.getOrDefault(CancelTarget.FILLED, 0.0) > 0);
   }
 
   /** Allows for the filled books and for one second of the burst's requests. */

@@ -1,0 +1,35 @@
+package com.rivanne.load.traffic;
+
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+
+/** Draws from a large table in blocks, so that the cache misses overlap. Not thread-safe. */
+final class BufferedSampler {
+  private static final int BLOCK_SIZE = 128;
+
+  private final AliasTable table;
+  private final IntUnaryOperator valueByIndex;
+  private final SplittableRandom random;
+  private final int[] values = new int[BLOCK_SIZE];
+  private int remainingCount;
+
+  BufferedSampler(AliasTable table, IntUnaryOperator valueByIndex, SplittableRandom random) {
+    this.table = table;
+    this.valueByIndex = valueByIndex;
+    this.random = random;
+  }
+
+  int drawValue() {
+    if (remainingCount == 0) {
+      drawBlock();
+    }
+    return values[--remainingCount];
+  }
+
+  private void drawBlock() {
+    for (int position = 0; position < BLOCK_SIZE; position++) {
+      values[position] = valueByIndex.applyAsInt(table.drawIndex(random));
+    }
+    remainingCount = BLOCK_SIZE;
+  }
+}
