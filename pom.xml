@@ -31,6 +31,7 @@
     <module>fuzz-tests</module>
     <module>system-tests</module>
     <module>benchmarks</module>
+    <module>peer-benchmarks</module>
   </modules>
 
   <properties>
