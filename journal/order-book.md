@@ -69,9 +69,11 @@ machine load, the first version took 1109 ns. The budget of 400 ns is missed.
 - Transparent huge pages showed no gain: 1474, 1552 and 1261 ns with the JVM option, and 1443, 1300
   and 1235 ns without.
 
+## Later changes
+
+[shard-state-machine.md](shard-state-machine.md) continues from here. It removes the index by order
+ID after all, and changes the sizes of nodes, pages and segments.
+
 ## Not tried
 
-- Decode a whole entry first and read every table slot that its requests need in one loop. The
-  history's recent table and highest IDs were 7% of the first version's profile each.
-- Branch-free varints. Reading and writing them was 15% of that profile.
 - Tree nodes in one pooled array, and a level handle in each order, to shorten the chain of misses.

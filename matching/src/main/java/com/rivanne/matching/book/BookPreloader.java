@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>One request is a chain of dependent cache misses, and Java has no prefetch instruction. So
  * each stage here is a short loop that follows one link of every chain, and whose misses overlap.
  * No stage may branch unpredictably on a value that it is the first to load.
+ *
+ * <p>This can pay only while the caches are cold; see journal/shard-state-machine.md.
  */
 public final class BookPreloader {
   private final OrderStore orders;
