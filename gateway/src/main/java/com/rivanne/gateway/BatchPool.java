@@ -8,6 +8,7 @@ final class BatchPool {
 
   // A stack, so that the next batch is one that is still in the cache.
   private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
+  private final WaitingSessions waitingSessions = new WaitingSessions();
   private int requestCount;
 
   /** Returns the number of requests in batches that are not released. */
@@ -20,7 +21,8 @@ final class BatchPool {
   }
 
   PendingBatch acquireBatch(int shard, long tick) {
-    PendingBatch batch = freeBatches.isEmpty() ? new PendingBatch() : freeBatches.removeLast();
+    PendingBatch batch =
+        freeBatches.isEmpty() ? new PendingBatch(waitingSessions) : freeBatches.removeLast();
     batch.reset(shard, tick);
     return batch;
   }

@@ -6,8 +6,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded requests of one batch and the sessions that await their results. Each request is
@@ -17,13 +15,18 @@ final class PendingBatch {
   private static final int INITIAL_CAPACITY = 8;
 
   private final ByteWriter records = new ByteWriter();
-  private @Nullable Session[] sessions = new Session[INITIAL_CAPACITY];
-  private long[] sequences = new long[INITIAL_CAPACITY];
+  private final WaitingSessions sessions;
+  // For each request, the index of its session and its sequence.
+  private long[] senders = new long[2 * INITIAL_CAPACITY];
   private int shard;
   private long creationTick;
   private int requestCount;
   private int answeredCount;
   private boolean possiblyApplied;
+
+  PendingBatch(WaitingSessions sessions) {
+    this.sessions = sessions;
+  }
 
   void reset(int newShard, long tick) {
     records.clear();
@@ -62,13 +65,13 @@ final class PendingBatch {
   }
 
   void appendRequest(Session session, RequestRecord request) {
-    if (requestCount == sessions.length) {
-      sessions = Arrays.copyOf(sessions, 2 * requestCount);
-      sequences = Arrays.copyOf(sequences, 2 * requestCount);
+    int offset = 2 * requestCount++;
+    if (offset == senders.length) {
+      senders = Arrays.copyOf(senders, 2 * offset);
     }
     request.writeTo(records);
-    sessions[requestCount] = session;
-    sequences[requestCount++] = request.getSequence();
+    senders[offset] = sessions.addRequest(session);
+    senders[offset + 1] = request.getSequence();
     session.addRequestCount(shard, 1);
   }
 
@@ -79,11 +82,10 @@ final class PendingBatch {
 
   /** Answers the next request. A refusal claims "did nothing", so doubt turns it into unknown. */
   void answerNextRequest(Reason reason, long orderId) {
-    Session session = Objects.requireNonNull(sessions[answeredCount]);
-    sessions[answeredCount] = null;
+    int offset = 2 * answeredCount++;
+    Session session = sessions.removeRequest((int) senders[offset]);
     boolean unknown = possiblyApplied && !reason.getStatus().isFinal();
-    session.sendResult(
-        shard, sequences[answeredCount++], unknown ? Reason.TIMEOUT : reason, orderId);
+    session.sendResult(shard, senders[offset + 1], unknown ? Reason.TIMEOUT : reason, orderId);
     session.addRequestCount(shard, -1);
   }
 

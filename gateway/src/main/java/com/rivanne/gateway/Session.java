@@ -33,6 +33,7 @@ final class Session {
   private long streamId;
   private int[] requestCounts = NO_COUNTS;
 
+  private int waitingIndex = WaitingSessions.NO_INDEX;
   private int silentSweepCount;
   private long highestReportEpoch;
   private Runnable drainListener = () -> {};
@@ -78,6 +79,14 @@ final class Session {
 
   long getStreamId() {
     return streamId;
+  }
+
+  int getWaitingIndex() {
+    return waitingIndex;
+  }
+
+  void setWaitingIndex(int index) {
+    waitingIndex = index;
   }
 
   int getRequestCount(int shard) {

@@ -81,7 +81,10 @@ public final class MessageDecoder {
     blockLength = header.blockLength();
     version = header.version();
     frame.skipBytes(blockLength);
-    variablePart = frame;
+    // A connection reuses its reader, and skipping the store skips the write barrier.
+    if (variablePart != frame) {
+      variablePart = frame;
+    }
     return TYPES[templateId - 1];
   }
 

@@ -36,7 +36,8 @@ public final class MessageEncoder {
   private static final int MAX_GROUP_ELEMENT_BYTES = 24;
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
-  private final UnsafeBuffer buffer = new UnsafeBuffer();
+  // Messages are built here and copied. Wrapping each writer's array would cost a write barrier.
+  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_FIXED_BYTES]);
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
   private final RequestEncoder requestEncoder = new RequestEncoder();
@@ -47,15 +48,15 @@ public final class MessageEncoder {
   private final EpochSettledEncoder epochSettledEncoder = new EpochSettledEncoder();
 
   public void writeLogon(ByteWriter writer, Logon logon) {
-    int offset = beginMessage(writer, MAX_UTF8_BYTES_PER_CHAR * logon.token().length());
+    ensureCapacity(MAX_UTF8_BYTES_PER_CHAR * logon.token().length());
     LogonEncoder encoder =
         new LogonEncoder()
-            .wrapAndApplyHeader(buffer, offset, header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .streamId(logon.streamId())
             .highestFillEpoch(logon.highestFillEpoch())
             .referenceDigest(logon.referenceDigest())
             .token(logon.token());
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
   /** Answers a logon, omitting the instruments if the client's {@code cachedDigest} is current. */
@@ -68,9 +69,10 @@ public final class MessageEncoder {
     for (Instrument instrument : instruments) {
       variableBytes += MAX_UTF8_BYTES_PER_CHAR * instrument.symbol().length();
     }
+    ensureCapacity(variableBytes);
     LogonAcceptedEncoder encoder =
         new LogonAcceptedEncoder()
-            .wrapAndApplyHeader(buffer, beginMessage(writer, variableBytes), header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .referenceDigest(referenceData.getDigest())
             .tradingDay(accepted.tradingDay())
             .shardCount(referenceData.getShardCount());
@@ -86,22 +88,22 @@ public final class MessageEncoder {
           .shard(instrument.shard())
           .symbol(instrument.symbol());
     }
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
   public void writeHeartbeat(ByteWriter writer) {
-    heartbeatEncoder.wrapAndApplyHeader(buffer, beginMessage(writer, 0), header);
-    endMessage(writer, heartbeatEncoder.limit());
+    heartbeatEncoder.wrapAndApplyHeader(buffer, 0, header);
+    appendMessage(writer, heartbeatEncoder.limit());
   }
 
   public void writeSessionError(ByteWriter writer, SessionError error) {
-    int offset = beginMessage(writer, MAX_UTF8_BYTES_PER_CHAR * error.message().length());
+    ensureCapacity(MAX_UTF8_BYTES_PER_CHAR * error.message().length());
     SessionErrorEncoder encoder =
         new SessionErrorEncoder()
-            .wrapAndApplyHeader(buffer, offset, header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .code((short) error.code().ordinal())
             .message(error.message());
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
   public void writeRequest(
@@ -110,7 +112,7 @@ public final class MessageEncoder {
     ClientOrderId originalId = request.getOriginalClientOrderId();
     int flags = requiresPredecessor ? WireBits.REQUEST_REQUIRES_PREDECESSOR : 0;
     requestEncoder
-        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .wrapAndApplyHeader(buffer, 0, header)
         .sequence(sequence)
         .clientOrderNumber(id.getNumber())
         .originalOrderNumber(originalId.getNumber())
@@ -122,27 +124,28 @@ public final class MessageEncoder {
         .attributes((short) (request.getAttributes() | flags))
         .putClientOrderText(id.getTextBytes(), 0, id.getTextLength())
         .putOriginalOrderText(originalId.getTextBytes(), 0, originalId.getTextLength());
-    endMessage(writer, requestEncoder.limit());
+    appendMessage(writer, requestEncoder.limit());
   }
 
   public void writeResult(
       ByteWriter writer, int shard, long sequence, Reason reason, long orderId) {
     resultEncoder
-        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .wrapAndApplyHeader(buffer, 0, header)
         .sequence(sequence)
         .orderId(orderId)
         .shard(shard)
         .reason((short) reason.getCode());
-    endMessage(writer, resultEncoder.limit());
+    appendMessage(writer, resultEncoder.limit());
   }
 
   public void writeSubscribe(ByteWriter writer, Subscribe subscribe) {
     FirmSet firms = subscribe.firms();
     long[] reportSequences = subscribe.reportSequences();
     int variableBytes = MAX_GROUP_ELEMENT_BYTES * (firms.getRangeCount() + reportSequences.length);
+    ensureCapacity(variableBytes);
     SubscribeEncoder encoder =
         new SubscribeEncoder()
-            .wrapAndApplyHeader(buffer, beginMessage(writer, variableBytes), header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .settledEpoch(subscribe.settledEpoch())
             .topics((short) subscribe.topicMask());
     var firmGroup = encoder.firmsCount(firms.getRangeCount());
@@ -153,7 +156,7 @@ public final class MessageEncoder {
     for (long reportSequence : reportSequences) {
       shardGroup.next().reportSequence(reportSequence);
     }
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
   public void writeReport(ByteWriter writer, ExecutionReport report) {
@@ -163,7 +166,7 @@ public final class MessageEncoder {
             | (report.getSide().getCode() << WireBits.REPORT_SIDE_SHIFT)
             | (report.isAggressor() ? WireBits.REPORT_AGGRESSOR : 0);
     reportEncoder
-        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .wrapAndApplyHeader(buffer, 0, header)
         .reportSequence(report.getSequence())
         .epoch(report.getEpoch())
         .orderId(report.getOrderId())
@@ -176,7 +179,7 @@ public final class MessageEncoder {
         .instrumentId(report.getInstrumentId())
         .attributes((short) attributes)
         .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
-    endMessage(writer, reportEncoder.limit());
+    appendMessage(writer, reportEncoder.limit());
   }
 
   /**
@@ -186,11 +189,11 @@ public final class MessageEncoder {
    */
   public void writeProgress(ByteWriter writer, int shard, long reportSequence, long openEpoch) {
     progressEncoder
-        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .wrapAndApplyHeader(buffer, 0, header)
         .reportSequence(reportSequence)
         .openEpoch(openEpoch)
         .shard(shard);
-    endMessage(writer, progressEncoder.limit());
+    appendMessage(writer, progressEncoder.limit());
   }
 
   /**
@@ -202,40 +205,40 @@ public final class MessageEncoder {
   public void writeNet(
       ByteWriter writer, long epoch, int firm, int asset, long changeHigh, long changeLow) {
     netEncoder
-        .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+        .wrapAndApplyHeader(buffer, 0, header)
         .epoch(epoch)
         .changeLow(changeLow)
         .changeHigh(changeHigh)
         .firm(firm)
         .asset(asset);
-    endMessage(writer, netEncoder.limit());
+    appendMessage(writer, netEncoder.limit());
   }
 
   /** States that the selected nets of every epoch through {@code epoch} were sent. */
   public void writeEpochSettled(ByteWriter writer, long epoch) {
-    epochSettledEncoder.wrapAndApplyHeader(buffer, beginMessage(writer, 0), header).epoch(epoch);
-    endMessage(writer, epochSettledEncoder.limit());
+    epochSettledEncoder.wrapAndApplyHeader(buffer, 0, header).epoch(epoch);
+    appendMessage(writer, epochSettledEncoder.limit());
   }
 
   public void writeQuery(ByteWriter writer, Query query) {
     ClientOrderId id = query.clientOrderId();
     QueryEncoder encoder =
         new QueryEncoder()
-            .wrapAndApplyHeader(buffer, beginMessage(writer, 0), header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .queryId(query.queryId())
             .orderId(query.orderId())
             .clientOrderNumber(id.getNumber())
             .firm(query.firm())
             .instrumentId(query.instrumentId())
             .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
   public void writeQueryResult(ByteWriter writer, QueryResult result) {
-    int offset = beginMessage(writer, MAX_GROUP_ELEMENT_BYTES * result.matches().size());
+    ensureCapacity(MAX_GROUP_ELEMENT_BYTES * result.matches().size());
     QueryResultEncoder encoder =
         new QueryResultEncoder()
-            .wrapAndApplyHeader(buffer, offset, header)
+            .wrapAndApplyHeader(buffer, 0, header)
             .queryId(result.queryId())
             .reason((short) result.reason().getCode());
     var matchGroup = encoder.matchesCount(result.matches().size());
@@ -248,17 +251,18 @@ public final class MessageEncoder {
           .status((short) match.status().getCode())
           .reason((short) match.reason().getCode());
     }
-    endMessage(writer, encoder.limit());
+    appendMessage(writer, encoder.limit());
   }
 
-  /** Wraps the writer's array with enough free space, and returns the offset of the message. */
-  private int beginMessage(ByteWriter writer, int maxVariableBytes) {
-    writer.ensureWritable(MAX_FIXED_BYTES + maxVariableBytes);
-    buffer.wrap(writer.getArray());
-    return writer.getLength();
+  /** Grows the buffer, if necessary, for a message with groups or texts of this size. */
+  private void ensureCapacity(int maxVariableBytes) {
+    int byteCount = MAX_FIXED_BYTES + maxVariableBytes;
+    if (byteCount > buffer.capacity()) {
+      buffer.wrap(new byte[byteCount]);
+    }
   }
 
-  private static void endMessage(ByteWriter writer, int endOffset) {
-    writer.reserveBytes(endOffset - writer.getLength());
+  private void appendMessage(ByteWriter writer, int byteCount) {
+    writer.writeBytes(buffer.byteArray(), 0, byteCount);
   }
 }
