@@ -14,7 +14,6 @@ import java.util.List;
 public record Machine(int coreCount, long memoryBytes) {
   private static final int MAX_EVENT_LOOP_COUNT = 8;
   private static final int MIN_HEAP_MIB = 256;
-  private static final int MIN_YOUNG_GENERATION_MIB = 32;
   private static final int ELECTION_TIMEOUT_MS = 500;
   private static final int OVERSUBSCRIBED_ELECTION_TIMEOUT_MS = 1000;
 
@@ -63,9 +62,12 @@ public record Machine(int coreCount, long memoryBytes) {
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMib + "m");
-    // The initial heap is touched at start, so that a burst does not wait for page faults.
-    options.add("-Xms" + heapMib / 4 + "m");
-    options.add("-Xmn" + Math.max(MIN_YOUNG_GENERATION_MIB, heapMib / 32) + "m");
+    // The initial heap is touched at start, so that a burst does not wait for page faults. A pause
+    // takes as long with any young generation, so a large one keeps pauses out of the p99 of
+    // orders.
+    int initialHeapMib = node.role() == Role.LEDGER ? heapMib / 4 : heapMib * 2 / 3;
+    options.add("-Xms" + initialHeapMib + "m");
+    options.add("-Xmn" + initialHeapMib / 2 + "m");
     options.add("-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {

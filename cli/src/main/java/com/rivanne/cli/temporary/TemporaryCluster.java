@@ -21,6 +21,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
@@ -173,10 +174,12 @@ public final class TemporaryCluster implements AutoCloseable {
 
   private Process createProcess(NodeConfig node) throws IOException {
     String ownerOption = "--owner-pid=" + ProcessHandle.current().pid();
+    // Its nodes restart often, and touching a large heap would dominate each start.
     List<String> jvmOptions =
-        Machine.detectResources().coreCount() <= MAX_CORES_WITHOUT_OPTIMIZER
-            ? List.of("-XX:TieredStopAtLevel=1")
-            : List.of();
+        new ArrayList<>(List.of("-Xms256m", "-Xmn128m", "-XX:-AlwaysPreTouch"));
+    if (Machine.detectResources().coreCount() <= MAX_CORES_WITHOUT_OPTIMIZER) {
+      jvmOptions.add("-XX:TieredStopAtLevel=1");
+    }
     return new NodeProcesses(getView(node))
         .startNode(node, getConfig().nodes(), jvmOptions, List.of(ownerOption));
   }
