@@ -57,8 +57,7 @@ so none was verified. On the shared machine, one run at 400,000/s held and was v
 cores; the next one at that rate did not drain.
 
 In a profile under overload, about 30% of the Java samples were accesses to `RequestPool`, and about
-20% to the client's per-shard senders and windows. Not tried: records in one flat array, a longer
-send interval or fewer threads to batch more per system call.
+20% to the client's per-shard senders and windows. [edge-cpu.md](edge-cpu.md) continues from here.
 
 ## Wrong guesses
 
