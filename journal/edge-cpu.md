@@ -39,7 +39,8 @@ several references for each request, and G1 runs a fence for each.
 measured pauses. At 1M/s a young collection comes every 4 s. It takes 4 to 6 ms in steady state, and
 20 to 85 ms while a backlog grows the pools. With a 1 GB initial heap, a backlog of millions made the
 heap grow, and pauses reached 555 ms. That may be why more of those runs were overloaded. The heap
-now starts at 3% of the memory.
+now starts at 3% of the memory. In one run with 16% steal time, the longest pause was then 125 ms,
+but the cluster was overloaded all the same.
 
 ## The gateway
 
