@@ -29,7 +29,9 @@ final class Sockets {
   private Sockets() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable()
+        ? EpollIoHandler.newFactory(0, SpinningSelectStrategy::new)
+        : NioIoHandler.newFactory();
   }
 
   static Channel createChannel() {
