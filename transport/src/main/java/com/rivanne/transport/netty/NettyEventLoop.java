@@ -20,8 +20,6 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread, which sleeps in the kernel while it has no work. */
 final class NettyEventLoop implements EventLoop {
-  private static final int PACING_FACTOR = Integer.getInteger("rivanne.pacingFactor", 0);
-  private static final boolean PACE_NODES = Boolean.getBoolean("rivanne.paceNodes");
   static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
 
   private final BufferBudget clientBuffers = new BufferBudget(MAX_CLIENT_BUFFER_BYTES);
@@ -34,9 +32,6 @@ final class NettyEventLoop implements EventLoop {
   // starve them. Tasks from this thread therefore wait here until the iteration has ended.
   private final Queue<Runnable> nextIterationTasks = new ArrayDeque<>();
   private final IoEventLoop ioLoop;
-  private final Queue<NettyConnection> pacedConnections = new ArrayDeque<>();
-  private long nextFlushNs = System.nanoTime();
-  private boolean pacingTimerSet;
 
   NettyEventLoop(String threadName, Dialer dialer, Consumer<Throwable> failureHandler) {
     this.dialer = dialer;
@@ -111,30 +106,7 @@ final class NettyEventLoop implements EventLoop {
 
   void requestFlush(NettyConnection connection) {
     requireLoopThread();
-    boolean isPaced =
-        PACING_FACTOR > 0 && (PACE_NODES || connection.getPeerNodeId() == Connection.NO_NODE);
-    (isPaced ? pacedConnections : unflushedConnections).add(connection);
-  }
-
-  /** After writes that took time T, waits PACING_FACTOR times T, at most 1 ms, for the next. */
-  private void flushPacedConnections() {
-    long startNs = System.nanoTime();
-    if (pacedConnections.isEmpty() || pacingTimerSet) {
-      return;
-    }
-    if (nextFlushNs - startNs > 30_000) {
-      pacingTimerSet = true;
-      schedule(nextFlushNs - startNs, () -> pacingTimerSet = false);
-      return;
-    }
-    while (!pacedConnections.isEmpty()) {
-      pacedConnections.remove().flushFrames();
-    }
-    long endNs = System.nanoTime();
-    nextFlushNs = endNs + Math.min(PACING_FACTOR * (endNs - startNs), 1_000_000);
-    if (!deferredTasks.isEmpty()) {
-      submitTask(() -> {});
-    }
+    unflushedConnections.add(connection);
   }
 
   /** Runs application code, whose exceptions Netty would only log. */
@@ -165,7 +137,6 @@ final class NettyEventLoop implements EventLoop {
         reportFailure(failure);
       }
     }
-    flushPacedConnections();
     while (!nextIterationTasks.isEmpty() && !ioLoop.isShuttingDown()) {
       submitTask(nextIterationTasks.remove());
     }

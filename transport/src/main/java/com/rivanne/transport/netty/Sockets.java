@@ -29,9 +29,7 @@ final class Sockets {
   private Sockets() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable()
-        ? EpollIoHandler.newFactory(0, SpinningSelectStrategy::new)
-        : NioIoHandler.newFactory();
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static Channel createChannel() {
