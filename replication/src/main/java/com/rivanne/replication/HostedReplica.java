@@ -27,6 +27,7 @@ final class HostedReplica {
   private final RaftReplica raft;
   private final StateMachineLifecycle lifecycle;
   private final LeadershipPolicy leadership;
+  private final ApplyBatching applyBatching;
   private boolean flushRequested;
   private boolean snapshotRequested;
   private boolean workerStalled;
@@ -35,6 +36,7 @@ final class HostedReplica {
     this.context = context;
     this.groupId = stored.groupId();
     this.flushQueue = flushQueue;
+    applyBatching = new ApplyBatching(context.nodeId(), groupId);
     peerIds = context.getPeerIds(groupId).stream().mapToInt(Integer::intValue).toArray();
     List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
     raft =
@@ -81,6 +83,7 @@ final class HostedReplica {
 
   void onTick() {
     raft.onTick();
+    applyBatching.onTick();
     requestFlush();
   }
 
@@ -147,7 +150,12 @@ final class HostedReplica {
   }
 
   void driveStateMachine() {
-    if (lifecycle.driveMachine()) {
+    if (!applyBatching.isDue(raft.getLeaderId(), getBacklogBytes())) {
+      return;
+    }
+    boolean hasWork = lifecycle.driveMachine();
+    applyBatching.recordRun(raft.getLeaderId(), getBacklogBytes() > 0);
+    if (hasWork) {
       context.loop().schedule(0, this::requestFlush);
     }
   }

@@ -22,7 +22,7 @@ public record MatchingConfig(
     int maxLinkBacklogBytes) {
   public static final MatchingConfig DEFAULT =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20);
+          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 1, 32 << 10, 1 << 20, 16 << 20);
 
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
