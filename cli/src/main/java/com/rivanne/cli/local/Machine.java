@@ -37,7 +37,7 @@ public record Machine(int coreCount, long memoryBytes) {
   int getEventLoopCount(Role role, int roleNodeCount) {
     int roleCoreCount =
         switch (role) {
-          case MATCHING -> coreCount * 3 / 8;
+          case MATCHING -> coreCount / 2;
           case GATEWAY -> coreCount * 3 / 16;
           case LEDGER -> roleNodeCount;
         };
