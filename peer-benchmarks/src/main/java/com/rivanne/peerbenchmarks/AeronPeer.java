@@ -23,8 +23,8 @@ import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.YieldingIdleStrategy;
 
 /**
- * Aeron Cluster. A server's groups share a media driver and its ports, and differ by stream IDs.
- * Each group has its own archive, because one archive would sync the groups' logs in sequence.
+ * Aeron Cluster. A server's groups share a media driver, and differ by ports and stream IDs. Each
+ * group has its own archive, because one archive would sync the groups' logs in sequence.
  */
 final class AeronPeer implements Peer {
   private static final int SYNC_FILE_DATA = 1;
@@ -98,7 +98,7 @@ final class AeronPeer implements Peer {
   private GroupConnection connectToGroup(Aeron aeron, int group) {
     String ingressEndpoints =
         IntStream.range(0, SERVER_COUNT)
-            .mapToObj(index -> index + "=" + ports.formatEndpoint(index, 0))
+            .mapToObj(index -> index + "=" + ports.formatEndpoint(group, index, 0))
             .collect(joining(","));
     return new AeronConnection(
         new AeronCluster.Context()
@@ -138,7 +138,8 @@ final class AeronPeer implements Peer {
             .archiveDir(groupDirectory.resolve("archive").toFile())
             .archiveId(group)
             .controlChannel(
-                "aeron:udp?endpoint=" + ports.formatEndpoint(serverIndex, ARCHIVE_PORT_INDEX))
+                "aeron:udp?endpoint="
+                    + ports.formatEndpoint(group, serverIndex, ARCHIVE_PORT_INDEX))
             .controlStreamId(Stream.ARCHIVE_REQUEST.getId(group))
             .localControlStreamId(Stream.ARCHIVE_REQUEST.getId(group))
             .replicationChannel(EPHEMERAL_CHANNEL)
@@ -160,7 +161,9 @@ final class AeronPeer implements Peer {
             .clusterId(group)
             .clusterMemberId(serverIndex)
             .clusterMembers(
-                IntStream.range(0, SERVER_COUNT).mapToObj(this::formatMember).collect(joining("|")))
+                IntStream.range(0, SERVER_COUNT)
+                    .mapToObj(index -> formatMember(group, index))
+                    .collect(joining("|")))
             .appointedLeaderId(group % SERVER_COUNT)
             .archiveContext(archiveClient.clone())
             .ingressChannel(dataChannel)
@@ -188,9 +191,9 @@ final class AeronPeer implements Peer {
             .clusteredService(new AeronCountingService()));
   }
 
-  private String formatMember(int serverIndex) {
-    return IntStream.range(0, PortRange.PORTS_PER_SERVER)
-        .mapToObj(portIndex -> ports.formatEndpoint(serverIndex, portIndex))
+  private String formatMember(int group, int serverIndex) {
+    return IntStream.range(0, PortRange.PORTS_PER_REPLICA)
+        .mapToObj(portIndex -> ports.formatEndpoint(group, serverIndex, portIndex))
         .collect(joining(",", serverIndex + ",", ""));
   }
 

@@ -55,7 +55,7 @@ final class JraftPeer implements Peer {
     }
     server.registerProcessor(new JraftBatchProcessor(nodes));
     if (!server.init(null)) {
-      throw new IOException("cannot listen on " + ports.formatEndpoint(serverIndex, 0));
+      throw new IOException("cannot listen on " + ports.formatEndpoint(0, serverIndex, 0));
     }
   }
 
@@ -122,7 +122,7 @@ final class JraftPeer implements Peer {
   /** A replica with priority 0 never stands for election. */
   private PeerId createPeerId(int group, int serverIndex) {
     int priority = serverIndex == group % SERVER_COUNT ? 100 : 0;
-    return PeerId.parsePeer(ports.formatEndpoint(serverIndex, 0) + "::" + priority);
+    return PeerId.parsePeer(ports.formatEndpoint(0, serverIndex, 0) + "::" + priority);
   }
 
   private static String formatGroupId(int group) {

@@ -51,7 +51,7 @@ public final class PeerBenchmark implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     validateOptions();
     try (ServerProcesses servers = new ServerProcesses(parentDirectory)) {
-      PortRange ports = PortRange.findFreeRange();
+      PortRange ports = PortRange.findFreeRange(cluster.groupCount);
       servers.startServers(ports, spec.commandLine().getParseResult().originalArgs());
       servers.waitUntilStarted();
       Peer peer = cluster.createPeer(servers.getDirectory(), ports);

@@ -7,15 +7,15 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Consecutive loopback ports for all servers. */
+/** Consecutive loopback ports for all replicas. */
 record PortRange(int firstPort) {
   static final String HOST = "127.0.0.1";
-  static final int PORTS_PER_SERVER = 5;
+  static final int PORTS_PER_REPLICA = 5;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** Searches below the ephemeral range, so that no outgoing socket takes a port meanwhile. */
-  static PortRange findFreeRange() throws IOException {
-    int portCount = Peer.SERVER_COUNT * PORTS_PER_SERVER;
+  static PortRange findFreeRange(int groupCount) throws IOException {
+    int portCount = groupCount * Peer.SERVER_COUNT * PORTS_PER_REPLICA;
     return new PortRange(
         ThreadLocalRandom.current()
             .ints(MAX_ATTEMPT_COUNT, 10_000, 30_000)
@@ -24,8 +24,9 @@ record PortRange(int firstPort) {
             .orElseThrow(() -> new IOException("no " + portCount + " consecutive ports are free")));
   }
 
-  String formatEndpoint(int serverIndex, int portIndex) {
-    return HOST + ":" + (firstPort + serverIndex * PORTS_PER_SERVER + portIndex);
+  String formatEndpoint(int group, int serverIndex, int portIndex) {
+    int replicaIndex = group * Peer.SERVER_COUNT + serverIndex;
+    return HOST + ":" + (firstPort + replicaIndex * PORTS_PER_REPLICA + portIndex);
   }
 
   private static boolean isFree(int port) {
