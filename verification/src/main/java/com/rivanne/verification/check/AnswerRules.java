@@ -24,12 +24,14 @@ import java.util.stream.Stream;
  * rejection apply, each is permitted.
  *
  * <p>A rejection uses up IDs but has no report, so its position among the accepted requests is not
- * known. It counts as possible from its send, and as certain from its result.
+ * known. It counts as possible from its send, and as certain from the first result or query that
+ * shows the ID as used.
  */
 final class AnswerRules {
   private final Instrument instrument;
   private final ModelBook book;
   private final Map<RequestKey, List<KeyUse>> usesByKey = new HashMap<>();
+  private final Map<RequestKey, Long> firstObservationsNs = new HashMap<>();
 
   /** The rejection of {@code source} used a key, for which a query then gives {@code reason}. */
   private record KeyUse(RequestHistory source, Reason reason) {}
@@ -40,13 +42,29 @@ final class AnswerRules {
     for (RequestHistory history : requests) {
       Request request = history.getRequest();
       Reason reason = history.getDecision().reason();
+      long decidedNs = history.getDecision().timeNs();
+      if (!history.isAccepted()) {
+        firstObservationsNs.merge(RequestKey.of(request), decidedNs, Math::min);
+      }
       if (history.isKeyOwner() && !history.isAccepted()) {
         addUse(RequestKey.of(request), new KeyUse(history, reason));
       }
       if (request.action() == Action.CANCEL && reason == Reason.UNKNOWN_ORDER) {
         addUse(
             RequestKey.ofOriginal(request), new KeyUse(history, Reason.CANCELLED_BEFORE_ARRIVAL));
+        firstObservationsNs.merge(RequestKey.ofOriginal(request), decidedNs, Math::min);
       }
+    }
+  }
+
+  /** Notes a rejection that {@code queried} found. Call it for all queries before any check. */
+  void addObservation(Event.Queried queried) {
+    OrderQuery query = queried.query();
+    if (query.clientOrderId() != null
+        && selectMatches(queried).stream()
+            .anyMatch(match -> match.status() == OrderStatus.REJECTED)) {
+      RequestKey key = new RequestKey(query.firm(), instrument.symbol(), query.clientOrderId());
+      firstObservationsNs.merge(key, queried.timeNs(), Math::min);
     }
   }
 
@@ -62,8 +80,7 @@ final class AnswerRules {
           || streamPossibleUses(key, endNs).anyMatch(use -> use != Reason.CANCELLED_BEFORE_ARRIVAL);
     }
     // Whichever came first, a key's owner excludes any other use of the key.
-    if (book.findOrder(key) != null
-        || streamUses(key).anyMatch(use -> !use.source().equals(history))) {
+    if (book.findOrder(key) != null || isUsedByOther(key, history)) {
       return false;
     }
     Set<Reason> reasons = findRejections(history);
@@ -73,10 +90,7 @@ final class AnswerRules {
   boolean permitsMatches(Event.Queried queried) {
     OrderQuery query = queried.query();
     String symbol = instrument.symbol();
-    List<OrderState> matches =
-        Objects.requireNonNull(queried.matches()).stream()
-            .filter(match -> match.instrument().equals(symbol))
-            .toList();
+    List<OrderState> matches = selectMatches(queried);
     if (query.instrument() != null && !query.instrument().equals(symbol)) {
       return matches.isEmpty();
     }
@@ -97,6 +111,12 @@ final class AnswerRules {
         : streamPossibleUses(key, queried.timeNs())
             .map(reason -> List.of(new OrderState(symbol, 0, OrderStatus.REJECTED, reason, 0)))
             .anyMatch(matches::equals);
+  }
+
+  private List<OrderState> selectMatches(Event.Queried queried) {
+    return Objects.requireNonNull(queried.matches()).stream()
+        .filter(match -> match.instrument().equals(instrument.symbol()))
+        .toList();
   }
 
   private Set<Reason> findRejections(RequestHistory history) {
@@ -133,10 +153,11 @@ final class AnswerRules {
     RequestKey key = RequestKey.ofOriginal(request);
     ModelOrder target = book.findOrder(key);
     if (target == null) {
-      reasons.add(
-          isCertainlyUsed(key, history.getStartNs())
-              ? Reason.ORDER_NOT_LIVE
-              : Reason.UNKNOWN_ORDER);
+      // A cancel that finds a key unused uses it up, which excludes any other use at any time.
+      boolean excluded = request.action() == Action.CANCEL && isUsedByOther(key, history);
+      if (!excluded && !isCertainlyUsed(key, history.getStartNs())) {
+        reasons.add(Reason.UNKNOWN_ORDER);
+      }
       if (streamPossibleUses(key, history.getDecision().timeNs()).findAny().isPresent()) {
         reasons.add(Reason.ORDER_NOT_LIVE);
       }
@@ -152,7 +173,11 @@ final class AnswerRules {
   }
 
   private boolean isCertainlyUsed(RequestKey key, long timeNs) {
-    return streamUses(key).anyMatch(use -> use.source().getDecision().timeNs() < timeNs);
+    return firstObservationsNs.getOrDefault(key, Long.MAX_VALUE) < timeNs;
+  }
+
+  private boolean isUsedByOther(RequestKey key, RequestHistory history) {
+    return streamUses(key).anyMatch(use -> !use.source().equals(history));
   }
 
   private Stream<Reason> streamPossibleUses(RequestKey key, long timeNs) {

@@ -58,6 +58,7 @@ final class InstrumentCheck {
   }
 
   void checkInstrument(List<Event.Queried> queries) {
+    queries.forEach(rules::addObservation);
     Linearizer linearizer = new Linearizer(createOperations(queries), findings);
     while (reportIndex < reports.size()) {
       RequestHistory cause = findCause(receipts.get(reportIndex));

@@ -1,5 +1,6 @@
 package com.rivanne.verification.check;
 
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.verification.event.Event;
 import java.time.Duration;
@@ -33,10 +34,11 @@ record ProgressCheck(RecordIndex index, Findings findings) {
     checkSettling(healings);
   }
 
+  /** Only new orders count, because cancels pass even while a shard is busy. */
   private void checkTrading(Instrument instrument, List<Event.Healed> healings) {
     RunningMaximum decidedStartNs = new RunningMaximum();
     index.getRequests(instrument.symbol()).stream()
-        .filter(RequestHistory::isKeyOwner)
+        .filter(history -> history.isKeyOwner() && history.getRequest().action() == Action.NEW)
         .sorted(Comparator.comparingLong(history -> history.getDecision().timeNs()))
         .forEachOrdered(
             history ->

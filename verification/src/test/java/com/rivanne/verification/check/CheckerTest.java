@@ -273,6 +273,53 @@ class CheckerTest {
   }
 
   @Test
+  void shouldDetectQueryThatMissesRejectionFoundByEarlierQuery() {
+    long sentNs = record.sendRequest(createOrder(1, Side.SELL, 0));
+    record.queryOrders(
+        SELL_QUERY, new OrderState(SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0));
+    record.queryOrders(SELL_QUERY);
+    record.answerRequest(sentNs, Reason.INVALID_PRICE, 0);
+    assertViolated(Promise.LINEARIZABILITY);
+  }
+
+  @Test
+  void shouldDetectQueryThatMissesIdReportedAsDuplicate() {
+    long sentNs = record.sendRequest(createOrder(1, Side.SELL, 0));
+    record.submitRequest(SELL, Reason.DUPLICATE_CLIENT_ORDER_ID);
+    record.queryOrders(SELL_QUERY);
+    record.answerRequest(sentNs, Reason.INVALID_PRICE, 0);
+    assertViolated(Promise.LINEARIZABILITY);
+  }
+
+  @Test
+  void shouldDetectConcurrentCancelsThatBothUseUpOneId() {
+    long sentNs = record.sendRequest(SELL.toCancel("first"));
+    record.submitRequest(SELL.toCancel("second"), Reason.UNKNOWN_ORDER);
+    record.answerRequest(sentNs, Reason.UNKNOWN_ORDER, 0);
+    assertViolated(Promise.LINEARIZABILITY);
+  }
+
+  @Test
+  void shouldDetectCancellationWithoutCancel() {
+    record.acceptOrder(SELL);
+    record.addReport(ReportKind.CANCELLED, SELL, QUANTITY, 0);
+    assertViolated(Promise.REFUSALS);
+  }
+
+  @Test
+  void shouldDetectAcceptedPostOnlyReplaceThatCrosses() {
+    Request bid = createOrder(3, Side.BUY, 9);
+    record.acceptOrder(SELL);
+    record.acceptOrder(bid);
+    Request replace = bid.toReplace("replace", SELL.price(), QUANTITY).withPostOnly(true);
+    record.submitRequest(replace, Reason.NONE);
+    record.addReport(ReportKind.REPLACED, replace, QUANTITY, QUANTITY);
+    record.reportFill(SELL, replace, QUANTITY, 1);
+    record.netFill(SELL, replace, QUANTITY);
+    assertViolated(Promise.MATCHING);
+  }
+
+  @Test
   void shouldDetectQueryThatMissesFill() {
     record.acceptOrder(SELL);
     record.tradeOrders(SELL, BUY, 1);
@@ -342,6 +389,15 @@ class CheckerTest {
     record.settleEpoch();
     record.advanceTime(Duration.ofSeconds(31));
     record.acceptOrder(SELL);
+    assertViolated(Promise.PROGRESS);
+  }
+
+  @Test
+  void shouldDetectShardThatDecidesOnlyCancelsAfterHealing() {
+    record.addEvent(Event.Healed::new);
+    record.settleEpoch();
+    record.submitRequest(SELL, Reason.SETTLEMENT_LAG);
+    record.submitRequest(SELL.toCancel("cancel"), Reason.UNKNOWN_ORDER);
     assertViolated(Promise.PROGRESS);
   }
 
