@@ -15,6 +15,7 @@ final class SegmentFiles {
   private static final Pattern NAME_PATTERN = Pattern.compile("([0-7][0-9a-f]{7})\\.wal");
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final String DAMAGED_SUFFIX = ".damaged";
+ private static final String FAILED_SYNC_MARKER = "sync-failed";
   // Small enough that a batch does not wait long behind one write of zeros.
   private static final int PREWRITE_CHUNK_BYTES = 512 << 10;
 
@@ -59,6 +60,22 @@ final class SegmentFiles {
       directory.renameFile(getFileName(segment), getFileName(segment) + DAMAGED_SUFFIX);
     }
     directory.sync();
+  }
+
+  /**
+   * Notes that the page cache may hold a batch that no later sync stores. The marker needs no sync,
+   * because a power loss also ends that condition.
+   */
+  void createFailedSyncMarker() {
+    directory.createFile(FAILED_SYNC_MARKER).close();
+  }
+
+  boolean hasFailedSyncMarker() {
+    return directory.hasFile(FAILED_SYNC_MARKER);
+  }
+
+  void deleteFailedSyncMarker() {
+    directory.deleteFile(FAILED_SYNC_MARKER);
   }
 
   int getBlockBytes() {

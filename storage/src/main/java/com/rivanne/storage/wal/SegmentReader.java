@@ -1,5 +1,6 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.storage.StorageException;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageFile;
@@ -38,7 +39,7 @@ final class SegmentReader implements AutoCloseable {
     boolean endsSegment = header.nextSegment().number() != segment.number();
     long nextPosition = endsSegment ? 0 : files.alignToBlock(bodyPosition + body.length);
     return new Batch(
-        header, body, new LogTail(header.nextSegment(), nextPosition, header.sequence() + 1));
+        position, header, body, new LogTail(header.nextSegment(), nextPosition, header.sequence() + 1));
   }
 
   /** Returns the successor of {@code batch}, or null if this segment holds no valid one. */
@@ -65,7 +66,22 @@ final class SegmentReader implements AutoCloseable {
   }
 
   void syncFile() {
-    file.sync();
+    try {
+      file.sync();
+    } catch (StorageException e) {
+      files.createFailedSyncMarker();
+      throw e;
+    }
+  }
+
+  /** Makes {@code batch} durable even if the kernel considers its pages clean. */
+  void rewriteBatch(Batch batch) {
+    int length = Math.toIntExact(files.alignToBlock((long) BatchHeader.BYTES + batch.body().length));
+    byte[] blocks = new byte[length];
+    file.read(batch.position(), blocks, 0, BatchHeader.BYTES + batch.body().length);
+    try (StorageFile target = files.openForWriting(segment)) {
+      target.write(batch.position(), blocks, 0, length);
+    }
   }
 
   @Override
@@ -74,5 +90,5 @@ final class SegmentReader implements AutoCloseable {
   }
 
   /** A batch with valid checksums, and the location of its successor. */
-  record Batch(BatchHeader header, byte[] body, LogTail next) {}
+  record Batch(long position, BatchHeader header, byte[] body, LogTail next) {}
 }

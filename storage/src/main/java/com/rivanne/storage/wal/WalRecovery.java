@@ -39,7 +39,10 @@ final class WalRecovery {
     } else {
       recovery.replayLog();
     }
-    return recovery;
+    if (files.hasFailedSyncMarker()) {
+files.deleteFailedSyncMarker();
+}
+return recovery;
   }
 
   LiveSegments getLiveSegments() {
@@ -76,6 +79,11 @@ final class WalRecovery {
     Segment newestSegment = segmentsByFirstSequence.lastEntry().getValue();
     Batch lastBatch = visitBatches(newestSegment, _ -> {});
     verifyEndOfLog(lastBatch.next());
+    if (files.hasFailedSyncMarker()) {
+      try (SegmentReader reader = new SegmentReader(files, newestSegment)) {
+        reader.rewriteBatch(lastBatch);
+      }
+    }
     long sequence = lastBatch.header().firstLiveSequence();
     Segment referringSegment = newestSegment;
     while (sequence <= lastBatch.header().sequence()) {

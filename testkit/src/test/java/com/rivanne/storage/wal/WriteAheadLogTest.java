@@ -154,6 +154,31 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldLeaveNoHoleAfterASyncFailedDuringRecovery() {
+disk.wipeFiles();
+restartWithConfig(new WalConfig(4096, 8192));
+    commitEntries(1, 1, 1);
+    MemoryDisk.Image durable = disk.captureImage();
+    commitEntries(1, 2, 2);
+    String path = disk.listPaths().getFirst();
+    byte[] cached = disk.captureImage().contentsByPath().get(path);
+    // The process is killed between the write of entry 2 and its sync.
+    disk.restoreImage(durable);
+    disk.getRoot().openFile(path).write(0, cached, 0, cached.length);
+    disk.restartProcess();
+
+    disk.failNextSync();
+    assertThatThrownBy(() -> openLog(CONFIG)).hasMessageContaining(path);
+    disk.restartProcess();
+    openLog(CONFIG);
+    commitEntries(1, 3, 3);
+    restartLog();
+
+    assertThat(wal.damage()).isNull();
+    assertThat(wal.getGroup(1).getEntries()).extracting(WalEntry::index).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void shouldReportEveryBitFlipThatLosesMoreThanTheLastBatch() {
     commitEntries(1, 1, 12);
     MemoryDisk.Image image = disk.captureImage();
@@ -232,6 +257,10 @@ class WriteAheadLogTest {
   private void restartWithConfig(WalConfig config) {
     tasks.clear();
     disk.losePower();
+openLog(config);
+}
+
+private void openLog(WalConfig config) {
     wal = WriteAheadLog.open(disk.getRoot(), config, tasks::add, tasks::add);
     appender = wal.log().createAppender(Runnable::run);
     runTasks();
