@@ -68,9 +68,8 @@ final class Markets {
     ShardLimits limits = config.limits();
     int orderCount = orders.getOrderCount();
     // The shard's count bounds the firm's, which is more expensive to read.
-    return orderCount < limits.maxOrders()
-        && (orderCount < limits.maxOrdersPerFirm()
-            || orders.getOrderCount(firm) < limits.maxOrdersPerFirm());
+    return limits.admitsAnyFirm(orderCount)
+        || limits.admitsOrder(orderCount, orders.getOrderCount(firm), config.firmCount());
   }
 
   /** Returns the live order that a cancel or a replace names, or {@link OrderStore#NONE}. */

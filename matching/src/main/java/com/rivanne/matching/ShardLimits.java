@@ -14,7 +14,10 @@ import com.rivanne.protocol.Limits;
 public record ShardLimits(int maxOrders, int maxOrdersPerFirm, int maxStreams) {
   public static final ShardLimits DEFAULT = new ShardLimits(4_000_000, 1_000_000, 131_072);
 
-  // The quantities of this many orders cannot overflow a long.
+  // This fraction of maxOrders is divided equally among the firms.
+private static final int RESERVE_DIVISOR = 8;
+
+// The quantities of this many orders cannot overflow a long.
   private static final long MAX_SUMMABLE_ORDERS = Long.MAX_VALUE / Limits.MAX_QUANTITY;
 
   public ShardLimits {
@@ -30,6 +33,24 @@ public record ShardLimits(int maxOrders, int maxOrdersPerFirm, int maxStreams) {
               + maxStreams
               + " must be positive");
     }
+  }
+
+  /** Returns true only if {@link #admitsOrder} holds even for a firm that owns every order. */
+  boolean admitsAnyFirm(int orderCount) {
+    return orderCount < maxOrdersPerFirm && orderCount < maxOrders / 4;
+  }
+
+  /**
+   * Returns whether a firm with {@code firmOrderCount} of the shard's {@code orderCount} resting
+   * orders may add one. Beyond its reserved share, a firm may hold as many orders as the shared
+   * capacity has left, so the largest firms are refused first.
+   */
+  boolean admitsOrder(int orderCount, int firmOrderCount, int firmCount) {
+    int reservedPerFirm = maxOrders / RESERVE_DIVISOR / firmCount;
+    int freeSharedCount = maxOrders - reservedPerFirm * firmCount - orderCount;
+    return orderCount < maxOrders
+        && firmOrderCount < maxOrdersPerFirm
+        && (firmOrderCount < reservedPerFirm || firmOrderCount <= freeSharedCount);
   }
 
   static ShardLimits readFrom(ByteReader reader) {
