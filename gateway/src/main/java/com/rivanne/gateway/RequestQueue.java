@@ -22,7 +22,9 @@ import java.util.Map;
  */
 final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
-  private static final long NO_TICK = -1;
+  // Longer than the interval between pings, each of which renews the notice.
+private static final int DISK_FULL_TICKS = 10;
+private static final long NO_TICK = -1;
 
   // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
   private static final int MAX_IN_FLIGHT_BATCHES = 512;
@@ -46,6 +48,7 @@ final class RequestQueue {
   private int inFlightRequestCount;
   private int requestCount;
   private long tick;
+private long diskFullExpiryTick;
 
   RequestQueue(LoopContext context, int shard, ShardLeader leader, BatchPool pool) {
     limits = context.limits();
@@ -62,7 +65,10 @@ final class RequestQueue {
     if (leader.isUnavailable()) {
       return Reason.NO_LEADER;
     }
-    if (!hasQueueSpace(session)) {
+    if (tick < diskFullExpiryTick) {
+return Reason.DISK_FULL;
+}
+if (!hasQueueSpace(session)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());
@@ -105,6 +111,12 @@ final class RequestQueue {
       while (lastBatchNumber >= reply.getBatchNumber() && !inFlightBatches.isEmpty()) {
         requeueLastBatch();
       }
+    }
+  }
+
+  void onDiskFull(MatchingLink source) {
+    if (leader.isLatestLink(source)) {
+      diskFullExpiryTick = tick + DISK_FULL_TICKS;
     }
   }
 

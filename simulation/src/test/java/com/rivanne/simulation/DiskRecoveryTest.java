@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import com.rivanne.transport.WorkerKind;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
@@ -60,6 +62,27 @@ class DiskRecoveryTest {
 
     disks.forEach(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
 
+    assertNothingIsLost(scenario);
+  }
+
+  @Test
+  void shouldRefuseOrdersWhileAMajorityCannotWriteForLackOfSpace() {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> followers = scenario.getMembers(0).subList(1, 3);
+
+    // On a real file system without free blocks, writes wait.
+    for (SimulatedNode node : followers) {
+      node.getHost().stallWorkers(WorkerKind.DEDICATED);
+      long freeBytes = NodeSettings.SMALL.replication().minFreeDiskBytes() / 2;
+      node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + freeBytes);
+    }
+    scenario.runFor(Duration.ofSeconds(8));
+
+    assertThat(scenario.run.coverage().getCounts()).containsKey("result BUSY DISK_FULL");
+    for (SimulatedNode node : followers) {
+      node.getDisk().setCapacityBytes(Long.MAX_VALUE);
+      node.getHost().resumeWorkers();
+    }
     assertNothingIsLost(scenario);
   }
 

@@ -27,7 +27,9 @@ public enum ShardMessageType {
   /** To the leader: {@link QueryRequest}. */
   QUERY_REQUEST,
   /** To the gateway: {@link QueryResponse}. */
-  QUERY_RESPONSE;
+  QUERY_RESPONSE,
+/** To the gateway: {@link DiskFullNotice}. */
+DISK_FULL;
 
   private static final ShardMessageType[] BY_CODE = values();
 

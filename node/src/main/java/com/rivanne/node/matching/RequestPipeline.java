@@ -28,6 +28,7 @@ final class RequestPipeline implements ResultListener {
   // Gateways limit their own requests in flight. This also bounds what closed links leave behind.
   private static final int MAX_PENDING_REQUESTS = 64 * RequestBatch.MAX_IN_FLIGHT_REQUESTS;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final Replica replica;
@@ -45,6 +46,8 @@ final class RequestPipeline implements ResultListener {
   private final ArrayDeque<Long> proposedIndexes = new ArrayDeque<>();
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private int pendingRequestCount;
+// When the oldest of proposedIndexes became the oldest.
+private long progressTimeNs;
 
   // The results so far of the oldest pending batch.
   private final ByteWriter results = new ByteWriter();
@@ -67,6 +70,13 @@ final class RequestPipeline implements ResultListener {
 
   boolean isFull() {
     return pendingRequestCount >= MAX_PENDING_REQUESTS;
+  }
+
+  /** Returns whether a proposal is overdue while every quorum lacks disk space. */
+  boolean isBlockedByFullDisk() {
+    return !proposedIndexes.isEmpty()
+        && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
+        && replica.isDiskSpaceLow();
   }
 
   /** Queues a batch, or throws {@link MalformedDataException} and changes nothing. */
@@ -110,6 +120,7 @@ final class RequestPipeline implements ResultListener {
 
   void onProposalApplied() {
     long index = proposedIndexes.removeFirst();
+progressTimeNs = loop.getTimeNs();
     if (resultCount != 0) {
       throw new IllegalStateException(
           "entry " + index + " ended " + resultCount + " results into a batch");
@@ -157,7 +168,10 @@ final class RequestPipeline implements ResultListener {
         return;
       }
       unproposedEntries.removeFirst();
-      proposedIndexes.add(index);
+      if (proposedIndexes.isEmpty()) {
+progressTimeNs = loop.getTimeNs();
+}
+proposedIndexes.add(index);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
@@ -118,7 +119,12 @@ final class ShardService implements Acceptor {
     private void onPing(ByteReader frame) {
       Ping.checkVersion(frame);
       Ping.send(connection);
-      leaders.forEach(leader -> getChannel(leader).getFeed().revealGap());
+      for (ShardLeader leader : leaders) {
+        getChannel(leader).getFeed().revealGap();
+        if (leader.getPipeline().isBlockedByFullDisk()) {
+          new DiskFullNotice(leader.getShard()).send(connection);
+        }
+      }
     }
 
     private void onFeedUpdate(FeedUpdate update) {

@@ -1,5 +1,7 @@
 package com.rivanne.storage.local;
 
+import java.nio.file.FileSystemException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class SpaceRetry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRetry.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+// More than the largest single write and its metadata.
+private static final long MIN_USABLE_BYTES = 8 << 20;
 
   /** An idempotent operation that may allocate disk blocks. */
   @FunctionalInterface
@@ -30,7 +34,7 @@ final class SpaceRetry {
       try {
         return operation.run();
       } catch (IOException e) {
-        if (!isOutOfSpace(e) || Thread.currentThread().isInterrupted()) {
+        if (!isOutOfSpace(e, file.resolveSibling(".").toFile()) || Thread.currentThread().isInterrupted()) {
           throw e;
         }
         if (isFirstAttempt) {
@@ -41,9 +45,14 @@ final class SpaceRetry {
     }
   }
 
-  /** Java exposes ENOSPC and EDQUOT only as text. A translated text counts as any other error. */
-  private static boolean isOutOfSpace(IOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return message.endsWith("No space left on device") || message.endsWith("quota exceeded");
+  /** Java exposes ENOSPC only as translated text, so this measures the space instead. */
+  static boolean isOutOfSpace(IOException failure, File directory) {
+    // Subclasses, such as NoSuchFileException, name other causes.
+    boolean isUnclassified =
+        failure.getClass() == IOException.class || failure.getClass() == FileSystemException.class;
+    // Both sizes are 0 if the file system cannot be queried.
+    return isUnclassified
+        && directory.getTotalSpace() > 0
+        && directory.getUsableSpace() < MIN_USABLE_BYTES;
   }
 }
