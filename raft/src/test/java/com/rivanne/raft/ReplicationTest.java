@@ -100,6 +100,30 @@ class ReplicationTest {
   }
 
   @Test
+  void shouldNotCountEquallyLongDivergentLogOfEarlierLeader() {
+    group.isolateNodes(0);
+    group.replicateCommand(0, "divergent 1");
+    group.replicateCommand(0, "divergent 2");
+    group.settle();
+    int leaderId = group.getLeader().id;
+    TestNode follower = group.getNode(leaderId == 1 ? 2 : 1);
+    follower.diskStalled = true;
+    group.replicateCommand(leaderId, "a");
+    assertThat(group.getReplica(0).getLastIndex()).isEqualTo(group.getReplica(leaderId).getLastIndex());
+
+    // The earlier leader answers heartbeats and probes, but receives no entry.
+    group.blockPackets(
+        packet -> packet.message().body() instanceof Append append && !append.entries().isEmpty());
+    group.settle();
+    assertThat(group.getReplica(0).getLeaderId()).isEqualTo(leaderId);
+    assertThat(group.getAppliedCommands(leaderId)).isEmpty();
+
+    group.healNetwork();
+    group.settle();
+    group.assertConverged("a");
+  }
+
+  @Test
   void shouldNotTakeSyncOfReplacedEntriesForSyncOfReplacement() {
     TestNode node = group.getNode(0);
     group.isolateNodes(0);

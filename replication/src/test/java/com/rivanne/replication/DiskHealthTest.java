@@ -31,6 +31,21 @@ class DiskHealthTest {
   }
 
   @Test
+  void shouldReplaceAnIsolatedLeaderWhoseDiskIsStalled() {
+    cluster.hosts[0].stallWorkers(WorkerKind.DEDICATED);
+    cluster.commitValues(1);
+    cluster.simulator.getNetwork().isolate(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+    cluster.commitValues(10);
+
+    cluster.simulator.getNetwork().heal();
+    cluster.hosts[0].resumeWorkers();
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
   void shouldCommitWithoutFillingTheDiskOfAMinority() {
     setFreeBytes(0, 2400);
 

@@ -46,6 +46,20 @@ class ReplicaHostTest {
   }
 
   @Test
+  void shouldRefillAWipedFollowerWhileTheSameLeaderKeepsCommitting() {
+    cluster.commitValues(500);
+    cluster.cutPower(2);
+    cluster.disks[2].wipeFiles();
+    cluster.startNode(2);
+
+    cluster.commitValues(3000);
+
+    assertThat(cluster.machines[2].values).hasSizeGreaterThan(3400);
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
   void shouldBoundTheTotalLogThatOneEventLoopReplays() {
     var twoGroups = new ListCluster(2);
     byte[] payload = new byte[(int) (ListCluster.CONFIG.snapshotLogBytes() * 4 / 5)];
