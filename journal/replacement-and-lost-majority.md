@@ -33,8 +33,8 @@ dry run, on a state machine that serves nobody and is then discarded.
   into an epoch that a client had been told was sealed. The forced leader now seals the whole window.
 - I expected that skipping sequences after the survivor's log ruled out all reuse. A deposed leader's
   uncommitted tail comes before the gap, and cannot be told from a committed one. Cutting the log at
-  the last settled seal would discard acknowledged orders in every ordinary recovery. I kept the tail,
-  and the command states the risk. The test checks for reuse only after the gap.
+  the last settled seal would discard acknowledged orders in every ordinary recovery. I first kept the
+  tail and narrowed the test, which was wrong; see below.
 
 Outcomes of 100 seeds each, none of which changed a settled net:
 
@@ -47,6 +47,21 @@ Outcomes of 100 seeds each, none of which changed a settled net:
 
 The last row is why `recover` makes the ledger's leader resign: it holds deltas of the lost replicas
 in memory, and would settle them as soon as the other shard returns.
+
+## The uncommitted tail
+
+The test again requires that a live client received every report of the final history, and now also
+that no order ID occurs twice. The table above predates this change.
+
+| Option | Result |
+|---|---|
+| Keep the tail | Reuses order IDs; now the mutant `recovery-reuses-sequences`. |
+| Propose the tail again after the gap | Built. Four scenarios failed: its reports land in epochs that clients were told are sealed. |
+| Refuse if a settled fill lies beyond the known commit index | Not built: a follower's stored commit index trails its log, so this would end clusters that can recover. |
+| **Cut after the known commit index or the last settled fill** | Chosen. docs/recovery.md states the case that remains. |
+
+A restarted survivor knew only its snapshot to be committed. Each replica now adds its commit index to
+the next WAL submission, at most once in 10 ms, which causes no additional sync.
 
 ## Not built
 

@@ -178,10 +178,13 @@ public final class RaftReplica {
    * Becomes the leader without an election, which discards committed entries that this log lacks.
    * Only for one replica of a group whose majority is damaged, after {@link #skipHandshake} on all.
    * The new term exceeds any that the lost storage could have reached.
+   *
+   * @param keptIndex the last entry to keep, from the commit index to the last index
    */
-  public void forceLeadership() {
+  public void forceLeadership(long keptIndex) {
+    Invariants.checkRange("keptIndex", keptIndex, getCommitIndex(), getLastIndex());
     skipHandshake();
-    roles.forceLeadership(getTerm() + FORCED_TERM_INCREMENT);
+    roles.forceLeadership(getTerm() + FORCED_TERM_INCREMENT, keptIndex);
   }
 
   /** Lets the replica vote and follow without a handshake quorum. Its trust does not change. */

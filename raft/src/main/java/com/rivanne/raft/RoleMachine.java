@@ -83,8 +83,9 @@ final class RoleMachine {
     }
   }
 
-  void forceLeadership(long term) {
-    observeTerm(term);
+  void forceLeadership(long term, long keptIndex) {
+ observeTerm(term);
+ context.writes().truncateLog(keptIndex);
     elector.spendVote();
     becomeLeader();
   }

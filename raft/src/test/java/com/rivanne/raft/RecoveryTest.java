@@ -124,7 +124,7 @@ class RecoveryTest {
     group.settle();
     assertThat(group.getLeaderIds()).isEmpty();
 
-    group.getReplica(0).forceLeadership();
+    group.getReplica(0).forceLeadership(group.getReplica(0).getLastIndex());
     group.settle();
     group.assertConverged("a");
   }

@@ -31,12 +31,15 @@ final class HostedReplica {
   private boolean flushRequested;
   private boolean snapshotRequested;
   private boolean workerStalled;
+ private boolean commitIndexWriteDue;
+ private long storedCommitIndex;
 
   HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.context = context;
     this.groupId = stored.groupId();
     this.flushQueue = flushQueue;
     applyBatching = new ApplyBatching(context.nodeId(), groupId);
+ storedCommitIndex = stored.commitIndex();
     peerIds = context.getPeerIds(groupId).stream().mapToInt(Integer::intValue).toArray();
     List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
     raft =
@@ -72,6 +75,14 @@ final class HostedReplica {
         groupId, raft.getStatus(), lifecycle.getAppliedIndex(), isCaughtUp(), getDiskCondition());
   }
 
+  /**
+   * Returns the last index of the log that this or an earlier process knew to be committed. Only a
+   * forced recovery uses it; Raft learns its commit index from a leader.
+   */
+  long getKnownCommitIndex() {
+    return Math.clamp(storedCommitIndex, raft.getCommitIndex(), raft.getLastIndex());
+  }
+
   boolean hasPeer(int nodeId) {
     for (int peerId : peerIds) {
       if (peerId == nodeId) {
@@ -84,6 +95,7 @@ final class HostedReplica {
   void onTick() {
     raft.onTick();
     applyBatching.onTick();
+ commitIndexWriteDue = true;
     requestFlush();
   }
 
@@ -147,6 +159,11 @@ final class HostedReplica {
   void flushRaft() {
     flushRequested = false;
     raft.flush();
+    if (commitIndexWriteDue && raft.getCommitIndex() > storedCommitIndex) {
+      commitIndexWriteDue = false;
+      storedCommitIndex = raft.getCommitIndex();
+      context.disk().appendCommitIndex(groupId, storedCommitIndex);
+    }
   }
 
   void driveStateMachine() {

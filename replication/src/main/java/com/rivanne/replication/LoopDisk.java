@@ -70,6 +70,11 @@ final class LoopDisk {
     completions.add(onSynced);
   }
 
+  /** Adds {@code commitIndex} to the next submission, without causing one. */
+  void appendCommitIndex(int groupId, long commitIndex) {
+    WalCodec.appendCommitIndex(appender, groupId, commitIndex);
+  }
+
   /** Discards a group's entries in favor of a durable snapshot. */
   void resetLog(int groupId, long snapshotIndex, long snapshotTerm, Runnable onSynced) {
     appender.appendReset(groupId, snapshotIndex, snapshotTerm);

@@ -48,7 +48,8 @@ final class RecoveryService implements ConnectionHandler {
             raft.getTerm(),
             raft.getEntryTerm(raft.getLastIndex()),
             raft.getLastIndex(),
-            Objects.requireNonNullElse(position, SettlementPosition.NONE))
+            replica.getKnownCommitIndex(),
+Objects.requireNonNullElse(position, SettlementPosition.NONE))
         .writeTo(connection.beginFrame());
     connection.endFrame();
   }
@@ -71,8 +72,8 @@ final class RecoveryService implements ConnectionHandler {
           driver == null
               ? null
               : runIf(
-                  leaderless && !lifecycle.isInDryRun() && raft.getTerm() == request.term(),
-                  () -> forceLeadership(request, raft, driver.getMachine()));
+                  leaderless && !lifecycle.isInDryRun() && raft.getTerm() == request.term() && lifecycle.pollDryRun() != null,
+                  () -> forceLeadership(request, raft, lifecycle, driver.getMachine()));
     };
   }
 
@@ -85,12 +86,14 @@ final class RecoveryService implements ConnectionHandler {
   }
 
   private static void forceLeadership(
-      RecoveryRequest request, RaftReplica raft, StateMachine machine) {
+      RecoveryRequest request, RaftReplica raft, StateMachineLifecycle lifecycle, StateMachine machine) {
+// The lost replicas may have committed other entries after this index, and so have used the order IDs and report sequences that the local ones would get.
+long keptIndex = Math.clamp(Math.max(request.keptIndex(), lifecycle.findIndexOfFill(request.settledFillCount())), raft.getCommitIndex(), raft.getLastIndex());
     LOG.warn(
         "The operator restarts {} from this replica; entries after index {} are lost",
         DataDirectory.getGroupName(request.groupId()),
-        raft.getLastIndex());
-    raft.forceLeadership();
+        keptIndex);
+raft.forceLeadership(keptIndex);
     // These precede the first heartbeat, so no follower becomes trusted without them.
     machine.createDataLossEntries(request.settledEpoch()).forEach(raft::propose);
   }

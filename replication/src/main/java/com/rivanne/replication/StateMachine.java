@@ -45,6 +45,11 @@ public interface StateMachine {
     return SettlementPosition.NONE;
   }
 
+  /** Returns the number of applied fills, by which a forced recovery finds the settled entries. */
+  default long getFillCount() {
+    return 0;
+  }
+
   /** Returns the entries that must follow a log from which committed entries may be missing. */
   default List<byte[]> createDataLossEntries(long settledEpoch) {
     return List.of();

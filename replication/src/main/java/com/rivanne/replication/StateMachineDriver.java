@@ -1,5 +1,7 @@
 package com.rivanne.replication;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.RaftReplica;
@@ -14,6 +16,7 @@ final class StateMachineDriver {
   private final ReplicaHandle handle;
   private final RaftReplica raft;
   private final boolean dryRun;
+private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
   private long appliedIndex;
   private long announcedIndex;
   private boolean entryPartlyApplied;
@@ -32,7 +35,13 @@ final class StateMachineDriver {
     this.handle = handle;
     this.raft = raft;
     this.appliedIndex = appliedIndex;
-  }
+recordFillCount();
+}
+
+/** Returns the index at which a dry run first reached each fill count. */
+NavigableMap<Long, Long> getFirstIndexByFillCount() {
+return firstIndexByFillCount;
+}
 
   StateMachine getMachine() {
     return machine;
@@ -100,12 +109,19 @@ final class StateMachineDriver {
         handle.setSuspended(false);
       }
       appliedIndex++;
+recordFillCount();
       appliedBytes += entry.payload().length;
       handle.getReads().serveReads(appliedIndex);
     }
   }
 
-  private void reportLeadership() {
+  private void recordFillCount() {
+if (dryRun) {
+firstIndexByFillCount.putIfAbsent(machine.getFillCount(), appliedIndex);
+}
+}
+
+private void reportLeadership() {
     handle.setAppliedIndex(appliedIndex);
     if (reportedLeader != handle.isLeader()
         || reportedLeaderId != raft.getLeaderId()

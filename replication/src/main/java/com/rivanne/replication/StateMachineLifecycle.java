@@ -1,5 +1,7 @@
 package com.rivanne.replication;
 
+import java.util.Objects;
+import java.util.NavigableMap;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -41,7 +43,7 @@ final class StateMachineLifecycle {
   private @Nullable DryRunResult dryRunResult;
   private long downloadRequestTimeNs;
 
-  private record DryRunResult(long term, long lastIndex, SettlementPosition position) {}
+  private record DryRunResult(long term, long lastIndex, SettlementPosition position, NavigableMap<Long, Long> firstIndexByFillCount) {}
 
   StateMachineLifecycle(
       LoopContext context,
@@ -134,7 +136,13 @@ final class StateMachineLifecycle {
     return null;
   }
 
-  /** Delivers events to the state machine, if one runs, and returns whether work remains. */
+  /** Returns the first index at which the finished dry run had {@code fillCount} fills, or else the last index. */
+long findIndexOfFill(long fillCount) {
+var entry = Objects.requireNonNull(dryRunResult).firstIndexByFillCount().ceilingEntry(fillCount);
+return entry == null ? raft.getLastIndex() : entry.getValue();
+}
+
+/** Delivers events to the state machine, if one runs, and returns whether work remains. */
   boolean driveMachine() {
     StateMachineDriver current = driver;
     if (current == null) {
@@ -143,7 +151,7 @@ final class StateMachineLifecycle {
     boolean hasWork = current.deliverEvents();
     if (inDryRun && current.getAppliedIndex() == raft.getLastIndex()) {
       SettlementPosition position = current.getMachine().getSettlementPosition();
-      dryRunResult = new DryRunResult(raft.getTerm(), raft.getLastIndex(), position);
+      dryRunResult = new DryRunResult(raft.getTerm(), raft.getLastIndex(), position, current.getFirstIndexByFillCount());
       inDryRun = false;
       restartMachine();
     }

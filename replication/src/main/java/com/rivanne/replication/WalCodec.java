@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.Entry;
@@ -29,9 +30,16 @@ final class WalCodec {
 
   /** Records that a snapshot exists, so that its loss is noticed even if no entry follows it. */
   static void appendReleasedIndex(WalAppender appender, int groupId, long index) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeVarLong(index);
-    appender.appendHardState(getReleasedIndexKey(groupId), writer.toByteArray());
+    appendIndex(appender, getReleasedIndexKey(groupId), index);
+  }
+
+  /** Records that the entries through {@code index}, which must be appended already, are committed. */
+  static void appendCommitIndex(WalAppender appender, int groupId, long index) {
+    appendIndex(appender, getCommitIndexKey(groupId), index);
+  }
+
+  static long readCommitIndex(RecoveredWal wal, int groupId) {
+    return readIndex(wal, getCommitIndexKey(groupId));
   }
 
   static StoredState decodeState(RecoveredWal wal, int groupId, @Nullable Snapshot snapshot) {
@@ -43,7 +51,7 @@ final class WalCodec {
     List<WalEntry> entries = group.getEntries();
     boolean isSnapshotLost =
         group.getResetIndex() > snapshotIndex
-            || (entries.isEmpty() && readReleasedIndex(wal, groupId) > snapshotIndex);
+            || (entries.isEmpty() && readIndex(wal, getReleasedIndexKey(groupId)) > snapshotIndex);
     return new StoredState(
         new HardState(hardState.term(), hardState.damaged() || isSnapshotLost),
         snapshotIndex,
@@ -52,14 +60,25 @@ final class WalCodec {
         entries.stream().map(WalCodec::decodeEntry).toList());
   }
 
-  private static long readReleasedIndex(RecoveredWal wal, int groupId) {
-    byte[] encoded = wal.getGroup(getReleasedIndexKey(groupId)).getHardState();
+  private static void appendIndex(WalAppender appender, int key, long index) {
+    ByteWriter writer = new ByteWriter(Long.BYTES);
+    writer.writeVarLong(index);
+    appender.appendHardState(key, writer.toByteArray());
+  }
+
+  private static long readIndex(RecoveredWal wal, int key) {
+    byte[] encoded = wal.getGroup(key).getHardState();
     return encoded == null ? 0 : new ByteReader(encoded).readVarLong();
   }
 
   /** The index is stored as the hard state of a negative group ID, which the log keeps for good. */
   private static int getReleasedIndexKey(int groupId) {
     return -1 - groupId;
+  }
+
+  /** These keys lie below those of {@link #getReleasedIndexKey}. */
+  private static int getCommitIndexKey(int groupId) {
+    return getReleasedIndexKey(ClusterConfig.LEDGER_GROUP_ID) - 1 - groupId;
   }
 
   private static Entry decodeEntry(WalEntry entry) {

@@ -6,7 +6,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.operator.recovery.MajorityRecovery;
 import com.rivanne.operator.recovery.RecoveryPlan;
-import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.simulation.history.Report;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +44,12 @@ class LostMajorityTest {
   @Test
   void shouldNotReuseTheSequencesOfLostOrders() {
     assertThat(runSeeds(LostMajorityTest::loseUnsettledOrders)).containsKey(Outcome.LOST_REPORTS);
+  }
+
+  @Test
+  void shouldNotReuseSequencesForTheUncommittedEntriesOfADeposedLeader() {
+    assertThat(runSeeds(LostMajorityTest::loseSuccessorsOfDeposedLeader))
+        .containsKey(Outcome.LOST_REPORTS);
   }
 
   @Test
@@ -114,13 +120,27 @@ class LostMajorityTest {
   }
 
   private static Outcome loseUnsettledOrders(Scenario scenario) {
+    wipeNodes(scenario, partitionPreferredLeader(scenario));
+    return recoverAndCheck(scenario);
+  }
+
+  /** The power loss leaves the survivor with only the commit index in its write-ahead log. */
+  private static Outcome loseSuccessorsOfDeposedLeader(Scenario scenario) {
+    List<Report> earlyReports = List.copyOf(scenario.liveStream.reports());
+    List<SimulatedNode> lost = partitionPreferredLeader(scenario);
+    scenario.getMembers(0).getFirst().losePower();
+    wipeNodes(scenario, lost);
+    return recoverAndCheck(scenario, earlyReports);
+  }
+
+  /** Stops settlement, and returns the replicas of shard 0 that trade on without the leader. */
+  private static List<SimulatedNode> partitionPreferredLeader(Scenario scenario) {
     List<SimulatedNode> members = scenario.getMembers(0);
     partitionNodes(scenario, scenario.getMembers(LEDGER), members);
     scenario.runFor(Duration.ofMillis(500));
     partitionNodes(scenario, members.subList(0, 1), members.subList(1, 3));
     scenario.runFor(Duration.ofSeconds(3));
-    wipeNodes(scenario, members.subList(1, 3));
-    return recoverAndCheck(scenario);
+    return members.subList(1, 3);
   }
 
   /** With four matching nodes, another shard loses its quorum and holds up settlement. */
@@ -139,21 +159,27 @@ class LostMajorityTest {
   }
 
   private static Outcome recoverAndCheck(Scenario scenario) {
+    return recoverAndCheck(scenario, List.of());
+  }
+
+  private static Outcome recoverAndCheck(Scenario scenario, List<Report> unchangedReports) {
     assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("rivanne recover"));
     MajorityRecovery recovery = createRecovery(scenario);
     RecoveryPlan plan = recovery.createPlan();
     if (!plan.refusals().isEmpty()) {
-
-      return Outcome.REFUSED;
+ return Outcome.REFUSED;
     }
     recovery.executePlan(plan);
     scenario.run.simulator().getNetwork().heal();
     Set<Report> history = new HashSet<>(scenario.finishRun().reports());
-    // A reused sequence would have hidden a new report behind the live client's cursor.
+    assertThat(unchangedReports).allMatch(history::contains);
+// A reused sequence would have hidden a new report behind the live client's cursor.
     Set<Report> received = new HashSet<>(scenario.liveStream.reports());
-    assertThat(history)
-        .filteredOn(report -> report.epoch() > plan.settledEpoch() + ShardEpochs.MAX_LAG_EPOCHS)
-        .allMatch(received::contains);
+    assertThat(history).allMatch(received::contains);
+    assertThat(received)
+        .filteredOn(report -> report.kind() == ReportKind.ACCEPTED)
+        .extracting(Report::orderId)
+        .doesNotHaveDuplicates();
     return history.size() == received.size() ? Outcome.LOST_NOTHING : Outcome.LOST_REPORTS;
   }
 

@@ -81,7 +81,7 @@ public final class RecoverCommand extends ClusterCommand {
               """
    No settled epoch changes. Requests that only the lost replicas had are lost, even
    acknowledged ones: their fills never settle, and a lost cancel leaves its order live.
-   If a survivor had been cut off while it led, its last order IDs may repeat lost ones.
+   So are a survivor's last unsettled requests, unless it knew them to be committed.
    Firms must reconcile their orders, and their fills after settled epoch %d.
    """,
               plan.settledEpoch());

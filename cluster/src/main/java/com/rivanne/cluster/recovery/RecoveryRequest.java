@@ -9,9 +9,11 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param term for {@link Step#FORCE_LEADERSHIP}, the term in which the replica was examined
  * @param settledEpoch for {@link Step#FORCE_LEADERSHIP}, the settled epoch of the plan
+ * @param keptIndex for {@link Step#FORCE_LEADERSHIP}, an index through which the log is kept
+ * @param settledFillCount for {@link Step#FORCE_LEADERSHIP}, how many fills must be kept too
  */
-public record RecoveryRequest(Step step, int groupId, long term, long settledEpoch) {
-  private static final int VERSION = 1;
+public record RecoveryRequest(Step step, int groupId, long term, long settledEpoch, long keptIndex, long settledFillCount) {
+  private static final int VERSION = 2;
 
   /** The ordinal is the code on the wire. */
   public enum Step {
@@ -34,7 +36,7 @@ public record RecoveryRequest(Step step, int groupId, long term, long settledEpo
     return new RecoveryRequest(
         reader.readEnum(Step.values()),
         reader.readVarInt(),
-        reader.readVarLong(),
+        reader.readVarLong(), reader.readVarLong(), reader.readVarLong(),
         reader.readVarLong());
   }
 
@@ -44,5 +46,7 @@ public record RecoveryRequest(Step step, int groupId, long term, long settledEpo
     writer.writeVarInt(groupId);
     writer.writeVarLong(term);
     writer.writeVarLong(settledEpoch);
+writer.writeVarLong(keptIndex);
+writer.writeVarLong(settledFillCount);
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.operator.recovery;
 
+import java.util.Collections;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.recovery.RecoveryRequest;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
  */
 public final class MajorityRecovery {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+  private static final Comparator<RecoveryResponse> LOG_ORDER = Comparator.comparingLong(RecoveryResponse::lastLogTerm).thenComparingLong(RecoveryResponse::lastLogIndex);
 
   private final ClusterConfig config;
   private final RecoveryClient client;
@@ -63,7 +65,7 @@ public final class MajorityRecovery {
       client.runStep(
           survivor.node(),
           new RecoveryRequest(
-              Step.FORCE_LEADERSHIP, groupId, survivor.state().term(), plan.settledEpoch()));
+              Step.FORCE_LEADERSHIP, groupId, survivor.state().term(), plan.settledEpoch(), survivor.keptIndex(), survivor.state().position().getTotals(groupId, plan.settledEpoch()).fillCount()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
@@ -144,22 +146,17 @@ public final class MajorityRecovery {
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
   private Survivor examineSurvivor(GroupView group) {
     int groupId = group.groupId();
-    NodeConfig best =
+    List<RecoveryResponse> logs =
         group.members().stream()
-            .map(
-                node ->
-                    new Survivor(
-                        groupId,
-                        node,
-                        client.runStep(node, createRequest(Step.DESCRIBE_LOG, groupId))))
-            .max(
-                Comparator.comparing(
-                    Survivor::state,
-                    Comparator.comparingLong(RecoveryResponse::lastLogTerm)
-                        .thenComparingLong(RecoveryResponse::lastLogIndex)))
-            .orElseThrow()
-            .node();
-    return new Survivor(groupId, best, client.runStep(best, createRequest(Step.DRY_RUN, groupId)));
+            .map(node -> client.runStep(node, createRequest(Step.DESCRIBE_LOG, groupId)))
+            .toList();
+    NodeConfig best = group.members().get(logs.indexOf(Collections.max(logs, LOG_ORDER)));
+    RecoveryResponse state = client.runStep(best, createRequest(Step.DRY_RUN, groupId));
+    long commitIndex = logs.stream().mapToLong(RecoveryResponse::commitIndex).max().orElseThrow();
+    // The ledger assigns no identifiers, so it can keep its uncommitted entries.
+    long keptIndex =
+        groupId == LEDGER ? state.lastLogIndex() : Math.min(commitIndex, state.lastLogIndex());
+    return new Survivor(groupId, best, state, keptIndex);
   }
 
   private static List<String> findSilentMembers(List<GroupView> groups) {
@@ -175,6 +172,6 @@ public final class MajorityRecovery {
   }
 
   private static RecoveryRequest createRequest(Step step, int groupId) {
-    return new RecoveryRequest(step, groupId, 0, 0);
+    return new RecoveryRequest(step, groupId, 0, 0, 0, 0);
   }
 }
