@@ -113,6 +113,15 @@ class LedgerTest {
     assertRefused("shard 0 follows shard 0", new Close(0, 1, 0, List.of(range, range)));
   }
 
+  @Test
+  void shouldRefuseSettledDeltaInLaterEpoch() {
+    applyEntries(ledger, 1, entries);
+    List<LedgerEntry> repeated = List.of(new Chunk(2, ((Chunk) buyerChunk).rows()), new Chunk(2, ((Chunk) sellerChunk).rows()), new Close(1, 2, 2, close.fillRanges()));
+
+    assertThat(applyEntries(ledger, 1, repeated)).contains("starts at fill 1, expected 2");
+    assertThat(settledEpochs).hasSize(1);
+  }
+
   @Property(seed = "1")
   void shouldRefuseArbitraryRowsWithoutThrowing(@ForAll byte[] rows) {
     List<LedgerEntry> epoch = List.of(new Chunk(1, rows), new Close(0, 1, 1, close.fillRanges()));
