@@ -23,8 +23,8 @@ import java.util.Map;
 final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
   // Longer than the interval between pings, each of which renews the notice.
-private static final int DISK_FULL_TICKS = 10;
-private static final long NO_TICK = -1;
+  private static final int DISK_FULL_TICKS = 10;
+  private static final long NO_TICK = -1;
 
   // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
   private static final int MAX_IN_FLIGHT_BATCHES = 512;
@@ -48,7 +48,7 @@ private static final long NO_TICK = -1;
   private int inFlightRequestCount;
   private int requestCount;
   private long tick;
-private long diskFullExpiryTick;
+  private long diskFullExpiryTick;
 
   RequestQueue(LoopContext context, int shard, ShardLeader leader, BatchPool pool) {
     limits = context.limits();
@@ -66,9 +66,9 @@ private long diskFullExpiryTick;
       return Reason.NO_LEADER;
     }
     if (tick < diskFullExpiryTick) {
-return Reason.DISK_FULL;
-}
-if (!hasQueueSpace(session)) {
+      return Reason.DISK_FULL;
+    }
+    if (!hasQueueSpace(session)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());

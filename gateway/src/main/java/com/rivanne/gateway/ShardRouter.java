@@ -1,9 +1,9 @@
 package com.rivanne.gateway;
 
-import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.QueryResponse;
@@ -102,8 +102,9 @@ final class ShardRouter implements MatchingLink.Listener {
       case FEED -> getShard(reports.wrapFeed(frame).getShard()).feed().onFeedFrame(source, reports);
       case PAGE -> getShard(reports.wrapPage(frame).getShard()).feed().onPage(reports);
       case LEADERSHIP -> applyNotice(source, LeadershipNotice.readFrom(frame));
-      case DISK_FULL -> getShard(DiskFullNotice.readFrom(frame).shard()).requests().onDiskFull(source);
-case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));
+      case DISK_FULL ->
+          getShard(DiskFullNotice.readFrom(frame).shard()).requests().onDiskFull(source);
+      case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));
       default -> throw new MalformedDataException("unexpected " + type + " from a matching node");
     }
   }

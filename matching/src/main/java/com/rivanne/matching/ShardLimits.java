@@ -15,9 +15,9 @@ public record ShardLimits(int maxOrders, int maxOrdersPerFirm, int maxStreams) {
   public static final ShardLimits DEFAULT = new ShardLimits(4_000_000, 1_000_000, 131_072);
 
   // This fraction of maxOrders is divided equally among the firms.
-private static final int RESERVE_DIVISOR = 8;
+  private static final int RESERVE_DIVISOR = 8;
 
-// The quantities of this many orders cannot overflow a long.
+  // The quantities of this many orders cannot overflow a long.
   private static final long MAX_SUMMABLE_ORDERS = Long.MAX_VALUE / Limits.MAX_QUANTITY;
 
   public ShardLimits {

@@ -84,8 +84,8 @@ final class RoleMachine {
   }
 
   void forceLeadership(long term, long keptIndex) {
- observeTerm(term);
- context.writes().truncateLog(keptIndex);
+    observeTerm(term);
+    context.writes().truncateLog(keptIndex);
     elector.spendVote();
     becomeLeader();
   }

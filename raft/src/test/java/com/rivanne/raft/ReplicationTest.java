@@ -109,7 +109,8 @@ class ReplicationTest {
     TestNode follower = group.getNode(leaderId == 1 ? 2 : 1);
     follower.diskStalled = true;
     group.replicateCommand(leaderId, "a");
-    assertThat(group.getReplica(0).getLastIndex()).isEqualTo(group.getReplica(leaderId).getLastIndex());
+    assertThat(group.getReplica(0).getLastIndex())
+        .isEqualTo(group.getReplica(leaderId).getLastIndex());
 
     // The earlier leader answers heartbeats and probes, but receives no entry.
     group.blockPackets(

@@ -37,7 +37,8 @@ public final class DataDirectory {
   private final RecoveredWal recoveredWal;
 
   /** What storage holds for one group. */
-  record StoredReplica(int groupId, SnapshotStore snapshots, StoredState raftState, long commitIndex) {}
+  record StoredReplica(
+      int groupId, SnapshotStore snapshots, StoredState raftState, long commitIndex) {}
 
   private DataDirectory(Directory root, RecoveredWal recoveredWal) {
     this.root = root;
@@ -102,7 +103,10 @@ public final class DataDirectory {
       snapshots.deleteSnapshot();
     }
     return new StoredReplica(
-        groupId, snapshots, WalCodec.decodeState(recoveredWal, groupId, snapshot), WalCodec.readCommitIndex(recoveredWal, groupId));
+        groupId,
+        snapshots,
+        WalCodec.decodeState(recoveredWal, groupId, snapshot),
+        WalCodec.readCommitIndex(recoveredWal, groupId));
   }
 
   /** Returns the name of a group in log messages, which is also the name of its subdirectory. */

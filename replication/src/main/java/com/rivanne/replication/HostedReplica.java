@@ -31,15 +31,15 @@ final class HostedReplica {
   private boolean flushRequested;
   private boolean snapshotRequested;
   private boolean workerStalled;
- private boolean commitIndexWriteDue;
- private long storedCommitIndex;
+  private boolean commitIndexWriteDue;
+  private long storedCommitIndex;
 
   HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.context = context;
     this.groupId = stored.groupId();
     this.flushQueue = flushQueue;
     applyBatching = new ApplyBatching(context.nodeId(), groupId);
- storedCommitIndex = stored.commitIndex();
+    storedCommitIndex = stored.commitIndex();
     peerIds = context.getPeerIds(groupId).stream().mapToInt(Integer::intValue).toArray();
     List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
     raft =
@@ -95,7 +95,7 @@ final class HostedReplica {
   void onTick() {
     raft.onTick();
     applyBatching.onTick();
- commitIndexWriteDue = true;
+    commitIndexWriteDue = true;
     requestFlush();
   }
 

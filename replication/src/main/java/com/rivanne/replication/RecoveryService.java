@@ -49,7 +49,7 @@ final class RecoveryService implements ConnectionHandler {
             raft.getEntryTerm(raft.getLastIndex()),
             raft.getLastIndex(),
             replica.getKnownCommitIndex(),
-Objects.requireNonNullElse(position, SettlementPosition.NONE))
+            Objects.requireNonNullElse(position, SettlementPosition.NONE))
         .writeTo(connection.beginFrame());
     connection.endFrame();
   }
@@ -72,7 +72,10 @@ Objects.requireNonNullElse(position, SettlementPosition.NONE))
           driver == null
               ? null
               : runIf(
-                  leaderless && !lifecycle.isInDryRun() && raft.getTerm() == request.term() && lifecycle.pollDryRun() != null,
+                  leaderless
+                      && !lifecycle.isInDryRun()
+                      && raft.getTerm() == request.term()
+                      && lifecycle.pollDryRun() != null,
                   () -> forceLeadership(request, raft, lifecycle, driver.getMachine()));
     };
   }
@@ -86,14 +89,22 @@ Objects.requireNonNullElse(position, SettlementPosition.NONE))
   }
 
   private static void forceLeadership(
-      RecoveryRequest request, RaftReplica raft, StateMachineLifecycle lifecycle, StateMachine machine) {
-// The lost replicas may have committed other entries after this index, and so have used the order IDs and report sequences that the local ones would get.
-long keptIndex = Math.clamp(Math.max(request.keptIndex(), lifecycle.findIndexOfFill(request.settledFillCount())), raft.getCommitIndex(), raft.getLastIndex());
+      RecoveryRequest request,
+      RaftReplica raft,
+      StateMachineLifecycle lifecycle,
+      StateMachine machine) {
+    // The lost replicas may have committed other entries after this index, and so have used the
+    // order IDs and report sequences that the local ones would get.
+    long keptIndex =
+        Math.clamp(
+            Math.max(request.keptIndex(), lifecycle.findIndexOfFill(request.settledFillCount())),
+            raft.getCommitIndex(),
+            raft.getLastIndex());
     LOG.warn(
         "The operator restarts {} from this replica; entries after index {} are lost",
         DataDirectory.getGroupName(request.groupId()),
         keptIndex);
-raft.forceLeadership(keptIndex);
+    raft.forceLeadership(keptIndex);
     // These precede the first heartbeat, so no follower becomes trusted without them.
     machine.createDataLossEntries(request.settledEpoch()).forEach(raft::propose);
   }

@@ -1,10 +1,10 @@
 package com.rivanne.replication;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.RaftReplica;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Feeds entries, leadership changes and reads to a running state machine, on its event loop. */
 final class StateMachineDriver {
@@ -16,7 +16,7 @@ final class StateMachineDriver {
   private final ReplicaHandle handle;
   private final RaftReplica raft;
   private final boolean dryRun;
-private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
+  private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
   private long appliedIndex;
   private long announcedIndex;
   private boolean entryPartlyApplied;
@@ -35,13 +35,13 @@ private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
     this.handle = handle;
     this.raft = raft;
     this.appliedIndex = appliedIndex;
-recordFillCount();
-}
+    recordFillCount();
+  }
 
-/** Returns the index at which a dry run first reached each fill count. */
-NavigableMap<Long, Long> getFirstIndexByFillCount() {
-return firstIndexByFillCount;
-}
+  /** Returns the index at which a dry run first reached each fill count. */
+  NavigableMap<Long, Long> getFirstIndexByFillCount() {
+    return firstIndexByFillCount;
+  }
 
   StateMachine getMachine() {
     return machine;
@@ -109,19 +109,19 @@ return firstIndexByFillCount;
         handle.setSuspended(false);
       }
       appliedIndex++;
-recordFillCount();
+      recordFillCount();
       appliedBytes += entry.payload().length;
       handle.getReads().serveReads(appliedIndex);
     }
   }
 
   private void recordFillCount() {
-if (dryRun) {
-firstIndexByFillCount.putIfAbsent(machine.getFillCount(), appliedIndex);
-}
-}
+    if (dryRun) {
+      firstIndexByFillCount.putIfAbsent(machine.getFillCount(), appliedIndex);
+    }
+  }
 
-private void reportLeadership() {
+  private void reportLeadership() {
     handle.setAppliedIndex(appliedIndex);
     if (reportedLeader != handle.isLeader()
         || reportedLeaderId != raft.getLeaderId()

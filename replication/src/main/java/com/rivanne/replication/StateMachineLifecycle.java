@@ -1,7 +1,5 @@
 package com.rivanne.replication;
 
-import java.util.Objects;
-import java.util.NavigableMap;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -11,6 +9,8 @@ import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.WorkerKind;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +43,11 @@ final class StateMachineLifecycle {
   private @Nullable DryRunResult dryRunResult;
   private long downloadRequestTimeNs;
 
-  private record DryRunResult(long term, long lastIndex, SettlementPosition position, NavigableMap<Long, Long> firstIndexByFillCount) {}
+  private record DryRunResult(
+      long term,
+      long lastIndex,
+      SettlementPosition position,
+      NavigableMap<Long, Long> firstIndexByFillCount) {}
 
   StateMachineLifecycle(
       LoopContext context,
@@ -136,13 +140,17 @@ final class StateMachineLifecycle {
     return null;
   }
 
-  /** Returns the first index at which the finished dry run had {@code fillCount} fills, or else the last index. */
-long findIndexOfFill(long fillCount) {
-var entry = Objects.requireNonNull(dryRunResult).firstIndexByFillCount().ceilingEntry(fillCount);
-return entry == null ? raft.getLastIndex() : entry.getValue();
-}
+  /**
+   * Returns the first index at which the finished dry run had {@code fillCount} fills, or else the
+   * last index.
+   */
+  long findIndexOfFill(long fillCount) {
+    var entry =
+        Objects.requireNonNull(dryRunResult).firstIndexByFillCount().ceilingEntry(fillCount);
+    return entry == null ? raft.getLastIndex() : entry.getValue();
+  }
 
-/** Delivers events to the state machine, if one runs, and returns whether work remains. */
+  /** Delivers events to the state machine, if one runs, and returns whether work remains. */
   boolean driveMachine() {
     StateMachineDriver current = driver;
     if (current == null) {
@@ -151,7 +159,9 @@ return entry == null ? raft.getLastIndex() : entry.getValue();
     boolean hasWork = current.deliverEvents();
     if (inDryRun && current.getAppliedIndex() == raft.getLastIndex()) {
       SettlementPosition position = current.getMachine().getSettlementPosition();
-      dryRunResult = new DryRunResult(raft.getTerm(), raft.getLastIndex(), position, current.getFirstIndexByFillCount());
+      dryRunResult =
+          new DryRunResult(
+              raft.getTerm(), raft.getLastIndex(), position, current.getFirstIndexByFillCount());
       inDryRun = false;
       restartMachine();
     }

@@ -33,7 +33,9 @@ final class WalCodec {
     appendIndex(appender, getReleasedIndexKey(groupId), index);
   }
 
-  /** Records that the entries through {@code index}, which must be appended already, are committed. */
+  /**
+   * Records that the entries through {@code index}, which must be appended already, are committed.
+   */
   static void appendCommitIndex(WalAppender appender, int groupId, long index) {
     appendIndex(appender, getCommitIndexKey(groupId), index);
   }

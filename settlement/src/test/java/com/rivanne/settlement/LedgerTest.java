@@ -116,7 +116,11 @@ class LedgerTest {
   @Test
   void shouldRefuseSettledDeltaInLaterEpoch() {
     applyEntries(ledger, 1, entries);
-    List<LedgerEntry> repeated = List.of(new Chunk(2, ((Chunk) buyerChunk).rows()), new Chunk(2, ((Chunk) sellerChunk).rows()), new Close(1, 2, 2, close.fillRanges()));
+    List<LedgerEntry> repeated =
+        List.of(
+            new Chunk(2, ((Chunk) buyerChunk).rows()),
+            new Chunk(2, ((Chunk) sellerChunk).rows()),
+            new Close(1, 2, 2, close.fillRanges()));
 
     assertThat(applyEntries(ledger, 1, repeated)).contains("starts at fill 1, expected 2");
     assertThat(settledEpochs).hasSize(1);

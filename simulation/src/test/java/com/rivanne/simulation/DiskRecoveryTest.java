@@ -1,7 +1,5 @@
 package com.rivanne.simulation;
 
-import com.rivanne.transport.WorkerKind;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
@@ -9,9 +7,11 @@ import com.rivanne.node.NodeSettings;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.transport.WorkerKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;

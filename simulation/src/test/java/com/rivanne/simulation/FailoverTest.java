@@ -69,7 +69,7 @@ class FailoverTest {
     scenario.runFor(Duration.ofSeconds(1));
     leader.restart();
     scenario.runFor(Duration.ofSeconds(2));
-    
+
     assertThat(scenario.cluster.getSettledEpoch()).isLessThanOrEqualTo(sealedEpoch);
 
     followers.forEach(SimulatedNode::restart);

@@ -167,13 +167,13 @@ class LostMajorityTest {
     MajorityRecovery recovery = createRecovery(scenario);
     RecoveryPlan plan = recovery.createPlan();
     if (!plan.refusals().isEmpty()) {
- return Outcome.REFUSED;
+      return Outcome.REFUSED;
     }
     recovery.executePlan(plan);
     scenario.run.simulator().getNetwork().heal();
     Set<Report> history = new HashSet<>(scenario.finishRun().reports());
     assertThat(unchangedReports).allMatch(history::contains);
-// A reused sequence would have hidden a new report behind the live client's cursor.
+    // A reused sequence would have hidden a new report behind the live client's cursor.
     Set<Report> received = new HashSet<>(scenario.liveStream.reports());
     assertThat(history).allMatch(received::contains);
     assertThat(received)

@@ -12,7 +12,8 @@ import com.rivanne.codec.ByteWriter;
  * @param keptIndex for {@link Step#FORCE_LEADERSHIP}, an index through which the log is kept
  * @param settledFillCount for {@link Step#FORCE_LEADERSHIP}, how many fills must be kept too
  */
-public record RecoveryRequest(Step step, int groupId, long term, long settledEpoch, long keptIndex, long settledFillCount) {
+public record RecoveryRequest(
+    Step step, int groupId, long term, long settledEpoch, long keptIndex, long settledFillCount) {
   private static final int VERSION = 2;
 
   /** The ordinal is the code on the wire. */
@@ -36,7 +37,9 @@ public record RecoveryRequest(Step step, int groupId, long term, long settledEpo
     return new RecoveryRequest(
         reader.readEnum(Step.values()),
         reader.readVarInt(),
-        reader.readVarLong(), reader.readVarLong(), reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
         reader.readVarLong());
   }
 
@@ -46,7 +49,7 @@ public record RecoveryRequest(Step step, int groupId, long term, long settledEpo
     writer.writeVarInt(groupId);
     writer.writeVarLong(term);
     writer.writeVarLong(settledEpoch);
-writer.writeVarLong(keptIndex);
-writer.writeVarLong(settledFillCount);
+    writer.writeVarLong(keptIndex);
+    writer.writeVarLong(settledFillCount);
   }
 }

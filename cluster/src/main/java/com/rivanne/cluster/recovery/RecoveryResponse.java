@@ -7,15 +7,22 @@ import com.rivanne.codec.ByteWriter;
  * A replica's state after a {@link RecoveryRequest}.
  *
  * @param done false if the step is unfinished, or the replica's role does not allow it
- * @param commitIndex the last index that the replica knows, or knew before a restart, to be committed
+ * @param commitIndex the last index that the replica knows, or knew before a restart, to be
+ *     committed
  * @param position {@link SettlementPosition#NONE} unless the step reads a position
  */
 public record RecoveryResponse(
-    boolean done, long term, long lastLogTerm, long lastLogIndex, long commitIndex, SettlementPosition position) {
+    boolean done,
+    long term,
+    long lastLogTerm,
+    long lastLogIndex,
+    long commitIndex,
+    SettlementPosition position) {
   public static RecoveryResponse readFrom(ByteReader reader) {
     return new RecoveryResponse(
         reader.readBoolean(),
-        reader.readVarLong(), reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         SettlementPosition.readFrom(reader));
@@ -26,7 +33,7 @@ public record RecoveryResponse(
     writer.writeVarLong(term);
     writer.writeVarLong(lastLogTerm);
     writer.writeVarLong(lastLogIndex);
-writer.writeVarLong(commitIndex);
+    writer.writeVarLong(commitIndex);
     position.writeTo(writer);
   }
 }

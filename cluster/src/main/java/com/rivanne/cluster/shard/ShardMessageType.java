@@ -28,8 +28,8 @@ public enum ShardMessageType {
   QUERY_REQUEST,
   /** To the gateway: {@link QueryResponse}. */
   QUERY_RESPONSE,
-/** To the gateway: {@link DiskFullNotice}. */
-DISK_FULL;
+  /** To the gateway: {@link DiskFullNotice}. */
+  DISK_FULL;
 
   private static final ShardMessageType[] BY_CODE = values();
 

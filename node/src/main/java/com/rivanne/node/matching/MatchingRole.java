@@ -149,17 +149,17 @@ public final class MatchingRole implements StateMachineFactory {
 
     @Override
     public long getFillCount() {
-return getEpochs().getFillCount();
-}
+      return getEpochs().getFillCount();
+    }
 
-@Override
-public List<byte[]> createDataLossEntries(long settledEpoch) {
+    @Override
+    public List<byte[]> createDataLossEntries(long settledEpoch) {
       // The lost replicas may have told clients that any epoch of the window is sealed.
       long lastWindowEpoch = settledEpoch + ShardEpochs.MAX_LAG_EPOCHS;
       return List.of(
           ShardEntries.encodeSkipSequences(),
-// The kept log can end before the seal of the settled epoch.
-ShardEntries.encodeSealEpoch(settledEpoch, settledEpoch),
+          // The kept log can end before the seal of the settled epoch.
+          ShardEntries.encodeSealEpoch(settledEpoch, settledEpoch),
           ShardEntries.encodeSealEpoch(lastWindowEpoch, settledEpoch));
     }
 

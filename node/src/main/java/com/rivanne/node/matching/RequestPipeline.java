@@ -28,7 +28,7 @@ final class RequestPipeline implements ResultListener {
   // Gateways limit their own requests in flight. This also bounds what closed links leave behind.
   private static final int MAX_PENDING_REQUESTS = 64 * RequestBatch.MAX_IN_FLIGHT_REQUESTS;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
-private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final Replica replica;
@@ -46,8 +46,8 @@ private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500)
   private final ArrayDeque<Long> proposedIndexes = new ArrayDeque<>();
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private int pendingRequestCount;
-// When the oldest of proposedIndexes became the oldest.
-private long progressTimeNs;
+  // When the oldest of proposedIndexes became the oldest.
+  private long progressTimeNs;
 
   // The results so far of the oldest pending batch.
   private final ByteWriter results = new ByteWriter();
@@ -120,7 +120,7 @@ private long progressTimeNs;
 
   void onProposalApplied() {
     long index = proposedIndexes.removeFirst();
-progressTimeNs = loop.getTimeNs();
+    progressTimeNs = loop.getTimeNs();
     if (resultCount != 0) {
       throw new IllegalStateException(
           "entry " + index + " ended " + resultCount + " results into a batch");
@@ -169,9 +169,9 @@ progressTimeNs = loop.getTimeNs();
       }
       unproposedEntries.removeFirst();
       if (proposedIndexes.isEmpty()) {
-progressTimeNs = loop.getTimeNs();
-}
-proposedIndexes.add(index);
+        progressTimeNs = loop.getTimeNs();
+      }
+      proposedIndexes.add(index);
     }
   }
 

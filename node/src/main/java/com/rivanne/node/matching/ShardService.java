@@ -1,9 +1,9 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.PageRequest;

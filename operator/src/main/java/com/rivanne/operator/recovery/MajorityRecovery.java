@@ -1,6 +1,5 @@
 package com.rivanne.operator.recovery;
 
-import java.util.Collections;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.recovery.RecoveryRequest;
@@ -13,6 +12,7 @@ import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,9 @@ import java.util.stream.Collectors;
  */
 public final class MajorityRecovery {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
-  private static final Comparator<RecoveryResponse> LOG_ORDER = Comparator.comparingLong(RecoveryResponse::lastLogTerm).thenComparingLong(RecoveryResponse::lastLogIndex);
+  private static final Comparator<RecoveryResponse> LOG_ORDER =
+      Comparator.comparingLong(RecoveryResponse::lastLogTerm)
+          .thenComparingLong(RecoveryResponse::lastLogIndex);
 
   private final ClusterConfig config;
   private final RecoveryClient client;
@@ -65,7 +67,12 @@ public final class MajorityRecovery {
       client.runStep(
           survivor.node(),
           new RecoveryRequest(
-              Step.FORCE_LEADERSHIP, groupId, survivor.state().term(), plan.settledEpoch(), survivor.keptIndex(), survivor.state().position().getTotals(groupId, plan.settledEpoch()).fillCount()));
+              Step.FORCE_LEADERSHIP,
+              groupId,
+              survivor.state().term(),
+              plan.settledEpoch(),
+              survivor.keptIndex(),
+              survivor.state().position().getTotals(groupId, plan.settledEpoch()).fillCount()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);

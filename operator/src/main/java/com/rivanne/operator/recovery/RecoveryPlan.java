@@ -12,9 +12,9 @@ import java.util.List;
 public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<String> refusals) {
   /**
    * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
- *
- * @param keptIndex entries after it are kept only as far as settled fills need them
- */
+   *
+   * @param keptIndex entries after it are kept only as far as settled fills need them
+   */
   public record Survivor(int groupId, NodeConfig node, RecoveryResponse state, long keptIndex) {
     public String getGroupName() {
       return MajorityRecovery.formatGroup(groupId);

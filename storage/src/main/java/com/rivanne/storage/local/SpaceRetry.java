@@ -1,8 +1,8 @@
 package com.rivanne.storage.local;
 
-import java.nio.file.FileSystemException;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class SpaceRetry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRetry.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
-// More than the largest single write and its metadata.
-private static final long MIN_USABLE_BYTES = 8 << 20;
+  // More than the largest single write and its metadata.
+  private static final long MIN_USABLE_BYTES = 8 << 20;
 
   /** An idempotent operation that may allocate disk blocks. */
   @FunctionalInterface
@@ -34,7 +34,8 @@ private static final long MIN_USABLE_BYTES = 8 << 20;
       try {
         return operation.run();
       } catch (IOException e) {
-        if (!isOutOfSpace(e, file.resolveSibling(".").toFile()) || Thread.currentThread().isInterrupted()) {
+        if (!isOutOfSpace(e, file.resolveSibling(".").toFile())
+            || Thread.currentThread().isInterrupted()) {
           throw e;
         }
         if (isFirstAttempt) {

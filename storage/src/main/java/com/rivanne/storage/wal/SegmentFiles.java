@@ -15,7 +15,7 @@ final class SegmentFiles {
   private static final Pattern NAME_PATTERN = Pattern.compile("([0-7][0-9a-f]{7})\\.wal");
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final String DAMAGED_SUFFIX = ".damaged";
- private static final String FAILED_SYNC_MARKER = "sync-failed";
+  private static final String FAILED_SYNC_MARKER = "sync-failed";
   // Small enough that a batch does not wait long behind one write of zeros.
   private static final int PREWRITE_CHUNK_BYTES = 512 << 10;
 

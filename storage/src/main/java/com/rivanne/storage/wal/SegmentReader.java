@@ -1,8 +1,8 @@
 package com.rivanne.storage.wal;
 
-import com.rivanne.storage.StorageException;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,10 @@ final class SegmentReader implements AutoCloseable {
     boolean endsSegment = header.nextSegment().number() != segment.number();
     long nextPosition = endsSegment ? 0 : files.alignToBlock(bodyPosition + body.length);
     return new Batch(
-        position, header, body, new LogTail(header.nextSegment(), nextPosition, header.sequence() + 1));
+        position,
+        header,
+        body,
+        new LogTail(header.nextSegment(), nextPosition, header.sequence() + 1));
   }
 
   /** Returns the successor of {@code batch}, or null if this segment holds no valid one. */
@@ -76,7 +79,8 @@ final class SegmentReader implements AutoCloseable {
 
   /** Makes {@code batch} durable even if the kernel considers its pages clean. */
   void rewriteBatch(Batch batch) {
-    int length = Math.toIntExact(files.alignToBlock((long) BatchHeader.BYTES + batch.body().length));
+    int length =
+        Math.toIntExact(files.alignToBlock((long) BatchHeader.BYTES + batch.body().length));
     byte[] blocks = new byte[length];
     file.read(batch.position(), blocks, 0, BatchHeader.BYTES + batch.body().length);
     try (StorageFile target = files.openForWriting(segment)) {

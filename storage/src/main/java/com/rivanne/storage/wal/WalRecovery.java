@@ -40,9 +40,9 @@ final class WalRecovery {
       recovery.replayLog();
     }
     if (files.hasFailedSyncMarker()) {
-files.deleteFailedSyncMarker();
-}
-return recovery;
+      files.deleteFailedSyncMarker();
+    }
+    return recovery;
   }
 
   LiveSegments getLiveSegments() {

@@ -22,7 +22,8 @@ class SpaceRetryTest {
     var failure = new IOException("Input/output error");
     var missingFile = new NoSuchFileException("snapshot");
 
-    assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(TOTAL_BYTES, TOTAL_BYTES))).isFalse();
+    assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(TOTAL_BYTES, TOTAL_BYTES)))
+        .isFalse();
     assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(0, 0))).isFalse();
     assertThat(SpaceRetry.isOutOfSpace(missingFile, createDirectory(TOTAL_BYTES, 0))).isFalse();
   }

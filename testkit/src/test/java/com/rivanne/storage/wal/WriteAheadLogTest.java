@@ -155,8 +155,8 @@ class WriteAheadLogTest {
 
   @Test
   void shouldLeaveNoHoleAfterASyncFailedDuringRecovery() {
-disk.wipeFiles();
-restartWithConfig(new WalConfig(4096, 8192));
+    disk.wipeFiles();
+    restartWithConfig(new WalConfig(4096, 8192));
     commitEntries(1, 1, 1);
     MemoryDisk.Image durable = disk.captureImage();
     commitEntries(1, 2, 2);
@@ -175,7 +175,9 @@ restartWithConfig(new WalConfig(4096, 8192));
     restartLog();
 
     assertThat(wal.damage()).isNull();
-    assertThat(wal.getGroup(1).getEntries()).extracting(WalEntry::index).containsExactly(1L, 2L, 3L);
+    assertThat(wal.getGroup(1).getEntries())
+        .extracting(WalEntry::index)
+        .containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -257,10 +259,10 @@ restartWithConfig(new WalConfig(4096, 8192));
   private void restartWithConfig(WalConfig config) {
     tasks.clear();
     disk.losePower();
-openLog(config);
-}
+    openLog(config);
+  }
 
-private void openLog(WalConfig config) {
+  private void openLog(WalConfig config) {
     wal = WriteAheadLog.open(disk.getRoot(), config, tasks::add, tasks::add);
     appender = wal.log().createAppender(Runnable::run);
     runTasks();
