@@ -18,6 +18,7 @@ import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.PageRequest;
@@ -144,6 +145,7 @@ class NodeProtocolFuzzTest {
     switch (ShardMessageType.readFrom(frame)) {
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
+      case DISK_FULL -> DiskFullNotice.readFrom(frame);
       case BATCH -> new RequestBatch().readFrom(frame);
       case RESULTS, REFUSAL -> new BatchReply().readFrom(frame).readResult(frame);
       case FEED_UPDATE -> FeedUpdate.readFrom(frame);
