@@ -38,7 +38,11 @@ public final class DataDirectory {
 
   /** What storage holds for one group. */
   record StoredReplica(
-      int groupId, SnapshotStore snapshots, StoredState raftState, long commitIndex) {}
+      int groupId,
+      SnapshotStore snapshots,
+      StoredState raftState,
+      long commitIndex,
+      boolean snapshotLost) {}
 
   private DataDirectory(Directory root, RecoveredWal recoveredWal) {
     this.root = root;
@@ -98,15 +102,14 @@ public final class DataDirectory {
     try {
       snapshot = snapshots.loadSnapshot();
     } catch (CorruptDataException e) {
-      // The log then starts after a gap, which marks the replica as damaged.
+      // If the log has released entries in favor of it, the replica starts as damaged.
       LOG.warn("Discarding the snapshot of {}: {}", getGroupName(groupId), e.getMessage());
       snapshots.deleteSnapshot();
     }
+    StoredState state = WalCodec.decodeState(recoveredWal, groupId, snapshot);
+    boolean snapshotLost = WalCodec.isSnapshotLost(recoveredWal, groupId, state.snapshotIndex());
     return new StoredReplica(
-        groupId,
-        snapshots,
-        WalCodec.decodeState(recoveredWal, groupId, snapshot),
-        WalCodec.readCommitIndex(recoveredWal, groupId));
+        groupId, snapshots, state, WalCodec.readCommitIndex(recoveredWal, groupId), snapshotLost);
   }
 
   /** Returns the name of a group in log messages, which is also the name of its subdirectory. */

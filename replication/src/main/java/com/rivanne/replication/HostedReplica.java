@@ -42,6 +42,9 @@ final class HostedReplica {
     storedCommitIndex = stored.commitIndex();
     peerIds = context.getPeerIds(groupId).stream().mapToInt(Integer::intValue).toArray();
     List<Integer> memberIds = context.cluster().getReplicaNodeIds(groupId);
+    if (stored.snapshotLost()) {
+      context.disk().recordSnapshotLoss(groupId, stored.raftState());
+    }
     raft =
         new RaftReplica(
             createRaftConfig(context, memberIds),

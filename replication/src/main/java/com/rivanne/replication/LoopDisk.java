@@ -3,6 +3,7 @@ package com.rivanne.replication;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.HardState;
+import com.rivanne.raft.StoredState;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WriteAheadLog;
@@ -86,6 +87,16 @@ final class LoopDisk {
     WalCodec.appendReleasedIndex(appender, groupId, throughIndex);
     appender.releaseEntries(groupId, throughIndex);
     completions.add(onReleased);
+  }
+
+  /**
+   * Atomically replaces the records of a lost snapshot with the damaged mark in {@code state}. Raft
+   * clears the mark once it has caught up, whereas the records would show a loss at every start.
+   */
+  void recordSnapshotLoss(int groupId, StoredState state) {
+    appendHardState(groupId, state.hardState(), () -> {});
+    resetLog(groupId, state.snapshotIndex(), state.snapshotTerm(), () -> {});
+    releaseEntries(groupId, state.snapshotIndex(), () -> {});
   }
 
   /** Hands everything appended since the last call to the log's writer. */

@@ -28,7 +28,7 @@ final class WalCodec {
     return writer.toByteArray();
   }
 
-  /** Records that a snapshot exists, so that its loss is noticed even if no entry follows it. */
+  /** Records that a snapshot exists, so that its loss is noticed whichever entries remain. */
   static void appendReleasedIndex(WalAppender appender, int groupId, long index) {
     appendIndex(appender, getReleasedIndexKey(groupId), index);
   }
@@ -50,16 +50,21 @@ final class WalCodec {
     byte[] encoded = group.getHardState();
     HardState hardState =
         encoded == null ? HardState.EMPTY_STORAGE : HardState.readFrom(new ByteReader(encoded));
-    List<WalEntry> entries = group.getEntries();
-    boolean isSnapshotLost =
-        group.getResetIndex() > snapshotIndex
-            || (entries.isEmpty() && readIndex(wal, getReleasedIndexKey(groupId)) > snapshotIndex);
+    boolean isSnapshotLost = isSnapshotLost(wal, groupId, snapshotIndex);
+    // Released entries cannot replace a lost snapshot, because the next write may recycle them.
+    List<WalEntry> entries = isSnapshotLost ? List.of() : group.getEntries();
     return new StoredState(
         new HardState(hardState.term(), hardState.damaged() || isSnapshotLost),
         snapshotIndex,
         snapshot == null ? 0 : snapshot.term(),
         entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),
         entries.stream().map(WalCodec::decodeEntry).toList());
+  }
+
+  /** Returns whether the log relies on a later snapshot than the one at {@code snapshotIndex}. */
+  static boolean isSnapshotLost(RecoveredWal wal, int groupId, long snapshotIndex) {
+    return wal.getGroup(groupId).getResetIndex() > snapshotIndex
+        || readIndex(wal, getReleasedIndexKey(groupId)) > snapshotIndex;
   }
 
   private static void appendIndex(WalAppender appender, int key, long index) {

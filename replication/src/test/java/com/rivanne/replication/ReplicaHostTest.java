@@ -3,12 +3,16 @@ package com.rivanne.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.raft.Trust;
+import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaHostTest {
   private final ListCluster cluster = new ListCluster();
@@ -81,6 +85,28 @@ class ReplicaHostTest {
     cluster.cutPower(1);
     cluster.disks[1].restoreImage(backup);
     cluster.startNode(1);
+    cluster.assertReplicasConverge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 8, 12})
+  void shouldStayIntactAfterCatchingUpFromALostSnapshot(int entryCount) {
+    cluster.commitEntries(entryCount, 130 / entryCount);
+    cluster.runUntilStable();
+    cluster.cutPower(1);
+    var snapshots = new SnapshotStore(cluster.disks[1].getRoot().openSubdirectory("shard-0"));
+    assertThat(snapshots.loadSnapshot()).isNotNull();
+    snapshots.deleteSnapshot();
+    cluster.startNode(1);
+    cluster.runUntil(() -> cluster.getStatus(1).raft().trust() == Trust.TRUSTED);
+
+    // Each start writes to the log, which recycles the segments that the snapshot had released.
+    for (int restartCount = 0; restartCount < 8; restartCount++) {
+      cluster.cutPower(1);
+      cluster.startNode(1);
+      assertThat(cluster.getStatus(1).raft().trust()).isEqualTo(Trust.SUSPECT);
+      cluster.runUntil(() -> cluster.getStatus(1).raft().trust() == Trust.TRUSTED);
+    }
     cluster.assertReplicasConverge();
   }
 
