@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaHostTest {
   private final ListCluster cluster = new ListCluster();
@@ -88,10 +86,9 @@ class ReplicaHostTest {
     cluster.assertReplicasConverge();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 6, 8, 12})
-  void shouldStayIntactAfterCatchingUpFromALostSnapshot(int entryCount) {
-    cluster.commitEntries(entryCount, 130 / entryCount);
+  @Test
+  void shouldStayIntactAfterCatchingUpFromALostSnapshot() {
+    cluster.commitEntries(1, 130);
     cluster.runUntilStable();
     cluster.cutPower(1);
     var snapshots = new SnapshotStore(cluster.disks[1].getRoot().openSubdirectory("shard-0"));
@@ -100,13 +97,9 @@ class ReplicaHostTest {
     cluster.startNode(1);
     cluster.runUntil(() -> cluster.getStatus(1).raft().trust() == Trust.TRUSTED);
 
-    // Each start writes to the log, which recycles the segments that the snapshot had released.
-    for (int restartCount = 0; restartCount < 8; restartCount++) {
-      cluster.cutPower(1);
-      cluster.startNode(1);
-      assertThat(cluster.getStatus(1).raft().trust()).isEqualTo(Trust.SUSPECT);
-      cluster.runUntil(() -> cluster.getStatus(1).raft().trust() == Trust.TRUSTED);
-    }
+    cluster.cutPower(1);
+    cluster.startNode(1);
+    assertThat(cluster.getStatus(1).raft().trust()).isEqualTo(Trust.SUSPECT);
     cluster.assertReplicasConverge();
   }
 

@@ -1,0 +1,44 @@
+package com.rivanne.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.raft.HardState;
+import com.rivanne.raft.StoredState;
+import com.rivanne.storage.wal.RecoveredWal;
+import com.rivanne.storage.wal.WalAppender;
+import com.rivanne.storage.wal.WalConfig;
+import com.rivanne.storage.wal.WriteAheadLog;
+import com.rivanne.testkit.disk.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+class WalCodecTest {
+  private static final int GROUP_ID = 0;
+
+  private final MemoryDisk disk = new MemoryDisk(1);
+
+  @Test
+  void shouldNotReplaceALostSnapshotWithReleasedEntries() {
+    try (WriteAheadLog log = openLog().log()) {
+      WalAppender appender = log.createAppender(Runnable::run);
+      appender.appendHardState(GROUP_ID, WalCodec.encodeHardState(HardState.NEW_GROUP));
+      appender.appendEntry(GROUP_ID, 1, 1, new byte[1]);
+      appender.appendEntry(GROUP_ID, 2, 1, new byte[1]);
+      WalCodec.appendReleasedIndex(appender, GROUP_ID, 1);
+      appender.releaseEntries(GROUP_ID, 1);
+      appender.submitRecords(() -> {});
+    }
+    RecoveredWal wal = openLog();
+    wal.log().close();
+    assertThat(wal.getGroup(GROUP_ID).getEntries()).hasSize(2);
+
+    StoredState state = WalCodec.decodeState(wal, GROUP_ID, null);
+
+    assertThat(state.hardState().damaged()).isTrue();
+    assertThat(state.entries()).isEmpty();
+  }
+
+  private RecoveredWal openLog() {
+    var config = new WalConfig(64 << 10, 1 << 20);
+    return WriteAheadLog.open(disk.getRoot(), config, Runnable::run, Runnable::run);
+  }
+}
