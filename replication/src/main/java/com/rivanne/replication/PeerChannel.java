@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -45,18 +46,14 @@ final class PeerChannel implements ConnectionHandler {
 
   static void sendGreeting(Connection connection, int localLoopIndex) {
     ByteWriter frame = connection.beginFrame();
-    frame.writeVarInt(MessageCodec.VERSION);
+    frame.writeByte(MessageCodec.VERSION);
     frame.writeVarInt(localLoopIndex);
     connection.endFrame();
   }
 
   /** Returns the sender's loop index. */
   static int readGreeting(ByteReader frame) {
-    int version = frame.readVarInt();
-    if (version != MessageCodec.VERSION) {
-      throw new MalformedDataException(
-          "Raft protocol version " + version + " differs from " + MessageCodec.VERSION);
-    }
+    FormatVersions.checkVersion(frame, MessageCodec.VERSION, "Raft protocol");
     return frame.readVarInt();
   }
 

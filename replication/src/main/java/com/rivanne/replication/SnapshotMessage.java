@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.FormatVersions;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -81,11 +82,7 @@ sealed interface SnapshotMessage {
   }
 
   static SnapshotMessage readFrom(ByteReader frame) {
-    int version = frame.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "snapshot protocol version " + version + " differs from " + VERSION);
-    }
+    FormatVersions.checkVersion(frame, VERSION, "snapshot protocol");
     return switch (frame.readEnum(Type.values())) {
       case OPEN -> new Open(frame.readVarInt(), frame.readVarLong());
       case OPENED -> new Opened(frame.readVarInt(), frame.readVarInt());
