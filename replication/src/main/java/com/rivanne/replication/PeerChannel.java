@@ -4,7 +4,6 @@ import com.rivanne.cluster.FormatVersions;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.MessageCodec;
 import com.rivanne.transport.Connection;

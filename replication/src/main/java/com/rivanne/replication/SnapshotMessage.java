@@ -3,7 +3,6 @@ package com.rivanne.replication;
 import com.rivanne.cluster.FormatVersions;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import com.rivanne.storage.ManifestEntry;
 import com.rivanne.transport.Connection;
 
