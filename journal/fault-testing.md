@@ -74,7 +74,58 @@ The load machine's tunnel process used a whole core, and its interface dropped 9
 A second run, with all fixes, offered 100,000/s. Through a set-up error its replacement node started
 only after the load. The audit failed with 64 unchecked replicas until then, and passed afterwards.
 
+## Review of the checker
+
+The checker was reviewed independently of its author. The changes after the 63 violations were
+right, and neither admits a second answer. One stopped matching a cancellation to the order's own
+submission, which has the same ID. The other now requires the acceptance of a post-only replace that
+ends its order, where it had required a rejection; such a replace cannot trade.
+
+Four scripted anomalies did pass the checker, and now fail it:
+
+- a query misses a rejection that an earlier query found;
+- a query misses an ID for which another request was already rejected as a duplicate;
+- two concurrent cancels both use up one ID;
+- after healing, a shard decides cancels but refuses every order.
+
+## New seeds after the speed work
+
+| Commit | Simulation seeds | Failed | `fault-test` runs | Failed |
+|---|---|---|---|---|
+| `a3ae63a` | 42,000 from 1,000,001 | 1,038,244 | 48, with 1,004 faults | 2032, 2040 |
+| `2b07716` | 102,000 from 3,000,001 | 3,023,266 | 50, with 1,009 faults | 4000, 4017, 4021 |
+
+A round between these was stopped when further changes arrived. The 34,000 seeds and 20 runs that it
+had completed passed, and so did its run on separate machines.
+
+**A trusted replica without a durable log** (seed 1,038,244). A replica discarded a corrupt snapshot
+at index 26. Its WAL still held entries 1 to 61, so it counted as intact. But the snapshot had
+released them, and the log recycled them: the next start found entries from 17 and no snapshot. One
+wiped peer then made a damaged majority. The wrong guess was a stale reset record.
+
+| Option | Verdict |
+|---|---|
+| Append the released entries again | Not built: another loop's write can recycle them first |
+| Start as damaged whenever the released index exceeds the snapshot's | A replica that is refilled by entries alone is damaged again at every start |
+| The same, and atomically replace the released index with the damaged mark | Chosen; the seed then passes on the old build |
+
+The earlier 100,000 seeds had missed this. It needs the loss of a snapshot while the WAL still starts
+at index 1.
+
 ## Open
 
-On a saturated machine the worst recovery in the final 56 runs took 29 s of the 30 s allowed. It was
-not profiled.
+**Latent corruption** (seed 3,023,266). A node restarted with a flipped bit in a history file and was
+`up` before anything read it. A second replica was wiped 0.4 s after the flip, while the third lagged
+behind a stalled disk. The shard halted without a wrong answer. Two of three disks had lost data, and
+the fault model now says that a corrupt file counts until it is repaired. Verifying all history
+before a node is `up` would make restarts grow with the history, and would miss later flips. The
+simulation was left unchanged, so this seed still fails.
+
+**Recovery under overload.** All five failed runs missed a time limit with 2 to 4 million requests
+pending and three matching nodes. Seeds 2032 and 2040 ran again at `2b07716`: the first passed with
+99 s of the 120 s allowed, and the second failed again. Their machines had a load average of 14 to 16
+on 8 cores, and each matching loop got 51 to 71% of a core for 64 replicas.
+
+Copying 64 shards then takes about 2 minutes. In the other runs at 300,000/s one replica stayed
+behind long after the rest. The guess is that this is the busiest shard, held back by the limit of
+128 KiB that each group may apply in one loop iteration. That was neither profiled nor fixed.
