@@ -22,12 +22,14 @@ Start with the [baseline](baseline.md).
 - [Model checking](model-checking.md)
 - [Where and how fills are netted](netting.md)
 - [Order book layout](order-book.md)
+- [Running the peers under our method](peer-benchmarks.md)
 - [Shape of the Raft core](raft-core.md)
 - [Replacing a node, and recovering from a lost majority](replacement-and-lost-majority.md)
 - [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)
 - [From gateway batches to log entries](shard-entries.md)
 - [CPU time of the shard state machine](shard-state-machine.md)
 - [Deterministic simulation](simulation.md)
+- [The one-hour soak](soak.md)
 - [System tests and the demo](system-tests.md)
 - [Transport and its simulator](transport.md)
 - [Recovery while a replica is down](unattended-recovery.md)
