@@ -13,7 +13,8 @@ Measure later versions against **`a406b6c`**. It is the first commit measured to
 | 1M/s | 1,110 s | 880,892 | 6.3M | 0.15 / 73 / 92 s | 71 s | 17.7 |
 | 3M/s | 1,327 s | 874,537 | 8.1M | 55 / 156 / 182 s | 155 s | 18.2 |
 
-Every run was verified. The last two ran beside other jobs while the host took 15 to 20% of the
+Every run was verified, but the one at 3M/s sent only 142M of its 270M requests.
+The last two ran beside other jobs while the host took 15 to 20% of the
 machine, so they show behaviour under overload and not the ceiling. Shortly before this commit, with
 2% steal, a run at 1.5M/s worked off an initial backlog and then stayed at p50 10 to 15 ms. One at
 2M/s achieved 1.57M/s.
