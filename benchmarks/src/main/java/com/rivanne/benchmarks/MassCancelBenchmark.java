@@ -2,6 +2,7 @@ package com.rivanne.benchmarks;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
@@ -69,6 +70,7 @@ public class MassCancelBenchmark {
   public void fillBooks() throws IOException {
     host = new HistoryHost();
     shard = new ShardState(host.createHistory(0), null, 1, new RecordWindow());
+    applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
     applyEntry(ShardEntries.encodeConfigure(VENUE.createShardConfig(0)));
     var random = new SplittableRandom();
     for (int index = 0; index < restingCount; index++) {

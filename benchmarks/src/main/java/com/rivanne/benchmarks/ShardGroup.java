@@ -1,5 +1,6 @@
 package com.rivanne.benchmarks;
 
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.ReportSink;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ResultListener;
@@ -23,6 +24,8 @@ final class ShardGroup implements AutoCloseable {
     for (int shard = 0; shard < shards.length; shard++) {
       shards[shard] = new ShardState(host.createHistory(shard), null, hashSeed, window);
       byte[] payload = ShardEntries.encodeConfigure(venue.createShardConfig(shard));
+      shards[shard].applyEntry(FIRST_INDEX, payload, ResultListener.DISCARD);
+      payload = ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST);
       shards[shard].applyEntry(FIRST_INDEX, payload, ResultListener.DISCARD);
     }
   }

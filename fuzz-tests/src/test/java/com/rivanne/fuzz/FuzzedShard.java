@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
@@ -57,6 +58,7 @@ final class FuzzedShard {
             reader);
     state = new ShardState(history, reader, 1, new RecordWindow());
     history.start();
+    applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
     applyEntry(
         ShardEntries.encodeConfigure(
             new ShardConfig(3, List.of(SampleOrders.INSTRUMENT), new ShardLimits(8, 6, 2))));

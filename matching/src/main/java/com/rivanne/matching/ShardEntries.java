@@ -16,6 +16,7 @@ import com.rivanne.codec.ByteWriter;
  *       | 3
  *       | 4 expectedRevision:signed-varint command
  *       | 5 checkpointRequest
+ *       | 6 clusterVersion:varint
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -33,7 +34,8 @@ public final class ShardEntries {
     SEAL_EPOCH,
     SKIP_SEQUENCES,
     COMMAND,
-    SWAP_CHECKPOINT
+    SWAP_CHECKPOINT,
+    RAISE_VERSION
   }
 
   private ShardEntries() {}
@@ -92,6 +94,13 @@ public final class ShardEntries {
   public static byte[] encodeSwapCheckpoint(CheckpointRequest request) {
     ByteWriter entry = beginEntry(Type.SWAP_CHECKPOINT, 0);
     request.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry after which {@code clusterVersion} holds, unless a higher one does. */
+  public static byte[] encodeRaiseVersion(int clusterVersion) {
+    ByteWriter entry = beginEntry(Type.RAISE_VERSION, 0);
+    entry.writeVarInt(clusterVersion);
     return entry.toByteArray();
   }
 

@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RetryCache;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final ShardHistory history;
   private final ShardEpochs epochs;
@@ -41,6 +42,7 @@ public final class ShardState {
   private final BookPreloader bookPreloader;
   private final ByteReader entry = new ByteReader();
   private RecordWindow window;
+  private int clusterVersion = ClusterVersions.V1;
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
   private long suspendedIndex = -1;
@@ -59,10 +61,16 @@ public final class ShardState {
     this.history = history;
     markets = new Markets(hashSeed);
     streams = new StreamTable(hashSeed);
+    int snapshotVersion =
+        snapshot == null
+            ? SNAPSHOT_VERSION
+            : FormatVersions.readVersion(snapshot, 1, SNAPSHOT_VERSION, "shard snapshot");
     if (snapshot == null) {
       epochs = new ShardEpochs();
     } else {
-      FormatVersions.checkVersion(snapshot, SNAPSHOT_VERSION, "shard snapshot");
+      if (snapshotVersion >= 2) {
+        clusterVersion = snapshot.readVarInt();
+      }
       epochs = ShardEpochs.readFrom(snapshot);
       markets.restoreState(snapshot);
       streams.restoreState(snapshot);
@@ -85,6 +93,11 @@ public final class ShardState {
   public void setLoopResources(RecordWindow newWindow, RetryCache retryCache) {
     window = newWindow;
     history.setRetryCache(retryCache);
+  }
+
+  /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   public boolean isConfigured() {
@@ -150,6 +163,7 @@ public final class ShardState {
   public boolean applyEntry(long index, byte[] payload, ResultListener results) {
     switch (ShardEntries.readType(entry.wrap(payload))) {
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
+      case RAISE_VERSION -> clusterVersion = Math.max(clusterVersion, entry.readVarInt());
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case SEAL_EPOCH -> {
@@ -186,9 +200,11 @@ public final class ShardState {
     Consumer<ByteWriter> capturedControls = commands.captureState();
     Consumer<ByteWriter> capturedCheckpoints = checkpoints.captureState();
     Consumer<ByteWriter> capturedDays = days.captureState();
+    int capturedClusterVersion = clusterVersion;
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
       writer.writeByte(SNAPSHOT_VERSION);
+      writer.writeVarInt(capturedClusterVersion);
       capturedEpochs.writeTo(writer);
       capturedMarkets.accept(writer);
       capturedStreams.accept(writer);

@@ -6,6 +6,7 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.ReportSink;
 import com.rivanne.history.RetryCache;
@@ -61,10 +62,15 @@ final class TestShard implements ReportSink {
   }
 
   TestShard(long seed, ShardLimits limits) {
+    this(seed, limits, ClusterVersions.LATEST);
+  }
+
+  TestShard(long seed, ShardLimits limits, int clusterVersion) {
     simulator = new Simulator(seed);
     host = simulator.startNode(0, 1);
     store = new SnapshotStore(new MemoryDisk(seed).getRoot());
     startState(null);
+    applyEntry(ShardEntries.encodeRaiseVersion(clusterVersion));
     applyEntry(ShardEntries.encodeConfigure(new ShardConfig(FIRM_COUNT, INSTRUMENTS, limits)));
   }
 

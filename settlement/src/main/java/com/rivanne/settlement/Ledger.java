@@ -10,6 +10,7 @@ import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import java.util.ArrayList;
@@ -28,12 +29,13 @@ import org.jspecify.annotations.Nullable;
  * range, or whose rows differ from the shards' digests.
  */
 public final class Ledger {
-  private static final int SNAPSHOT_VERSION = 3;
+  private static final int SNAPSHOT_VERSION = 4;
 
   private final Consumer<SettledEpoch> epochConsumer;
   private final NavigableMap<Integer, FillTotals> totalsByShard = new TreeMap<>();
   private final LedgerCalendar calendar = new LedgerCalendar();
   private final CredentialTable credentials = new CredentialTable();
+  private int clusterVersion = ClusterVersions.V1;
   private long settledEpoch;
   private EpochHash hash = EpochHash.INITIAL;
   private StagedEpoch staged = new StagedEpoch(0, 0);
@@ -41,6 +43,11 @@ public final class Ledger {
   /** Creates an empty ledger that passes each epoch with fills to {@code epochConsumer}. */
   public Ledger(Consumer<SettledEpoch> epochConsumer) {
     this.epochConsumer = epochConsumer;
+  }
+
+  /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   public long getSettledEpoch() {
@@ -95,6 +102,10 @@ public final class Ledger {
         change.changes().forEach(credentials::applyChange);
         yield null;
       }
+      case LedgerEntry.RaiseVersion raise -> {
+        clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
+        yield null;
+      }
       case LedgerEntry.ChangeDay change -> {
         calendar.applyCommand(change.command(), settledEpoch);
         yield null;
@@ -106,6 +117,7 @@ public final class Ledger {
   public Consumer<ByteWriter> captureSnapshot() {
     ByteWriter header = new ByteWriter();
     header.writeByte(SNAPSHOT_VERSION);
+    header.writeVarInt(clusterVersion);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
     header.writeVarInt(totalsByShard.size());
@@ -128,8 +140,12 @@ public final class Ledger {
 
   /** Restores the output of {@link #captureSnapshot}. */
   public static Ledger readFrom(ByteReader reader, Consumer<SettledEpoch> epochConsumer) {
-    FormatVersions.checkVersion(reader, SNAPSHOT_VERSION, "ledger snapshot");
+    int snapshotVersion =
+        FormatVersions.readVersion(reader, 3, SNAPSHOT_VERSION, "ledger snapshot");
     Ledger ledger = new Ledger(epochConsumer);
+    if (snapshotVersion >= 4) {
+      ledger.clusterVersion = reader.readVarInt();
+    }
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {

@@ -39,6 +39,7 @@ public sealed interface LedgerEntry {
       case ChangeDay.TYPE -> new ChangeDay(DayCommand.readFrom(reader));
       case ChangeCredentials.TYPE ->
           new ChangeCredentials(ListCodec.readList(reader, CredentialChange::readFrom));
+      case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
   }
@@ -83,6 +84,17 @@ public sealed interface LedgerEntry {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       command.writeTo(writer);
+    }
+  }
+
+  /** Starts {@code clusterVersion}, unless a higher one holds. */
+  record RaiseVersion(int clusterVersion) implements LedgerEntry {
+    private static final int TYPE = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(clusterVersion);
     }
   }
 

@@ -1,0 +1,18 @@
+package com.rivanne.codec;
+
+/**
+ * The cluster versions that this build knows. A cluster version names a set of rules and formats.
+ * Each group's log holds the entry at which a version starts, so every replica applies each entry
+ * under the rules that its leader acknowledged it under. See docs/upgrade.md.
+ */
+public final class ClusterVersions {
+  /** The version of a log before its first version entry, and all that release 0.1.0 runs. */
+  public static final int V1 = 1;
+
+  public static final int V2 = 2;
+
+  /** The highest version that this build can run. */
+  public static final int LATEST = V2;
+
+  private ClusterVersions() {}
+}
