@@ -6,7 +6,6 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
-import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -85,16 +84,18 @@ public final class MessageDecoder {
     }
     blockLength = header.blockLength();
     version = header.version();
+    MessageType type = TYPES[templateId - 1];
+    checkMinimum("blockLength", blockLength, MinimumLengths.getBlockBytes(type, version));
     frame.skipBytes(blockLength);
     // A connection reuses its reader, and skipping the store skips the write barrier.
     if (variablePart != frame) {
       variablePart = frame;
     }
-    return TYPES[templateId - 1];
+    return type;
   }
 
   public Logon readLogon() {
-    return readRecord(LogonDecoder.BLOCK_LENGTH, this::decodeLogon);
+    return readRecord(this::decodeLogon);
   }
 
   /** Reads the answer to a logon. {@code cache} finds known reference data by its digest. */
@@ -104,18 +105,17 @@ public final class MessageDecoder {
 
   /** Reads a {@code LogonAccepted} that lists only the instruments after {@code known}. */
   public LogonAccepted readLogonUpdate(ReferenceDataCache cache, List<Instrument> known) {
-    return readRecord(LogonAcceptedDecoder.BLOCK_LENGTH, () -> decodeLogonAccepted(cache, known));
+    return readRecord(() -> decodeLogonAccepted(cache, known));
   }
 
   public SessionError readSessionError() {
-    return readRecord(SessionErrorDecoder.BLOCK_LENGTH, this::decodeSessionError);
+    return readRecord(this::decodeSessionError);
   }
 
   /**
    * Reads a request into {@code request}, with ignored fields cleared, and returns its sequence.
    */
   public long readRequest(OrderRequest request) {
-    checkBlockLength(RequestDecoder.BLOCK_LENGTH);
     RequestDecoder decoder = requestDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
     request
         .setFirm(decoder.firm())
@@ -145,17 +145,15 @@ public final class MessageDecoder {
   }
 
   public ResultDecoder readResult() {
-    checkBlockLength(ResultDecoder.BLOCK_LENGTH);
     return resultDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
   }
 
   /** Reads a subscription. The caller checks its firms and its number of shards. */
   public Subscribe readSubscribe() {
-    return readRecord(SubscribeDecoder.BLOCK_LENGTH, this::decodeSubscribe);
+    return readRecord(this::decodeSubscribe);
   }
 
   public void readReport(ExecutionReport report) {
-    checkBlockLength(ReportDecoder.BLOCK_LENGTH);
     ReportDecoder decoder = reportDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
     report
         .setAttributes(decoder.attributes())
@@ -172,12 +170,10 @@ public final class MessageDecoder {
   }
 
   public ProgressDecoder readProgress() {
-    checkBlockLength(ProgressDecoder.BLOCK_LENGTH);
     return progressDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
   }
 
   public void readNet(NetChange net) {
-    checkBlockLength(NetDecoder.BLOCK_LENGTH);
     NetDecoder decoder = netDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
     net.setFields(
         decoder.epoch(),
@@ -188,12 +184,10 @@ public final class MessageDecoder {
   }
 
   public long readEpochSettled() {
-    checkBlockLength(EpochSettledDecoder.BLOCK_LENGTH);
     return epochSettledDecoder.wrap(buffer, BODY_OFFSET, blockLength, version).epoch();
   }
 
   public Query readQuery() {
-    checkBlockLength(QueryDecoder.BLOCK_LENGTH);
     QueryDecoder decoder = new QueryDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     long orderId = checkMinimum("orderId", decoder.orderId(), OrderIds.NONE);
     ClientOrderId id = readId(decoder.clientOrderNumber(), new ClientOrderId());
@@ -210,34 +204,31 @@ public final class MessageDecoder {
   }
 
   public QueryResult readQueryResult() {
-    return readRecord(QueryResultDecoder.BLOCK_LENGTH, this::decodeQueryResult);
+    return readRecord(this::decodeQueryResult);
   }
 
   public SwapCheckpoint readSwapCheckpoint() {
     var decoder = new SwapCheckpointDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     return readRecord(
-        SwapCheckpointDecoder.BLOCK_LENGTH,
         () -> new SwapCheckpoint(readShortText(), decoder.expectedVersion(), readByteArray()));
   }
 
   public Checkpoint readCheckpoint() {
-    checkBlockLength(CheckpointDecoder.BLOCK_LENGTH);
     var decoder = new CheckpointDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     return new Checkpoint(
         readShortText(), decoder.currentVersion(), decoder.limitReached() != 0, readByteArray());
   }
 
   public SubscribeMarketData readSubscribeMarketData() {
-    return readRecord(SubscribeMarketDataDecoder.BLOCK_LENGTH, this::decodeSubscribeMarketData);
+    return readRecord(this::decodeSubscribeMarketData);
   }
 
   /** Returns a batch that is valid for as long as the frame is. */
   public MarketData readMarketData() {
-    checkBlockLength(MarketDataDecoder.BLOCK_LENGTH);
     var decoder = new MarketDataDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     int eventBytes = variablePart.readShort();
     int eventCount = variablePart.readShort();
-    checkMinimum("events.blockLength", eventBytes, MarketEvent.ENCODED_BYTES);
+    checkMinimum("events.blockLength", eventBytes, MinimumLengths.MARKET_EVENT_BYTES);
     // An overflow is negative, which skipBytes refuses too.
     int offset = variablePart.skipBytes(eventCount * eventBytes);
     return new MarketData(
@@ -253,9 +244,7 @@ public final class MessageDecoder {
     var decoder = new SubscribeMarketDataDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     BitSet instrumentIds = new BitSet();
     for (var element : decoder.instruments()) {
-      checkElementLength(
-          element.actingBlockLength(),
-          SubscribeMarketDataDecoder.InstrumentsDecoder.sbeBlockLength());
+      checkElementLength(element.actingBlockLength(), MinimumLengths.INSTRUMENT_ID_BYTES);
       instrumentIds.set(element.instrumentId());
     }
     long sequence = checkMinimum("reportSequence", decoder.reportSequence(), Subscribe.FROM_NOW);
@@ -278,14 +267,12 @@ public final class MessageDecoder {
     var decoder = new LogonAcceptedDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     IntStream.Builder firmBounds = IntStream.builder();
     for (var range : decoder.permittedFirms()) {
-      checkElementLength(
-          range.actingBlockLength(), LogonAcceptedDecoder.PermittedFirmsDecoder.sbeBlockLength());
+      checkElementLength(range.actingBlockLength(), MinimumLengths.FIRM_RANGE_BYTES);
       firmBounds.add(range.firstFirm()).add(range.lastFirm());
     }
     List<Instrument> instruments = new ArrayList<>(known);
     for (var element : decoder.instruments()) {
-      checkElementLength(
-          element.actingBlockLength(), LogonAcceptedDecoder.InstrumentsDecoder.sbeBlockLength());
+      checkElementLength(element.actingBlockLength(), MinimumLengths.INSTRUMENT_BYTES);
       instruments.add(
           new Instrument(
               instruments.size(), element.symbol(), element.tickSize(), element.shard()));
@@ -310,13 +297,12 @@ public final class MessageDecoder {
     }
     IntStream.Builder firmBounds = IntStream.builder();
     for (var range : decoder.firms()) {
-      checkElementLength(range.actingBlockLength(), SubscribeDecoder.FirmsDecoder.sbeBlockLength());
+      checkElementLength(range.actingBlockLength(), MinimumLengths.FIRM_RANGE_BYTES);
       firmBounds.add(range.firstFirm()).add(range.lastFirm());
     }
     LongStream.Builder sequences = LongStream.builder();
     for (var shard : decoder.shards()) {
-      checkElementLength(
-          shard.actingBlockLength(), SubscribeDecoder.ShardsDecoder.sbeBlockLength());
+      checkElementLength(shard.actingBlockLength(), MinimumLengths.SHARD_CURSOR_BYTES);
       sequences.add(checkMinimum("reportSequence", shard.reportSequence(), Subscribe.FROM_OLDEST));
     }
     return new Subscribe(
@@ -331,8 +317,7 @@ public final class MessageDecoder {
     var decoder = new QueryResultDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     List<QueryResult.Match> matches = new ArrayList<>();
     for (var match : decoder.matches()) {
-      checkElementLength(
-          match.actingBlockLength(), QueryResultDecoder.MatchesDecoder.sbeBlockLength());
+      checkElementLength(match.actingBlockLength(), MinimumLengths.MATCH_BYTES);
       matches.add(
           new QueryResult.Match(
               match.instrumentId(),
@@ -349,9 +334,7 @@ public final class MessageDecoder {
       QueryResultDecoder.MatchesDecoder.DetailsDecoder group) {
     OrderDetails details = null;
     for (var element : group) {
-      checkElementLength(
-          element.actingBlockLength(),
-          QueryResultDecoder.MatchesDecoder.DetailsDecoder.sbeBlockLength());
+      checkElementLength(element.actingBlockLength(), MinimumLengths.ORDER_DETAILS_BYTES);
       details =
           new OrderDetails(
               element.clientOrderId(),
@@ -366,8 +349,7 @@ public final class MessageDecoder {
   }
 
   /** Runs a decoder that relies on the bounds checks of the buffer and on constructors' checks. */
-  private <T> T readRecord(int minimumBlockLength, Supplier<T> decoder) {
-    checkBlockLength(minimumBlockLength);
+  private <T> T readRecord(Supplier<T> decoder) {
     try {
       return decoder.get();
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
@@ -400,10 +382,6 @@ public final class MessageDecoder {
 
   private byte[] readByteArray() {
     return variablePart.readBytes(variablePart.readShort());
-  }
-
-  private void checkBlockLength(int minimum) {
-    checkMinimum("blockLength", blockLength, minimum);
   }
 
   /** Generated decoders let shorter elements overlap, so a few bytes could be read 65,535 times. */

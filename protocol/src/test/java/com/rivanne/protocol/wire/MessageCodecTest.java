@@ -1,6 +1,7 @@
 package com.rivanne.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -22,6 +23,7 @@ import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.MessageHeaderDecoder;
+import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,6 +93,27 @@ class MessageCodecTest {
       if (failure != null) {
         assertThat(failure).isInstanceOf(MalformedDataException.class);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(MessageType.class)
+  void shouldAcceptTheBlockLengthOfVersionZeroAndNoShorterOne(MessageType type) {
+    int blockLength = MinimumLengths.getBlockBytes(type, 0);
+    ByteWriter shortened = new ByteWriter();
+    byte[] frame = createSample(type).getFrame();
+    int headerBytes = MessageHeaderDecoder.ENCODED_LENGTH;
+    int blockEnd = headerBytes + new ByteReader(frame).readShort();
+    shortened.writeBytes(frame, 0, headerBytes + blockLength);
+    shortened.writeBytes(frame, blockEnd, frame.length - blockEnd);
+    byte[] original = shortened.toByteArray();
+    var header = new MessageHeaderEncoder().wrap(new UnsafeBuffer(original), 0);
+    header.blockLength(blockLength).version(0);
+
+    assertThatCode(() -> decodeFrame(original)).doesNotThrowAnyException();
+    if (blockLength > 0) {
+      header.blockLength(blockLength - 1);
+      assertThatThrownBy(() -> decodeFrame(original)).hasMessageContaining("blockLength");
     }
   }
 
