@@ -3,6 +3,7 @@
 One entry for each key decision: the problem, the options with their numbers, and the wrong guesses.
 Start with the [baseline](baseline.md).
 
+- [Cuts that outlive their ledger](abandoned-cuts.md)
 - [Audit](audit.md)
 - [Online backup](backup.md)
 - [Baseline](baseline.md)

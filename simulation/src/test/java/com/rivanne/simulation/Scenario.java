@@ -73,6 +73,13 @@ final class Scenario {
             .archiveNextDay(calendar, new MemoryDisk(0).getRoot()));
   }
 
+  void partitionNodes(List<SimulatedNode> first, List<SimulatedNode> second) {
+    for (SimulatedNode node : first) {
+      second.forEach(
+          other -> run.simulator().getNetwork().partitionHosts(node.getId(), other.getId()));
+    }
+  }
+
   void stopWorkload() {
     workload.stop();
   }

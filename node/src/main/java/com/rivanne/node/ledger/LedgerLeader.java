@@ -130,7 +130,8 @@ final class LedgerLeader implements SettlementLink.Listener {
             cutEpoch,
             ledger.getSettledEpoch(),
             replica.isDiskSpaceLow(),
-            ledger.getCalendar().schedule()));
+            ledger.getCalendar().schedule(),
+            link.getAcknowledgedAgeNs()));
   }
 
   /**

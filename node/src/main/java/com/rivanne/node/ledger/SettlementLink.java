@@ -36,6 +36,7 @@ final class SettlementLink implements ConnectionHandler {
   private @Nullable Listener listener;
   private long connectionNumber;
   private long lastFrameAtNs;
+  private long acknowledgedAgeNs;
   private boolean deltaOverdue;
 
   /** The leader that uses the link. */
@@ -76,6 +77,10 @@ final class SettlementLink implements ConnectionHandler {
   /** Returns a number that changes whenever messages in transit may have been lost. */
   long getConnectionNumber() {
     return connectionNumber;
+  }
+
+  long getAcknowledgedAgeNs() {
+    return acknowledgedAgeNs;
   }
 
   /** Returns whether the matching loop, which acknowledges every cut, has responded recently. */
@@ -127,7 +132,7 @@ final class SettlementLink implements ConnectionHandler {
     }
     lastFrameAtNs = loop.getTimeNs();
     switch (message) {
-      case CutAcknowledgement _ -> {}
+      case CutAcknowledgement(long connectionAgeNs) -> acknowledgedAgeNs = connectionAgeNs;
       case SealReport report -> {
         sealedEpochsByShard.put(report.shard(), report.history().getSealedEpoch());
         listener.onSealReport(report);
@@ -161,6 +166,7 @@ final class SettlementLink implements ConnectionHandler {
     connection = null;
     connectionNumber++;
     deltaOverdue = false;
+    acknowledgedAgeNs = 0;
     sealedEpochsByShard.clear();
     partialRows.clear();
   }

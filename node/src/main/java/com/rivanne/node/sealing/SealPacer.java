@@ -14,6 +14,10 @@ import com.rivanne.transport.EventLoop;
  * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
  * last cut plus the epoch durations since. Counting from the shard's own seals instead would let
  * shards push each other ahead through causal cuts.
+ *
+ * <p>A cut's settled epoch and day schedule are proposed on receipt or not at all. A forced
+ * recovery of the ledger keeps only what some shard's log has recorded, so a copy that a replica
+ * held in memory could name a day close that the ledger has since lost.
  */
 final class SealPacer {
   static final long GRACE_PERIOD_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
@@ -24,7 +28,6 @@ final class SealPacer {
   private long originEpoch;
   private long originTimeNs;
   private long ledgerSettledEpoch;
-  private DaySchedule schedule = DaySchedule.NONE;
   private long proposedTerm;
   private long proposedThroughEpoch;
   private long proposedSettledEpoch;
@@ -35,14 +38,22 @@ final class SealPacer {
     this.loop = loop;
   }
 
-  void onCut(Cut cut, long receiptTimeNs) {
+  void onCut(Cut cut) {
+    recordCut(cut, loop.getTimeNs());
+    proposeSealIfDue(cut.settledEpoch(), cut.schedule());
+  }
+
+  /** Takes the pace from a cut that arrived at {@code receiptTimeNs}. */
+  void recordCut(Cut cut, long receiptTimeNs) {
     setOrigin(cut.throughEpoch(), receiptTimeNs);
     ledgerSettledEpoch = Math.max(ledgerSettledEpoch, cut.settledEpoch());
-    schedule = schedule.selectLater(cut.schedule());
-    proposeSealIfDue();
   }
 
   void proposeSealIfDue() {
+    proposeSealIfDue(0, DaySchedule.NONE);
+  }
+
+  private void proposeSealIfDue(long announcedSettledEpoch, DaySchedule schedule) {
     Replica replica = shard.getReplica();
     ShardEpochs epochs = shard.getEpochs();
     if (!replica.isLeader()) {
@@ -62,14 +73,14 @@ final class SealPacer {
       proposedThroughEpoch = 0;
       proposedSettledEpoch = 0;
     }
-    long settledEpoch = Math.max(ledgerSettledEpoch, epochs.getSettledEpoch());
+    long settledEpoch = Math.max(announcedSettledEpoch, epochs.getSettledEpoch());
     long throughEpoch = Math.min(getTargetEpoch(), settledEpoch + ShardEpochs.MAX_LAG_EPOCHS);
     boolean due =
         throughEpoch > Math.max(proposedThroughEpoch, epochs.getSealedEpoch())
             || settledEpoch > Math.max(proposedSettledEpoch, epochs.getSettledEpoch());
     if (due && shard.proposeSeal(throughEpoch, settledEpoch, schedule)) {
       proposedThroughEpoch = Math.max(proposedThroughEpoch, throughEpoch);
-      proposedSettledEpoch = settledEpoch;
+      proposedSettledEpoch = Math.max(proposedSettledEpoch, settledEpoch);
     }
   }
 

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sealer {
   private static final long TIMER_PERIOD_NS = ShardEpochs.EPOCH_DURATION_NS / 2;
+  // Less than it takes to restart a majority of the ledger and plan its forced recovery.
+  private static final long MAX_CUT_DELAY_NS = 30 * ShardEpochs.EPOCH_DURATION_NS;
 
   private final EventLoop loop;
   private final CutRelay relay;
@@ -67,7 +69,7 @@ public final class Sealer {
     shards.put(shard.getReplica().getGroupId(), new HostedShard(shard, pacer));
     // A leader that has moved here may have missed this cut.
     if (lastCut != null) {
-      pacer.onCut(lastCut, lastCutTimeNs);
+      pacer.recordCut(lastCut, lastCutTimeNs);
     }
     onShardChange(shard);
   }
@@ -105,7 +107,7 @@ public final class Sealer {
     ledgerSpaceLow = cut.ledgerSpaceLow();
     lastCut = cut;
     lastCutTimeNs = loop.getTimeNs();
-    shards.values().forEach(hosted -> hosted.pacer().onCut(cut, lastCutTimeNs));
+    shards.values().forEach(hosted -> hosted.pacer().onCut(cut));
   }
 
   private void onTimer() {
@@ -119,6 +121,7 @@ public final class Sealer {
   private final class LedgerSession implements ConnectionHandler {
     private final Connection connection;
     private final Map<Integer, Long> reportedEpochs = new HashMap<>();
+    private final long openTimeNs = loop.getTimeNs();
 
     LedgerSession(Connection connection) {
       this.connection = connection;
@@ -144,8 +147,11 @@ public final class Sealer {
         subscribers.add(this);
         shards.values().forEach(hosted -> reportSeals(hosted.shard()));
       }
-      new CutAcknowledgement().send(connection);
-      relay.onDirectCut(cut);
+      long connectionAgeNs = loop.getTimeNs() - openTimeNs;
+      new CutAcknowledgement(connectionAgeNs).send(connection);
+      // A partition can hold a cut back until a forced recovery has discarded what it announces.
+      boolean recent = connectionAgeNs - cut.acknowledgedAgeNs() < MAX_CUT_DELAY_NS;
+      relay.onDirectCut(recent ? cut : cut.withoutSettlement());
     }
 
     private void handleDeltaRequest(DeltaRequest request) {

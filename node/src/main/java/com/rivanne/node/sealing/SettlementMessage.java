@@ -39,8 +39,9 @@ public sealed interface SettlementMessage {
               frame.readVarLong(),
               frame.readVarLong(),
               frame.readBoolean(),
-              DaySchedule.readFrom(frame));
-      case CutAcknowledgement.TYPE -> new CutAcknowledgement();
+              DaySchedule.readFrom(frame),
+              frame.readVarLong());
+      case CutAcknowledgement.TYPE -> new CutAcknowledgement(frame.readVarLong());
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
       case ShardDeparture.TYPE -> new ShardDeparture(frame.readVarInt());
@@ -64,10 +65,21 @@ public sealed interface SettlementMessage {
    * @param settledEpoch an epoch that the ledger has committed
    * @param ledgerSpaceLow whether shards must refuse new orders, whose nets would not fit
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
+   * @param acknowledgedAgeNs that of the last {@link CutAcknowledgement} on the connection, or 0
    */
-  record Cut(long throughEpoch, long settledEpoch, boolean ledgerSpaceLow, DaySchedule schedule)
+  record Cut(
+      long throughEpoch,
+      long settledEpoch,
+      boolean ledgerSpaceLow,
+      DaySchedule schedule,
+      long acknowledgedAgeNs)
       implements SettlementMessage {
     private static final int TYPE = 1;
+
+    /** Returns a cut that sets the pace, but announces nothing that the ledger has committed. */
+    Cut withoutSettlement() {
+      return new Cut(throughEpoch, 0, ledgerSpaceLow, DaySchedule.NONE, acknowledgedAgeNs);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -76,16 +88,22 @@ public sealed interface SettlementMessage {
       writer.writeVarLong(settledEpoch);
       writer.writeBoolean(ledgerSpaceLow);
       schedule.writeTo(writer);
+      writer.writeVarLong(acknowledgedAgeNs);
     }
   }
 
-  /** Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal. */
-  record CutAcknowledgement() implements SettlementMessage {
+  /**
+   * Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal.
+   *
+   * @param connectionAgeNs by the sender's clock; later cuts repeat it, which bounds their delay
+   */
+  record CutAcknowledgement(long connectionAgeNs) implements SettlementMessage {
     private static final int TYPE = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
+      writer.writeVarLong(connectionAgeNs);
     }
   }
 
