@@ -76,7 +76,7 @@ class AbandonedDayCloseTest {
     scenario.runFor(Duration.ofMillis(10));
 
     survivors.forEach(SimulatedNode::losePower);
-    var unused = ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, 1, 0));
+    var _ = ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, 1, 0));
     pollCalendar(scenario, ledger, response -> response.calendar().isClosing());
     scenario.partitionNodes(members, uninformed);
     scenario.runFor(Duration.ofMillis(500));
