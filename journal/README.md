@@ -23,6 +23,7 @@ Start with the [baseline](baseline.md).
 - [What the features cost in a burst](feature-costs.md)
 - [Fills stored, or recomputed from a retained log](fill-storage.md)
 - [CumQty and AvgPx without gateway state](fix-order-totals.md)
+- [One status for a FIX order, and the fields that change its meaning](fix-order-status.md)
 - [FIX sessions on gateways without durable state](fix-sessions.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [The nodes' garbage collector](garbage-collector.md)

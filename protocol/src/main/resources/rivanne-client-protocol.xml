@@ -2,7 +2,7 @@
 <!-- The protocol between a client and a gateway. docs/protocol.md gives the framing, the code
      tables and the rules of a session. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
-                   id="21078" version="0" byteOrder="littleEndian">
+                   id="21078" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -154,6 +154,8 @@
         <field name="filledValueLow" id="4" type="uint64" description="Low half of a 128-bit integer"/>
         <field name="filledValueHigh" id="5" type="int64"/>
         <field name="side" id="6" type="uint8"/>
+        <field name="cancelCause" id="9" type="uint8" sinceVersion="1" description="Why the order was cancelled, or 0"/>
+        <field name="reportSequence" id="10" type="int64" sinceVersion="1" description="The match reflects no later report"/>
         <data name="clientOrderId" id="7" type="shortText"/>
         <data name="cancelClientOrderId" id="8" type="shortText"/>
       </group>

@@ -84,6 +84,10 @@ final class ActiveSession implements FixEngine.Listener {
     return !orderEntry.isFull();
   }
 
+  boolean hasUnsubmittedRequests() {
+    return orderEntry.hasUnsubmittedRequests();
+  }
+
   void onMessage(String text) {
     try {
       Message message = MessageParser.parseMessage(text);

@@ -50,7 +50,7 @@ final class Answers {
           case MsgType.ORDER_SINGLE, MsgType.ORDER_STATUS_REQUEST ->
               createOrderRejection(request, reason);
           case MsgType.ORDER_MASS_CANCEL_REQUEST -> createMassCancelReport(request, reason, 0);
-          default -> createCancelRejection(request, reason);
+          default -> createCancelRejection(request, reason, order);
         };
     answer.setString(Text.FIELD, text);
     if (order != null && request.getType().equals(MsgType.ORDER_SINGLE)) {
@@ -62,14 +62,15 @@ final class Answers {
     return answer;
   }
 
-  /** Returns the answer to an attempt whose result is not final. */
-  static Message createRefusal(FixRequest request, Reason reason) {
-    String text = reason.getStatus().getLabel() + ": " + reason.getLabel();
-    // The original of a possible duplicate may be live, so it must not be reported as rejected.
-    if (request.getType().equals(MsgType.ORDER_SINGLE) && !request.isPossibleDuplicate()) {
-      return createRejection(request, reason, text, null);
-    }
-    return createBusinessRejection(request, BusinessRejectReason.APPLICATION_NOT_AVAILABLE, text);
+  /** Returns the answer to a new order that did nothing, and whose ClOrdID no live order has. */
+  static Message createOrderRefusal(FixRequest request, Reason reason) {
+    return createRejection(request, reason, describeRefusal(reason), null);
+  }
+
+  /** Returns the answer to an attempt whose result is not final. It states no order's status. */
+  static Message createBusinessRefusal(FixRequest request, Reason reason) {
+    return createBusinessRejection(
+        request, BusinessRejectReason.APPLICATION_NOT_AVAILABLE, describeRefusal(reason));
   }
 
   static Message createBusinessRejection(FixRequest request, int reasonCode, String text) {
@@ -109,6 +110,10 @@ final class Answers {
     return answer;
   }
 
+  private static String describeRefusal(Reason reason) {
+    return reason.getStatus().getLabel() + ": " + reason.getLabel();
+  }
+
   private static Message createOrderRejection(FixRequest request, Reason reason) {
     Message answer = createAnswer(MsgType.EXECUTION_REPORT, request);
     Fields.copyFields(
@@ -144,7 +149,8 @@ final class Answers {
     return answer;
   }
 
-  private static Message createCancelRejection(FixRequest request, Reason reason) {
+  private static Message createCancelRejection(
+      FixRequest request, Reason reason, @Nullable TrackedOrder order) {
     Message answer = createAnswer(MsgType.ORDER_CANCEL_REJECT, request);
     Fields.copyFields(request.message(), answer, Account.FIELD, OrigClOrdID.FIELD);
     answer.setChar(OrdStatus.FIELD, OrdStatus.REJECTED);
@@ -156,12 +162,19 @@ final class Answers {
     answer.setInt(
         CxlRejReason.FIELD,
         switch (reason) {
-          case ORDER_NOT_LIVE -> CxlRejReason.TOO_LATE_TO_CANCEL;
-          case UNKNOWN_ORDER, UNKNOWN_INSTRUMENT -> CxlRejReason.UNKNOWN_ORDER;
+          case ORDER_NOT_LIVE, UNKNOWN_ORDER, UNKNOWN_INSTRUMENT -> explainWrongId(order);
           case DUPLICATE_CLIENT_ORDER_ID -> CxlRejReason.DUPLICATE_CLORDID_RECEIVED;
           default -> CxlRejReason.OTHER;
         });
     return answer;
+  }
+
+  /** Returns the CxlRejReason for an OrigClOrdID that is not the current ID of a live order. */
+  private static int explainWrongId(@Nullable TrackedOrder order) {
+    if (order == null) {
+      return CxlRejReason.UNKNOWN_ORDER;
+    }
+    return order.isLive() ? CxlRejReason.OTHER : CxlRejReason.TOO_LATE_TO_CANCEL;
   }
 
   private static Message createAnswer(String messageType, FixRequest request) {

@@ -12,7 +12,6 @@ import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.MsgType;
-import quickfix.field.OrdStatus;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.SecondaryExecID;
@@ -68,9 +67,6 @@ final class ExecutionReports {
       Message message, CancelCause cause, String previousId, String cancelId) {
     message.setChar(
         ExecType.FIELD, cause == CancelCause.DAY_CLOSED ? ExecType.EXPIRED : ExecType.CANCELED);
-    if (cause == CancelCause.DAY_CLOSED) {
-      message.setChar(OrdStatus.FIELD, OrdStatus.EXPIRED);
-    }
     message.setString(Text.FIELD, cause.getLabel());
     if (!cancelId.isEmpty()) {
       message.setString(ClOrdID.FIELD, cancelId);

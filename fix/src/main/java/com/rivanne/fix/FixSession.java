@@ -155,7 +155,8 @@ public final class FixSession {
     @Override
     public void onSave(VenueSession source, SessionState state) {
       if (closed) {
-        if (source.getStore().isIdle()) {
+        // A request that waits for a lookup gets until the final timeout to reach its shard.
+        if (source.getStore().isIdle() && (active == null || !active.hasUnsubmittedRequests())) {
           releaseResources();
         }
       } else if (active != null) {

@@ -18,6 +18,10 @@ final class InvalidFieldException extends Exception {
     this.reason = reason;
   }
 
+  String getText() {
+    return String.valueOf(getMessage());
+  }
+
   /** Returns the closest rejection of the venue, which determines the FIX reason code. */
   Reason getReason() {
     return reason;

@@ -1,7 +1,9 @@
 package com.rivanne.fix;
 
 import com.rivanne.protocol.OrderIds;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class OrderCache {
   private final Semaphore sharedPermits;
   private final SequencedMap<Long, TrackedOrder> liveOrders = new LinkedHashMap<>();
   private final SequencedMap<Long, TrackedOrder> endedOrders = new LinkedHashMap<>();
+  private final Map<RequestKey, TrackedOrder> ordersByKey = new HashMap<>();
   private int permitCount;
 
   /** Each live order beyond the guaranteed number takes one of {@code sharedPermits}. */
@@ -28,18 +31,33 @@ final class OrderCache {
     return order != null ? order : endedOrders.get(key);
   }
 
+  /** Returns the order whose last ExecutionReport had the client order ID of {@code key}. */
+  @Nullable TrackedOrder findOrder(RequestKey key) {
+    return ordersByKey.get(key);
+  }
+
+  /** Indexes {@code order} by its current client order ID instead of {@code previousId}. */
+  void updateKey(TrackedOrder order, String previousId) {
+    RequestKey key = order.getKey();
+    ordersByKey.remove(key.withClientOrderId(previousId), order);
+    // The order may have been evicted while its report was queued.
+    if (order.equals(findOrder(order.getOrderId()))) {
+      ordersByKey.put(key, order);
+    }
+  }
+
   void putOrder(long orderId, TrackedOrder order, boolean live) {
     Long key = toKey(orderId);
     liveOrders.remove(key);
     (live ? liveOrders : endedOrders).put(key, order);
     if (endedOrders.size() > MAX_ENDED_ORDERS) {
-      endedOrders.pollFirstEntry();
+      evictOldest(endedOrders);
     }
     if (liveOrders.size() > GUARANTEED_LIVE_ORDERS + permitCount) {
       if (sharedPermits.tryAcquire()) {
         permitCount++;
       } else {
-        liveOrders.pollFirstEntry();
+        evictOldest(liveOrders);
       }
     }
   }
@@ -47,6 +65,11 @@ final class OrderCache {
   void releasePermits() {
     sharedPermits.release(permitCount);
     permitCount = 0;
+  }
+
+  private void evictOldest(SequencedMap<Long, TrackedOrder> orders) {
+    TrackedOrder evicted = orders.pollFirstEntry().getValue();
+    ordersByKey.remove(evicted.getKey(), evicted);
   }
 
   /** Moves the shard out of the low bits, which choose the bucket. */

@@ -3,40 +3,30 @@ package com.rivanne.fix;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.MassCancelResult;
+import com.rivanne.fix.DirectAnswers.OpenRequest;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.wire.Query;
-import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.Account;
-import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
-import quickfix.field.OrigClOrdID;
-import quickfix.field.Symbol;
 
 /**
- * Executes a session's requests. An accepted one is answered by its report from the {@link
- * ReportRelay}, and any other one here. Owned by the event loop.
+ * Executes a session's requests, in their order within each shard. An accepted one is answered by
+ * its report from the {@link ReportRelay}, and any other by {@link DirectAnswers}. Loop-owned.
  */
-final class OrderEntry {
+final class OrderEntry implements ReportRelay.Gate {
   private static final int MAX_PENDING_REQUESTS = 2048;
   // The result of a duplicate equals that of its original, but no report follows it.
   private static final long REPORT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -46,9 +36,11 @@ final class OrderEntry {
   private final OrderSubmitter submitter;
   private final RequestParser parser;
   private final ReportRelay relay;
-  private final DeliveryTracker delivery;
-  // The MsgSeqNums of the requests without a result.
-  private final NavigableSet<Integer> pendingSequences = new TreeSet<>();
+  private final OrderLookup lookup;
+  private final AnswerSequencer sequencer;
+  private final DirectAnswers answers;
+  // A request that waits for a lookup delays the later ones of its shard.
+  private final ShardQueues submissions;
   private final Map<RequestKey, UnreportedRequest> unreportedRequests = new LinkedHashMap<>();
 
   OrderEntry(VenueSession venue, DeliveryTracker delivery) {
@@ -57,40 +49,59 @@ final class OrderEntry {
     submitter = venue.getSubmitter();
     parser = new RequestParser(client, venue.getFirms(), venue.getOptions().selfTradePrevention());
     relay = venue.getRelay();
-    this.delivery = delivery;
+    int shardCount = client.getLogon().referenceData().getShardCount();
+    lookup = new OrderLookup(client);
+    sequencer = new AnswerSequencer(relay, shardCount);
+    answers = new DirectAnswers(delivery, relay, sequencer, lookup);
+    submissions = new ShardQueues(shardCount);
+    relay.setGate(this);
   }
 
   boolean isFull() {
-    return Math.max(pendingSequences.size(), unreportedRequests.size()) >= MAX_PENDING_REQUESTS;
+    return Math.max(answers.getPendingCount(), unreportedRequests.size()) >= MAX_PENDING_REQUESTS;
+  }
+
+  boolean hasUnsubmittedRequests() {
+    return !submissions.isEmpty();
   }
 
   int getOldestPendingSequence() {
-    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : pendingSequences.getFirst();
+    return answers.getOldestPendingSequence();
   }
 
   void handleRequest(FixRequest request) throws FieldNotFound, UnsupportedMessageType {
-    Message message = request.message();
     try {
       switch (request.getType()) {
-        case MsgType.ORDER_SINGLE -> submitOrder(request, parser.parseOrder(message, Action.NEW));
-        case MsgType.ORDER_CANCEL_REQUEST ->
-            submitOrder(request, parser.parseOrder(message, Action.CANCEL));
-        case MsgType.ORDER_CANCEL_REPLACE_REQUEST ->
-            submitOrder(request, parser.parseOrder(message, Action.REPLACE));
+        case MsgType.ORDER_SINGLE -> handleOrder(request, Action.NEW);
+        case MsgType.ORDER_CANCEL_REQUEST -> handleOrder(request, Action.CANCEL);
+        case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> handleOrder(request, Action.REPLACE);
         case MsgType.ORDER_MASS_CANCEL_REQUEST ->
-            cancelOrders(request, parser.parseMassCancel(message));
-        case MsgType.ORDER_STATUS_REQUEST ->
-            sendStatus(request, parser.parseQuery(message, ClOrdID.FIELD));
+            cancelOrders(request, parser.parseMassCancel(request.message()));
+        case MsgType.ORDER_STATUS_REQUEST -> {
+          OpenRequest open = answers.openRequest(request, parser.parseReference(request.message()));
+          findNamedOrder(open, result -> answers.sendStatus(open, result));
+        }
         default -> throw new UnsupportedMessageType();
       }
     } catch (InvalidFieldException e) {
-      rejectRequest(request, e.getReason(), String.valueOf(e.getMessage()));
+      answers.sendNow(request, Answers.createRejection(request, e.getReason(), e.getText(), null));
     }
+  }
+
+  @Override
+  public boolean mayReport(RequestKey key) {
+    UnreportedRequest unreported = unreportedRequests.get(key);
+    return unreported == null || sequencer.flushAnswersBefore(unreported.open.position());
+  }
+
+  @Override
+  public void onRelayProgress(int shard) {
+    sequencer.onRelayProgress(shard);
   }
 
   void onReportSent(Message report) {
     if (!unreportedRequests.isEmpty()) {
-      unreportedRequests.remove(RequestKey.of(Fields.getText(report, Account.FIELD, ""), report));
+      unreportedRequests.remove(RequestKey.ofReport(report));
     }
   }
 
@@ -99,41 +110,124 @@ final class OrderEntry {
    */
   void answerDuplicates() {
     long nowNs = loop.getTimeNs();
-    for (var iterator = unreportedRequests.values().iterator(); iterator.hasNext(); ) {
-      UnreportedRequest accepted = iterator.next();
-      long orderId = accepted.orderId;
-      if (orderId != OrderIds.NONE
-          && nowNs - accepted.acceptedAtNs >= REPORT_TIMEOUT_NS
-          && relay.hasCaughtUpWith(orderId)) {
-        iterator.remove();
-        sendStatus(accepted.request, Query.forDetails(accepted.firm, orderId, Query.LATEST));
-      }
+    List<UnreportedRequest> duplicates =
+        unreportedRequests.values().stream()
+            .filter(
+                accepted ->
+                    accepted.orderId != OrderIds.NONE
+                        && nowNs - accepted.acceptedAtNs >= REPORT_TIMEOUT_NS
+                        && relay.hasCaughtUpWith(accepted.orderId))
+            .toList();
+    for (UnreportedRequest duplicate : duplicates) {
+      unreportedRequests.remove(duplicate.open.getOwnKey());
+      OpenRequest open = answers.openRequest(duplicate.open.request(), duplicate.open.order());
+      lookup.findOrderById(
+          open.order(), duplicate.orderId, result -> answers.sendStatus(open, result));
     }
   }
 
-  private void submitOrder(FixRequest request, OrderRequest order) {
-    pendingSequences.add(request.sequence());
-    boolean cancel = order.getAction() == Action.CANCEL;
-    order.setTradingDay(request.tradingDay());
-    if (request.resent() && !cancel) {
-      submitter.resolveRequest(order, (reason, _) -> finishOrder(request, reason));
+  /** Throws only if the request names no order that could exist. */
+  private void handleOrder(FixRequest request, Action action)
+      throws FieldNotFound, InvalidFieldException {
+    OrderReference named = parser.parseReference(request.message());
+    OrderRequest order;
+    try {
+      order = parser.parseOrder(request.message(), action, named);
+    } catch (InvalidFieldException e) {
+      rejectInvalidRequest(answers.openRequest(request, named), e);
       return;
     }
-    RequestKey key = RequestKey.of(Integer.toString(order.getFirm()), request.message());
-    UnreportedRequest unreported = new UnreportedRequest(request, order.getFirm());
-    unreportedRequests.put(key, unreported);
+    order.setTradingDay(request.tradingDay());
+    OpenRequest open = answers.openRequest(request, named);
+    UnreportedRequest tracked = new UnreportedRequest(open);
+    ShardQueues.Entry submission = submissions.addEntry(named.shard());
+    // A shard compares a replace's side with its order's, but not a cancel's, and no order ID.
+    boolean needsCheck =
+        action == Action.CANCEL || (action == Action.REPLACE && named.orderId() != OrderIds.NONE);
+    if (needsCheck && !isKnownToMatch(named)) {
+      findNamedOrder(
+          open, result -> submission.runInOrder(() -> submitIfMatching(tracked, order, result)));
+    } else {
+      submission.runInOrder(() -> submitOrder(tracked, order));
+    }
+    if (!tracked.finished && (!request.resent() || action == Action.CANCEL)) {
+      tracked.reusesId = unreportedRequests.put(open.getOwnKey(), tracked) != null;
+    }
+  }
+
+  private void rejectInvalidRequest(OpenRequest open, InvalidFieldException problem) {
+    if (!open.isNewOrder()) {
+      answers.noteFailure(open);
+      runAfterNamedRequest(
+          open, () -> answers.rejectRequest(open, problem.getReason(), problem.getText()));
+      return;
+    }
+    // Later requests wait, so that the lookup cannot find a corrected order under the same ClOrdID.
+    ShardQueues.Entry submission = submissions.addEntry(open.order().shard());
+    findNamedOrder(
+        open,
+        result -> {
+          boolean live = result.found() != null && result.found().order().isLive();
+          answers.sendRejection(
+              open,
+              live ? Reason.DUPLICATE_CLIENT_ORDER_ID : problem.getReason(),
+              problem.getText(),
+              live ? result : OrderLookup.Result.NOT_FOUND);
+          submission.runInOrder(() -> {});
+        });
+  }
+
+  /** Returns whether this connection's reports and requests confirm {@code named}. */
+  private boolean isKnownToMatch(OrderReference named) {
+    TrackedOrder reported = relay.findOrder(named.key());
+    UnreportedRequest unreported = unreportedRequests.get(named.key());
+    if (unreported != null && unreported.reusesId) {
+      return false;
+    }
+    return (reported != null || unreported != null)
+        && (reported == null || named.findMismatch(reported) == null)
+        && (unreported == null || named.isImpliedBy(unreported.open.order()));
+  }
+
+  private void findNamedOrder(OpenRequest open, Consumer<OrderLookup.Result> callback) {
+    runAfterNamedRequest(open, () -> lookup.findOrder(open.order(), callback));
+  }
+
+  /** A query can overtake a request, so it must wait for the result of the one that it concerns. */
+  private void runAfterNamedRequest(OpenRequest open, Runnable action) {
+    UnreportedRequest named = unreportedRequests.get(open.order().key());
+    if (named == null || named.finished) {
+      action.run();
+    } else {
+      named.resultActions.add(action);
+    }
+  }
+
+  private void submitIfMatching(
+      UnreportedRequest tracked, OrderRequest order, OrderLookup.Result result) {
+    OpenRequest open = tracked.open;
+    InvalidFieldException mismatch =
+        result.found() == null ? null : open.order().findMismatch(result.found().order());
+    if (!result.isAnswered()) {
+      finishOrder(tracked, result.reason(), OrderIds.NONE);
+    } else if (mismatch == null) {
+      submitOrder(tracked, order);
+    } else {
+      answers.noteFailure(open);
+      answers.sendRejection(open, mismatch.getReason(), mismatch.getText(), result);
+      recordResult(tracked, OrderIds.NONE);
+    }
+  }
+
+  private void submitOrder(UnreportedRequest tracked, OrderRequest order) {
+    boolean cancel = order.getAction() == Action.CANCEL;
     Consumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : _ -> {};
     ObjLongConsumer<Reason> callback =
         (reason, orderId) -> {
-          unreported.orderId = orderId;
-          unreported.acceptedAtNs = loop.getTimeNs();
-          if (reason != Reason.NONE) {
-            unreportedRequests.remove(key, unreported);
-          }
+          finishOrder(tracked, reason, orderId);
           cancelCallback.accept(reason);
-          finishOrder(request, reason);
         };
-    if (request.isPossibleDuplicate() && !cancel) {
+    if (tracked.open.request().isPossibleDuplicate() && !cancel) {
       // If its day is archived, the shard has forgotten the original.
       submitter.resolveRequest(order, callback);
     } else {
@@ -141,131 +235,65 @@ final class OrderEntry {
     }
   }
 
-  private void finishOrder(FixRequest request, Reason reason) {
-    switch (reason.getStatus()) {
-      case ACCEPTED -> pendingSequences.remove(request.sequence());
-      case REJECTED -> rejectRequest(request, reason, reason.getLabel());
-      default -> sendAnswer(request, Answers.createRefusal(request, reason));
+  private void finishOrder(UnreportedRequest tracked, Reason reason, long orderId) {
+    answers.finishRequest(tracked.open, reason);
+    recordResult(tracked, reason == Reason.NONE ? orderId : OrderIds.NONE);
+  }
+
+  private void recordResult(UnreportedRequest tracked, long orderId) {
+    tracked.finished = true;
+    tracked.orderId = orderId;
+    tracked.acceptedAtNs = loop.getTimeNs();
+    if (orderId == OrderIds.NONE) {
+      unreportedRequests.remove(tracked.open.getOwnKey(), tracked);
     }
-  }
-
-  /** A rejection states the status of the order that it leaves unchanged, if there can be one. */
-  private void rejectRequest(FixRequest request, Reason reason, String text) {
-    Query query = reason == Reason.UNKNOWN_ORDER ? null : findNamedOrder(request, reason);
-    if (query == null) {
-      sendAnswer(request, Answers.createRejection(request, reason, text, null));
-    } else {
-      answerWithOrder(
-          request,
-          query,
-          order -> Answers.createRejection(request, reason, text, order.orElse(null)));
-    }
-  }
-
-  private @Nullable Query findNamedOrder(FixRequest request, Reason reason) {
-    boolean duplicateOrder =
-        request.getType().equals(MsgType.ORDER_SINGLE)
-            && reason == Reason.DUPLICATE_CLIENT_ORDER_ID;
-    int idTag = duplicateOrder ? ClOrdID.FIELD : OrigClOrdID.FIELD;
-    try {
-      return request.message().isSetField(idTag)
-          ? parser.parseQuery(request.message(), idTag)
-          : null;
-    } catch (InvalidFieldException _) {
-      return null;
-    }
-  }
-
-  private void sendStatus(FixRequest request, Query query) {
-    Reason absent = Reason.UNKNOWN_ORDER;
-    answerWithOrder(
-        request,
-        query,
-        order ->
-            order
-                .map(found -> ExecutionReports.describeStatus(request, found))
-                .orElseGet(
-                    () -> Answers.createRejection(request, absent, absent.getLabel(), null)));
-  }
-
-  private void answerWithOrder(
-      FixRequest request, Query query, Function<Optional<TrackedOrder>, Message> answerFactory) {
-    pendingSequences.add(request.sequence());
-    client.submitQuery(
-        query,
-        result -> {
-          Optional<TrackedOrder> order =
-              result.matches().stream()
-                  .filter(match -> match.status() != OrderStatus.REJECTED)
-                  .map(match -> getOrder(match, query.firm()))
-                  .findFirst();
-          sendAnswer(
-              request,
-              result.reason() == Reason.NONE
-                  ? answerFactory.apply(order)
-                  : Answers.createRefusal(request, result.reason()));
-        });
-  }
-
-  /** Prefers the relay's state, which agrees with the ExecutionReports before and after it. */
-  private TrackedOrder getOrder(QueryResult.Match match, int firm) {
-    TrackedOrder relayed = relay.findOrder(match.orderId());
-    String symbol = client.getLogon().referenceData().getSymbol(match.instrumentId());
-    return relayed != null ? relayed : TrackedOrder.fromMatch(match, firm, symbol);
+    tracked.resultActions.forEach(Runnable::run);
   }
 
   private void cancelOrders(FixRequest request, MassCancel massCancel) {
-    pendingSequences.add(request.sequence());
-    List<OrderRequest> shardRequests =
-        massCancel.toShardRequests(client.getLogon().referenceData());
+    answers.addRequest(request);
+    ReferenceData referenceData = client.getLogon().referenceData();
+    List<OrderRequest> shardRequests = massCancel.toShardRequests(referenceData);
     List<MassCancelResult> results = new ArrayList<>();
+    ObjLongConsumer<Reason> callback =
+        (reason, cancelledCount) -> {
+          results.add(new MassCancelResult(massCancel, reason, cancelledCount));
+          if (results.size() == shardRequests.size()) {
+            finishMassCancel(
+                request, results.stream().reduce(MassCancelResult::mergeWith).orElseThrow());
+          }
+        };
     for (OrderRequest shardRequest : shardRequests) {
-      submitter.attemptRequest(
-          shardRequest.setTradingDay(request.tradingDay()),
-          (reason, cancelledCount) -> {
-            results.add(new MassCancelResult(massCancel, reason, cancelledCount));
-            if (results.size() == shardRequests.size()) {
-              finishMassCancel(
-                  request, results.stream().reduce(MassCancelResult::mergeWith).orElseThrow());
-            }
-          });
+      shardRequest.setTradingDay(request.tradingDay());
+      submissions
+          .addEntry(referenceData.findShard(shardRequest))
+          .runInOrder(() -> submitter.attemptRequest(shardRequest, callback));
     }
   }
 
   private void finishMassCancel(FixRequest request, MassCancelResult result) {
-    if (result.isAccepted()) {
-      sendAnswer(
-          request,
-          Answers.createMassCancelReport(request, Reason.NONE, result.cancelledOrderCount()));
-    } else {
-      finishOrder(request, result.reason());
-    }
+    Reason reason = result.reason();
+    answers.sendNow(
+        request,
+        switch (reason.getStatus()) {
+          case ACCEPTED ->
+              Answers.createMassCancelReport(request, reason, result.cancelledOrderCount());
+          case REJECTED -> Answers.createRejection(request, reason, reason.getLabel(), null);
+          default -> Answers.createBusinessRefusal(request, reason);
+        });
   }
 
-  private void sendAnswer(FixRequest request, Message answer) {
-    pendingSequences.remove(request.sequence());
-    delivery.sendAnswer(answer, request);
-  }
-
-  private record RequestKey(String firm, String symbol, String clientOrderId) {
-    static RequestKey of(String firm, Message message) {
-      return new RequestKey(
-          firm,
-          Fields.getText(message, Symbol.FIELD, ""),
-          Fields.getText(message, ClOrdID.FIELD, ""));
-    }
-  }
-
-  /** A submitted request whose ExecutionReport has not been sent. */
+  /** A valid order, cancel or replace whose ExecutionReport has not been sent. */
   private static final class UnreportedRequest {
-    private final FixRequest request;
-    private final int firm;
+    private final OpenRequest open;
+    private final List<Runnable> resultActions = new ArrayList<>(0);
+    private boolean reusesId;
+    private boolean finished;
     private long orderId = OrderIds.NONE;
     private long acceptedAtNs;
 
-    UnreportedRequest(FixRequest request, int firm) {
-      this.request = request;
-      this.firm = firm;
+    UnreportedRequest(OpenRequest open) {
+      this.open = open;
     }
   }
 }

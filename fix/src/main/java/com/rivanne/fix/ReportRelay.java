@@ -35,6 +35,17 @@ final class ReportRelay {
     void sendReport(Message message, int shard, long reportSequence);
   }
 
+  /** Orders the reports relative to the session's other messages. */
+  interface Gate {
+    /**
+     * Returns whether the report of the cancel or replace {@code key} may be sent now. If not, the
+     * shard's reports wait for the next {@link ReportRelay#drainQueue}.
+     */
+    boolean mayReport(RequestKey key);
+
+    void onRelayProgress(int shard);
+  }
+
   private final Venue venue;
   private final ClientSession stream;
   private final ClientSession queries;
@@ -49,6 +60,7 @@ final class ReportRelay {
   // The shards whose next reports may answer the cancels of an earlier connection.
   private final BitSet recoveringShards = new BitSet();
   private @Nullable Output output;
+  private @Nullable Gate gate;
   private int queuedCount;
   private long highestFillEpoch;
 
@@ -86,6 +98,10 @@ final class ReportRelay {
     IntStream.range(0, queuesByShard.size()).forEach(this::drainQueue);
   }
 
+  void setGate(Gate value) {
+    gate = value;
+  }
+
   boolean isStarted() {
     return output != null;
   }
@@ -108,16 +124,30 @@ final class ReportRelay {
   }
 
   private long getRelayedSequence(int shard) {
+    return Math.max(getAppliedSequence(shard), deliveredSequences[shard]);
+  }
+
+  private long getAppliedSequence(int shard) {
     QueuedReport oldest = queuesByShard.get(shard).peekFirst();
-    long sequence =
-        oldest == null ? stream.getReportSequence(shard) : oldest.report.getSequence() - 1;
-    return Math.max(sequence, deliveredSequences[shard]);
+    return oldest == null ? stream.getReportSequence(shard) : oldest.report.getSequence() - 1;
   }
 
   /** Returns an order as the last ExecutionReport described it, or null. */
   @Nullable TrackedOrder findOrder(long orderId) {
     TrackedOrder order = orders.findOrder(orderId);
     return order != null && order.hasTerms() ? order : null;
+  }
+
+  /** Returns the order that the last ExecutionReport of it gave the ID of {@code key}, or null. */
+  @Nullable TrackedOrder findOrder(RequestKey key) {
+    return orders.findOrder(key);
+  }
+
+  /**
+   * Returns whether the initiator and {@link #findOrder} both have the reports through this one.
+   */
+  boolean hasRelayedThrough(int shard, long reportSequence) {
+    return reportSequence <= getAppliedSequence(shard);
   }
 
   /**
@@ -127,7 +157,7 @@ final class ReportRelay {
     int shard = OrderIds.getShard(orderId);
     return !isFull()
         && queuesByShard.get(shard).isEmpty()
-        && OrderIds.getReportSequence(orderId) <= getRelayedSequence(shard);
+        && hasRelayedThrough(shard, OrderIds.getReportSequence(orderId));
   }
 
   /** Lets the report of {@code cancel} carry its ID. Pass its result to the returned callback. */
@@ -173,6 +203,9 @@ final class ReportRelay {
       uncertainShards.clear(shard);
       recoveringShards.clear(shard);
     }
+    if (gate != null) {
+      gate.onRelayProgress(shard);
+    }
   }
 
   private void queryDetails(QueuedReport queued) {
@@ -193,18 +226,16 @@ final class ReportRelay {
         });
   }
 
-  private void drainQueue(int shard) {
+  void drainQueue(int shard) {
     listener.onBacklogChange();
     ArrayDeque<QueuedReport> queue = queuesByShard.get(shard);
-    while (output != null && !queue.isEmpty() && queue.getFirst().isReady()) {
+    while (output != null && !queue.isEmpty() && prepareReport(queue.getFirst())) {
       QueuedReport queued = queue.removeFirst();
       queuedCount--;
       ExecutionReport report = queued.report;
-      if (queued.details != null) {
-        queued.order.applyDetails(queued.details);
-      }
       String previousId = queued.order.getClientOrderId();
       queued.order.applyReport(report);
+      orders.updateKey(queued.order, previousId);
       if (report.getKind() == ReportKind.FILL) {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }
@@ -217,6 +248,32 @@ final class ReportRelay {
         output.sendReport(message, shard, report.getSequence());
       }
     }
+    if (gate != null) {
+      gate.onRelayProgress(shard);
+    }
+  }
+
+  /** Brings the order to its state just before the report, and returns whether that can be sent. */
+  private boolean prepareReport(QueuedReport queued) {
+    if (!queued.isReady()) {
+      return false;
+    }
+    if (queued.details != null) {
+      queued.order.applyDetails(queued.details);
+    }
+    queued.order.addFillsBefore(queued.report);
+    String requestId =
+        queued.report.getKind() == ReportKind.REPLACED
+            ? queued.report.getClientOrderId().toString()
+            : queued.getCancelId();
+    // The initiator may know a later state than that before a report which it may have received.
+    int shard = OrderIds.getShard(queued.report.getOrderId());
+    boolean repeated =
+        uncertainShards.get(shard) || queued.report.getSequence() <= deliveredSequences[shard];
+    return gate == null
+        || repeated
+        || requestId.isEmpty()
+        || gate.mayReport(queued.order.getKey().withClientOrderId(requestId));
   }
 
   private static final class QueuedReport {

@@ -7,6 +7,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
@@ -14,55 +15,30 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
-import com.rivanne.protocol.wire.Query;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.Account;
-import quickfix.field.CashOrderQty;
 import quickfix.field.ClOrdID;
-import quickfix.field.DiscretionInst;
-import quickfix.field.DiscretionOffsetValue;
-import quickfix.field.EffectiveTime;
 import quickfix.field.ExecInst;
-import quickfix.field.ExpireDate;
-import quickfix.field.ExpireTime;
 import quickfix.field.MassCancelRequestType;
-import quickfix.field.MaxFloor;
-import quickfix.field.MaxShow;
-import quickfix.field.MinQty;
 import quickfix.field.OrdType;
-import quickfix.field.OrderPercent;
+import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
-import quickfix.field.ParticipationRate;
-import quickfix.field.PegOffsetValue;
 import quickfix.field.Price;
-import quickfix.field.PriceType;
-import quickfix.field.StopPx;
+import quickfix.field.SecurityID;
+import quickfix.field.SecurityIDSource;
 import quickfix.field.Symbol;
-import quickfix.field.SymbolSfx;
-import quickfix.field.TargetStrategy;
+import quickfix.field.TradeDate;
+import quickfix.field.TransactTime;
 
 /** Translates a session's FIX requests. It refuses instructions that the venue would not honor. */
 final class RequestParser {
-  private static final int[] UNSUPPORTED_TAGS = {
-    MinQty.FIELD,
-    MaxFloor.FIELD,
-    MaxShow.FIELD,
-    StopPx.FIELD,
-    CashOrderQty.FIELD,
-    EffectiveTime.FIELD,
-    ExpireTime.FIELD,
-    PegOffsetValue.FIELD,
-    DiscretionInst.FIELD,
-    DiscretionOffsetValue.FIELD,
-    ExpireDate.FIELD,
-    OrderPercent.FIELD,
-    TargetStrategy.FIELD,
-    ParticipationRate.FIELD,
-    SymbolSfx.FIELD
-  };
-  private static final String POST_ONLY = String.valueOf(ExecInst.PARTICIPATE_DONT_INITIATE);
+  // What engines put into a field that they must send although they have no value for it.
+  private static final Set<String> PLACEHOLDERS = Set.of("", "[N/A]", "N/A", "NA", "NONE");
+  private static final int DATE_LENGTH = "YYYYMMDD".length();
 
   private final ClientSession client;
   private final FirmSet firms;
@@ -75,16 +51,32 @@ final class RequestParser {
     this.defaultSelfTradePrevention = defaultSelfTradePrevention;
   }
 
-  OrderRequest parseOrder(Message message, Action action)
+  /** Parses the fields that name an order, in a request of any type except a mass cancel. */
+  OrderReference parseReference(Message message) throws InvalidFieldException {
+    int firm = parseFirm(message);
+    Instrument instrument = parseInstrument(message);
+    int idTag = message.isSetField(OrigClOrdID.FIELD) ? OrigClOrdID.FIELD : ClOrdID.FIELD;
+    return new OrderReference(
+        new RequestKey(firm, instrument.symbol(), parseId(message, idTag)),
+        instrument.id(),
+        client.getLogon().referenceData().getShard(instrument.id()),
+        findSide(message),
+        parseOrderId(message));
+  }
+
+  OrderRequest parseOrder(Message message, Action action, OrderReference named)
       throws FieldNotFound, InvalidFieldException {
+    FieldRules.checkFields(message);
+    checkRestatedFields(message, named.key());
     OrderRequest request =
         new OrderRequest()
             .setAction(action)
-            .setFirm(parseFirm(message))
-            .setInstrumentId(parseInstrument(message).id());
+            .setFirm(named.key().firm())
+            .setInstrumentId(named.instrumentId())
+            .setSide(parseSide(message));
     request.getClientOrderId().setText(parseId(message, ClOrdID.FIELD));
     if (action != Action.NEW) {
-      request.getOriginalClientOrderId().setText(parseId(message, OrigClOrdID.FIELD));
+      request.getOriginalClientOrderId().setText(named.key().clientOrderId());
     }
     if (action != Action.CANCEL) {
       parseTerms(message, request);
@@ -93,6 +85,7 @@ final class RequestParser {
   }
 
   MassCancel parseMassCancel(Message message) throws FieldNotFound, InvalidFieldException {
+    FieldRules.checkFields(message);
     String symbol =
         switch (message.getChar(MassCancelRequestType.FIELD)) {
           case MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY ->
@@ -100,32 +93,65 @@ final class RequestParser {
           case MassCancelRequestType.CANCEL_ALL_ORDERS -> null;
           default -> throw new InvalidFieldException("MassCancelRequestType (530) must be 1 or 7");
         };
+    String statedSymbol = Fields.getText(message, Symbol.FIELD, "");
+    if (symbol == null && !isPlaceholder(statedSymbol)) {
+      throw new InvalidFieldException(
+          "MassCancelRequestType (530) must be 1 with Symbol (55) '" + statedSymbol + "'");
+    }
+    checkSecurityId(message, symbol);
     Side side = message.isSetField(quickfix.field.Side.FIELD) ? parseSide(message) : null;
     return new MassCancel(parseFirm(message), parseId(message, ClOrdID.FIELD), symbol, side);
   }
 
-  /** Returns the query for the current state of the order that {@code idTag} names. */
-  Query parseQuery(Message message, int idTag) throws InvalidFieldException {
-    return Query.forDetails(
-        parseFirm(message),
-        parseInstrument(message).id(),
-        ClientOrderId.of(parseId(message, idTag)));
+  /** Rejects a second statement of the instrument, firm or date that contradicts the first. */
+  private void checkRestatedFields(Message message, RequestKey key) throws InvalidFieldException {
+    checkSecurityId(message, key.symbol());
+    int firm = Fields.getPositiveInt(message, CustomTags.FIRM, Integer.MAX_VALUE);
+    if (firm != 0 && firm != key.firm()) {
+      throw new InvalidFieldException(
+          "tag %d must be %d or absent, found '%d'".formatted(CustomTags.FIRM, key.firm(), firm));
+    }
+    String tradeDate = Fields.getText(message, TradeDate.FIELD, "");
+    if (!tradeDate.isEmpty()
+        && (tradeDate.length() != DATE_LENGTH
+            || !Fields.getText(message, TransactTime.FIELD, "").startsWith(tradeDate))) {
+      throw new InvalidFieldException(
+          "TradeDate (75) must be the date of TransactTime (60) or absent, found '%s'"
+              .formatted(tradeDate));
+    }
+  }
+
+  /**
+   * The venue knows only its symbols, so it cannot check a code such as an ISIN.
+   *
+   * @param symbol null for a request that covers every instrument
+   */
+  private void checkSecurityId(Message message, @Nullable String symbol)
+      throws InvalidFieldException {
+    String id = Fields.getText(message, SecurityID.FIELD, "");
+    if (isPlaceholder(id) || id.equals(symbol)) {
+      return;
+    }
+    if (symbol == null
+        || isListed(id)
+        || Fields.getText(message, SecurityIDSource.FIELD, "")
+            .equals(SecurityIDSource.EXCHANGE_SYMBOL)) {
+      throw new InvalidFieldException(
+          "SecurityID (48) '%s' contradicts %s"
+              .formatted(id, symbol == null ? "530=7" : "Symbol (55) '" + symbol + "'"));
+    }
+  }
+
+  private boolean isPlaceholder(String symbol) {
+    return PLACEHOLDERS.contains(symbol) && !isListed(symbol);
+  }
+
+  private boolean isListed(String symbol) {
+    return client.getLogon().referenceData().findInstrument(symbol) != null;
   }
 
   private void parseTerms(Message message, OrderRequest request)
       throws FieldNotFound, InvalidFieldException {
-    for (int tag : UNSUPPORTED_TAGS) {
-      if (message.isSetField(tag)) {
-        throw new InvalidFieldException("tag " + tag + " is not supported");
-      }
-    }
-    if (!Fields.getText(message, ExecInst.FIELD, POST_ONLY).equals(POST_ONLY)) {
-      throw new InvalidFieldException("ExecInst (18) must be 6 (post-only) or absent");
-    }
-    if (message.isSetField(PriceType.FIELD)
-        && message.getInt(PriceType.FIELD) != PriceType.PER_UNIT) {
-      throw new InvalidFieldException("PriceType (423) must be 2 (per unit) or absent");
-    }
     OrderType type =
         switch (message.getChar(OrdType.FIELD)) {
           case OrdType.MARKET -> OrderType.MARKET;
@@ -134,7 +160,6 @@ final class RequestParser {
               throw new InvalidFieldException("OrdType (40) must be 1 (market) or 2 (limit)");
         };
     request
-        .setSide(parseSide(message))
         .setOrderType(type)
         .setTimeInForce(parseTimeInForce(message))
         .setPostOnly(message.isSetField(ExecInst.FIELD))
@@ -181,11 +206,31 @@ final class RequestParser {
     return id;
   }
 
-  private static Side parseSide(Message message) throws FieldNotFound, InvalidFieldException {
-    return switch (message.getChar(quickfix.field.Side.FIELD)) {
-      case quickfix.field.Side.BUY -> Side.BUY;
-      case quickfix.field.Side.SELL -> Side.SELL;
-      default -> throw new InvalidFieldException("Side (54) must be 1 (buy) or 2 (sell)");
+  private static long parseOrderId(Message message) {
+    String text = Fields.getText(message, OrderID.FIELD, "");
+    if (PLACEHOLDERS.contains(text)) {
+      return OrderIds.NONE;
+    }
+    try {
+      return Math.max(OrderReference.INVALID_ID, Long.parseLong(text));
+    } catch (NumberFormatException _) {
+      return OrderReference.INVALID_ID;
+    }
+  }
+
+  private static Side parseSide(Message message) throws InvalidFieldException {
+    Side side = findSide(message);
+    if (side == null) {
+      throw new InvalidFieldException("Side (54) must be 1 (buy) or 2 (sell)");
+    }
+    return side;
+  }
+
+  private static @Nullable Side findSide(Message message) {
+    return switch (Fields.getText(message, quickfix.field.Side.FIELD, "")) {
+      case "1" -> Side.BUY;
+      case "2" -> Side.SELL;
+      default -> null;
     };
   }
 

@@ -1,8 +1,10 @@
 package com.rivanne.fix;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.QueryResult;
@@ -38,7 +40,8 @@ final class TrackedOrder {
   private long filledQuantity;
   // In units of 0.0001. It exceeds 64 bits if a large order sells far above its limit.
   private BigInteger filledValue = BigInteger.ZERO;
-  private boolean ended;
+  private OrderStatus status = OrderStatus.LIVE;
+  private CancelCause cancelCause = CancelCause.NONE;
 
   TrackedOrder(long orderId, int firm, String symbol) {
     this.orderId = orderId;
@@ -48,9 +51,11 @@ final class TrackedOrder {
 
   static TrackedOrder fromMatch(QueryResult.Match match, int firm, String symbol) {
     TrackedOrder order = new TrackedOrder(match.orderId(), firm, symbol);
-    order.applyDetails(Objects.requireNonNull(match.details()));
+    OrderDetails details = Objects.requireNonNull(match.details());
+    order.applyDetails(details);
     order.addRestingFills(match.filledQuantity());
-    order.ended = match.status() != OrderStatus.LIVE;
+    order.status = match.status();
+    order.cancelCause = details.cancelCause();
     return order;
   }
 
@@ -62,6 +67,29 @@ final class TrackedOrder {
     return clientOrderId;
   }
 
+  long getOrderId() {
+    return orderId;
+  }
+
+  RequestKey getKey() {
+    return new RequestKey(firm, symbol, clientOrderId);
+  }
+
+  Side getSide() {
+    return side;
+  }
+
+  boolean isLive() {
+    return status == OrderStatus.LIVE;
+  }
+
+  /** Each report of an order changes its status, its client order ID or its filled quantity. */
+  boolean hasSameState(TrackedOrder other) {
+    return status == other.status
+        && clientOrderId.equals(other.clientOrderId)
+        && filledQuantity == other.filledQuantity;
+  }
+
   void applyDetails(OrderDetails details) {
     clientOrderId = details.clientOrderId();
     side = details.side();
@@ -71,6 +99,14 @@ final class TrackedOrder {
     filledValue = details.filledValue();
   }
 
+  /** Adds the fills that precede {@code report} but that {@link OrderDetails} omit. */
+  void addFillsBefore(ExecutionReport report) {
+    if (report.getKind() == ReportKind.CANCELLED || report.getKind() == ReportKind.FILL) {
+      addRestingFills(quantity - report.getRemainingQuantity() - report.getQuantity());
+    }
+  }
+
+  /** Call {@link #addFillsBefore} first. */
   void applyReport(ExecutionReport report) {
     switch (report.getKind()) {
       case ACCEPTED, REPLACED -> {
@@ -79,21 +115,26 @@ final class TrackedOrder {
         price = report.getPrice();
         quantity = report.getQuantity();
       }
-      case CANCELLED -> addRestingFills(quantity - report.getQuantity());
-      case FILL -> {
-        addRestingFills(quantity - report.getRemainingQuantity() - report.getQuantity());
-        addFill(report.getPrice(), report.getQuantity());
-      }
+      case CANCELLED -> cancelCause = report.getCancelCause();
+      case FILL -> addFill(report.getPrice(), report.getQuantity());
     }
-    ended = report.getRemainingQuantity() == 0;
+    if (report.getRemainingQuantity() == 0) {
+      status = report.getKind() == ReportKind.FILL ? OrderStatus.FILLED : OrderStatus.CANCELLED;
+    }
   }
 
   /** Sets OrderID and OrdStatus. */
   void writeStatus(Message message) {
-    char liveStatus = filledQuantity == 0 ? OrdStatus.NEW : OrdStatus.PARTIALLY_FILLED;
-    char endedStatus = filledQuantity >= quantity ? OrdStatus.FILLED : OrdStatus.CANCELED;
     message.setString(OrderID.FIELD, Long.toString(orderId));
-    message.setChar(OrdStatus.FIELD, ended ? endedStatus : liveStatus);
+    message.setChar(
+        OrdStatus.FIELD,
+        switch (status) {
+          case LIVE -> filledQuantity == 0 ? OrdStatus.NEW : OrdStatus.PARTIALLY_FILLED;
+          case FILLED -> OrdStatus.FILLED;
+          case CANCELLED ->
+              cancelCause == CancelCause.DAY_CLOSED ? OrdStatus.EXPIRED : OrdStatus.CANCELED;
+          case REJECTED -> OrdStatus.REJECTED;
+        });
   }
 
   /** Sets all fields of an ExecutionReport that describe the order. */
@@ -112,7 +153,7 @@ final class TrackedOrder {
     // A replace can lower the quantity below the fills.
     message.setString(OrderQty.FIELD, Long.toString(Math.max(quantity, filledQuantity)));
     message.setString(CumQty.FIELD, Long.toString(filledQuantity));
-    message.setString(LeavesQty.FIELD, Long.toString(ended ? 0 : quantity - filledQuantity));
+    message.setString(LeavesQty.FIELD, Long.toString(isLive() ? quantity - filledQuantity : 0));
     message.setString(AvgPx.FIELD, formatAveragePrice());
   }
 

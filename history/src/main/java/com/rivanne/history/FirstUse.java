@@ -33,6 +33,14 @@ final class FirstUse {
     return hasOrder ? OrderIds.createOrderId(shard, orderSequence) : OrderIds.NONE;
   }
 
+  /** Returns whether this is a rejected cancel or replace whose original ID may name an order. */
+  boolean isRejectedChange() {
+    return request.hasOriginalId()
+        && reason != Reason.NONE
+        && reason != Reason.UNKNOWN_ORDER
+        && reason != Reason.CANCELLED_BEFORE_ARRIVAL;
+  }
+
   /** Returns what the result holds beside its reason: an order ID, or a mass cancel's count. */
   long getResultValue(int shard) {
     return request.getAction() == Action.MASS_CANCEL ? orderSequence : getOrderId(shard);

@@ -49,15 +49,37 @@ final class HistoryReader {
 
   void queryRequest(
       int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
+    searchRequest(
+        firm,
+        instrumentId,
+        id,
+        use ->
+            callback.accept(
+                use == null ? null : new DecidedRequest(use.getReason(), use.getOrderId(shard))));
+  }
+
+  void queryNamedOrder(
+      int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
+    searchRequest(
+        firm,
+        instrumentId,
+        id,
+        use -> {
+          if (use != null && use.isRejectedChange() && maxLookups > 1) {
+            ClientOrderId originalId = use.getRequest().getOriginalClientOrderId();
+            queryNamedOrder(firm, instrumentId, originalId, maxLookups - 1, callback);
+          } else {
+            callback.accept(use == null ? OrderIds.NONE : use.getOrderId(shard));
+          }
+        });
+  }
+
+  private void searchRequest(
+      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable FirstUse> callback) {
     RequestSearch search = new RequestSearch(firm, instrumentId, id);
     CandidateBlocks candidates =
         new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id));
-    Runnable sendResult =
-        () -> {
-          FirstUse use = search.getFirstUse();
-          callback.accept(
-              use == null ? null : new DecidedRequest(use.getReason(), use.getOrderId(shard)));
-        };
+    Runnable sendResult = () -> callback.accept(search.getFirstUse());
     if (candidates.searchMemory(search)) {
       sendResult.run();
     } else {

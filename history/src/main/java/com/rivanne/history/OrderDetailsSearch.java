@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.wire.OrderDetails;
@@ -26,6 +27,8 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
   private long filledAtEnd;
   private BigInteger filledValue = BigInteger.ZERO;
   private String cancelClientOrderId = "";
+  private CancelCause cancelCause = CancelCause.NONE;
+  private long lastEventSequence;
   private @Nullable OwnEvent latest;
 
   /** An event, with the order's filled quantity after it. */
@@ -55,7 +58,9 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
         terms.getPrice(),
         terms.getQuantity(),
         Math.max(latest.filledQuantity(), filledBeforeReplace),
-        filledValue);
+        filledValue,
+        cancelCause,
+        lastEventSequence);
   }
 
   @Override
@@ -84,6 +89,10 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
   private void collectEvent(Event event, List<OwnEvent> events) {
     EventType type = event.getType();
     boolean fill = type == EventType.FILL;
+    lastEventSequence = Math.max(lastEventSequence, event.sequence);
+    if (type == EventType.CANCELLED || type == EventType.EXPIRED) {
+      cancelCause = event.getCancelCause();
+    }
     if (type == EventType.CANCELLED) {
       cancelClientOrderId = event.request.getClientOrderId().toString();
     } else if (type == EventType.REPLACED && event.sequence == beforeSequence) {

@@ -348,6 +348,15 @@ public final class ShardHistory {
   }
 
   /**
+   * Finds the ID of the order that the request {@code id} concerned, or {@code OrderIds.NONE}. From
+   * a rejected cancel or replace it follows the original ID, for up to {@code maxLookups} IDs.
+   */
+  public void queryNamedOrder(
+      int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
+    reader.queryNamedOrder(firm, instrumentId, id, maxLookups, callback);
+  }
+
+  /**
    * Finds the final state of an order, or null if there never was one. For a live order, this is
    * the state in which passive fills would end it.
    */

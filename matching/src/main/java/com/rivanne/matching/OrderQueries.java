@@ -4,6 +4,7 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.history.EndedOrder;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * translates an order ID to the order's most recent client order ID instead.
  */
 public final class OrderQueries {
+  // Bounds the work for a chain of rejected requests that name each other.
+  private static final int MAX_CHAIN_LOOKUPS = 16;
+
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
@@ -109,12 +113,22 @@ public final class OrderQueries {
             } else if (decided.reason() == Reason.NONE) {
               lookUpOrder(decided.orderId());
             } else {
+              if (query.detailSequence() != Query.NO_DETAILS) {
+                lookUpNamedOrder(instrumentId);
+              }
               finishWithMatch(
                   query.firm(),
                   new Match(
                       instrumentId, OrderIds.NONE, OrderStatus.REJECTED, decided.reason(), 0));
             }
           });
+    }
+
+    /** Adds the order that a rejected cancel or replace left unchanged. */
+    private void lookUpNamedOrder(int instrumentId) {
+      pendingLookupCount++;
+      history.queryNamedOrder(
+          query.firm(), instrumentId, query.clientOrderId(), MAX_CHAIN_LOOKUPS, this::lookUpOrder);
     }
 
     private void lookUpOrder(long orderId) {
@@ -193,11 +207,19 @@ public final class OrderQueries {
         return;
       }
       pendingLookupCount++;
+      long lastSequence = history.getLastSequence();
       history.queryOrderDetails(
           match.orderId(),
           query.detailSequence(),
           details -> {
-            matches.add(match.withDetails(details));
+            // Passive fills are not indexed, so the sequence of the last one is not known.
+            boolean endsWithPassiveFill =
+                details != null
+                    && details.cancelCause() == CancelCause.NONE
+                    && details.filledQuantity() < match.filledQuantity();
+            matches.add(
+                match.withDetails(
+                    endsWithPassiveFill ? details.withReportSequence(lastSequence) : details));
             finishLookup();
           });
     }

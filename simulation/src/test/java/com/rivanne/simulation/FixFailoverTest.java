@@ -35,6 +35,7 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.LeavesQty;
 import quickfix.field.MsgType;
+import quickfix.field.OrdStatus;
 import quickfix.field.OrderID;
 import quickfix.field.PossResend;
 
@@ -152,6 +153,7 @@ class FixFailoverTest {
         .values()
         .forEach(execIds -> assertThat(execIds).isSorted());
     checkAnswers();
+    checkStatuses();
   }
 
   /** Every request was either applied or refused, and never both. */
@@ -169,6 +171,23 @@ class FixFailoverTest {
     }
     assertThat(sentIds.stream().filter(id -> !answeredIds.contains(id))).as("unanswered").isEmpty();
     assertThat(appliedIds).containsAnyElementsOf(sentIds);
+  }
+
+  /** A rejection of a cancel or replace states the status of its order's preceding report. */
+  private void checkStatuses() {
+    Set<String> execIds = new HashSet<>();
+    Map<String, String> statusesByOrderId = new HashMap<>(Map.of("NONE", "8"));
+    for (Message message : initiator.received) {
+      String orderId = getField(message, OrderID.FIELD);
+      String status = getField(message, OrdStatus.FIELD);
+      if (getField(message, ExecType.FIELD).matches("[045F]")) {
+        if (execIds.add(getField(message, ExecID.FIELD))) {
+          statusesByOrderId.put(orderId, status);
+        }
+      } else if (getField(message, MsgType.FIELD).equals("9")) {
+        assertThat(status).as("%s", message).isEqualTo(statusesByOrderId.get(orderId));
+      }
+    }
   }
 
   private Stream<Message> listEvents() {

@@ -3,6 +3,7 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
@@ -56,7 +57,9 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        NetChange.joinHalves(reader.readLong(), reader.readLong()));
+        NetChange.joinHalves(reader.readLong(), reader.readLong()),
+        CancelCause.fromCode(reader.readByte()),
+        reader.readVarLong());
   }
 
   private static void writeMatch(QueryResult.Match match, ByteWriter writer) {
@@ -76,6 +79,8 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
       writer.writeVarLong(details.filledQuantity());
       writer.writeLong(details.filledValue().shiftRight(Long.SIZE).longValue());
       writer.writeLong(details.filledValue().longValue());
+      writer.writeByte(details.cancelCause().getCode());
+      writer.writeVarLong(details.reportSequence());
     }
   }
 }

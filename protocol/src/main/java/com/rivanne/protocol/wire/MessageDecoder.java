@@ -2,6 +2,7 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
@@ -335,6 +336,9 @@ public final class MessageDecoder {
     OrderDetails details = null;
     for (var element : group) {
       checkElementLength(element.actingBlockLength(), MinimumLengths.ORDER_DETAILS_BYTES);
+      boolean hasCause =
+          element.cancelCause()
+              != QueryResultDecoder.MatchesDecoder.DetailsDecoder.cancelCauseNullValue();
       details =
           new OrderDetails(
               element.clientOrderId(),
@@ -343,7 +347,9 @@ public final class MessageDecoder {
               element.price(),
               element.quantity(),
               element.filledQuantity(),
-              NetChange.joinHalves(element.filledValueHigh(), element.filledValueLow()));
+              NetChange.joinHalves(element.filledValueHigh(), element.filledValueLow()),
+              hasCause ? CancelCause.fromCode(element.cancelCause()) : CancelCause.NONE,
+              Math.max(0, element.reportSequence()));
     }
     return details;
   }

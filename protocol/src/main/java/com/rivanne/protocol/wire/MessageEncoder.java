@@ -278,6 +278,8 @@ public final class MessageEncoder {
             .filledValueLow(details.filledValue().longValue())
             .filledValueHigh(details.filledValue().shiftRight(Long.SIZE).longValue())
             .side((short) details.side().getCode())
+            .cancelCause((short) details.cancelCause().getCode())
+            .reportSequence(details.reportSequence())
             .clientOrderId(details.clientOrderId())
             .cancelClientOrderId(details.cancelClientOrderId());
       }

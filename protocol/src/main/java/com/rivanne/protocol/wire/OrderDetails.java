@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Side;
 import java.math.BigInteger;
 
@@ -10,6 +11,8 @@ import java.math.BigInteger;
  * @param cancelClientOrderId the ID of the cancel that ended the order, or an empty string
  * @param filledValue the sum of price times quantity over {@code filledQuantity}, in units of
  *     0.0001
+ * @param cancelCause why the order was cancelled, or {@link CancelCause#NONE}
+ * @param reportSequence for the latest details, a sequence after which the match reflects no report
  */
 public record OrderDetails(
     String clientOrderId,
@@ -18,4 +21,19 @@ public record OrderDetails(
     long price,
     long quantity,
     long filledQuantity,
-    BigInteger filledValue) {}
+    BigInteger filledValue,
+    CancelCause cancelCause,
+    long reportSequence) {
+  public OrderDetails withReportSequence(long value) {
+    return new OrderDetails(
+        clientOrderId,
+        cancelClientOrderId,
+        side,
+        price,
+        quantity,
+        filledQuantity,
+        filledValue,
+        cancelCause,
+        value);
+  }
+}

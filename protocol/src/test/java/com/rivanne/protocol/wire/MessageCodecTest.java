@@ -9,6 +9,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
@@ -147,7 +148,7 @@ class MessageCodecTest {
     assertThat(HexFormat.of().formatHex(writer.toByteArray()))
         .isEqualToIgnoringWhitespace(
             """
-            3300 0500 5652 0000
+            3300 0500 5652 0100
             0100000000000000 0000000000000000 0000000000000000 48e8010000000000 6400000000000000
             07000000 02000000 0100 04 03412d31 00
             """);
@@ -177,7 +178,9 @@ class MessageCodecTest {
     var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true);
     var query = new Query(1, 2, Query.ANY_INSTRUMENT, 0, ClientOrderId.of("q"));
     var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30);
-    var details = new OrderDetails("a", "b", Side.SELL, 1, 2, 3, BigInteger.TEN.pow(22));
+    var details =
+        new OrderDetails(
+            "a", "b", Side.SELL, 1, 2, 3, BigInteger.TEN.pow(22), CancelCause.DAY_CLOSED, 9);
     var queryResult = new QueryResult(1, Reason.NONE, List.of(match.withDetails(details), match));
     OrderRequest request = createRequest();
     ExecutionReport report = createReport();

@@ -1,0 +1,80 @@
+package com.rivanne.fix;
+
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a session's direct answers with its reports, which arrive on another connection. Within a
+ * shard, answers leave in request order. One that states an order's status follows the reports that
+ * led to that status, and precedes the report of any later cancel or replace. Loop-owned.
+ */
+final class AnswerSequencer {
+  private final ReportRelay relay;
+  private final ShardQueues answers;
+  // The shards whose next report waits for an answer.
+  private final BitSet blockedShards = new BitSet();
+  // Set while the relay has sent every report that precedes the report of this request.
+  private ShardQueues.@Nullable Entry nextReported;
+
+  AnswerSequencer(ReportRelay relay, int shardCount) {
+    this.relay = relay;
+    answers = new ShardQueues(shardCount);
+  }
+
+  /** Reserves the position of a request's answer. Pass it to one of the two send methods. */
+  ShardQueues.Entry reserveAnswer(int shard) {
+    return answers.addEntry(shard);
+  }
+
+  /** Runs {@code sender} after the earlier answers. */
+  void sendInOrder(ShardQueues.Entry entry, Runnable sender) {
+    entry.runInOrder(sender);
+    resumeReports(entry.getShard());
+  }
+
+  /**
+   * As {@link #sendInOrder}, but also after the reports that {@code queried} reflects. {@code
+   * sender} gets the order as the reports so far describe it.
+   */
+  void sendAfterReports(
+      ShardQueues.Entry entry, OrderLookup.FoundOrder queried, Consumer<TrackedOrder> sender) {
+    entry.attemptInOrder(
+        () -> {
+          TrackedOrder relayed = relay.findOrder(queried.order().getOrderId());
+          boolean ready =
+              (relayed != null && relayed.hasSameState(queried.order()))
+                  || relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())
+                  || (nextReported != null && entry.isBefore(nextReported));
+          if (ready) {
+            sender.accept(relayed != null ? relayed : queried.order());
+          }
+          return ready;
+        });
+    resumeReports(entry.getShard());
+  }
+
+  /**
+   * Sends the answers before {@code entry}, whose report is the relay's next. Returns false if one
+   * is still unknown, and then resumes the relay later.
+   */
+  boolean flushAnswersBefore(ShardQueues.Entry entry) {
+    nextReported = entry;
+    answers.drainQueue(entry.getShard());
+    nextReported = null;
+    boolean blocked = entry.hasPredecessor();
+    blockedShards.set(entry.getShard(), blocked);
+    return !blocked;
+  }
+
+  void onRelayProgress(int shard) {
+    answers.drainQueue(shard);
+  }
+
+  private void resumeReports(int shard) {
+    if (blockedShards.get(shard)) {
+      blockedShards.clear(shard);
+      relay.drainQueue(shard);
+    }
+  }
+}

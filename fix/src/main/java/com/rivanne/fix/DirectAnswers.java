@@ -1,0 +1,149 @@
+package com.rivanne.fix;
+
+import com.rivanne.protocol.Reason;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import quickfix.Message;
+import quickfix.field.ClOrdID;
+import quickfix.field.MsgType;
+
+/**
+ * Sends the answers that no report gives: rejections, refusals and statuses. Tracks the requests
+ * that still await one or their acceptance. Owned by the event loop.
+ */
+final class DirectAnswers {
+  /** A request about {@code order}, with the position of its answer among those of its shard. */
+  record OpenRequest(FixRequest request, OrderReference order, ShardQueues.Entry position) {
+    boolean isNewOrder() {
+      return request.getType().equals(MsgType.ORDER_SINGLE);
+    }
+
+    RequestKey getOwnKey() {
+      return order.key().withClientOrderId(Fields.getText(request.message(), ClOrdID.FIELD, ""));
+    }
+  }
+
+  private final DeliveryTracker delivery;
+  private final ReportRelay relay;
+  private final AnswerSequencer sequencer;
+  private final OrderLookup lookup;
+  // The MsgSeqNums of the requests that are neither accepted nor answered.
+  private final NavigableSet<Integer> pendingSequences = new TreeSet<>();
+
+  DirectAnswers(
+      DeliveryTracker delivery, ReportRelay relay, AnswerSequencer sequencer, OrderLookup lookup) {
+    this.delivery = delivery;
+    this.relay = relay;
+    this.sequencer = sequencer;
+    this.lookup = lookup;
+  }
+
+  int getPendingCount() {
+    return pendingSequences.size();
+  }
+
+  int getOldestPendingSequence() {
+    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : pendingSequences.getFirst();
+  }
+
+  /** Adds a request that names no order. {@link #sendNow} finishes it. */
+  void addRequest(FixRequest request) {
+    pendingSequences.add(request.sequence());
+  }
+
+  OpenRequest openRequest(FixRequest request, OrderReference order) {
+    addRequest(request);
+    return new OpenRequest(request, order, sequencer.reserveAnswer(order.shard()));
+  }
+
+  void sendNow(FixRequest request, Message answer) {
+    pendingSequences.remove(request.sequence());
+    delivery.sendAnswer(answer, request);
+  }
+
+  /** Finishes a request with the result of its shard. */
+  void finishRequest(OpenRequest open, Reason reason) {
+    switch (reason.getStatus()) {
+      case ACCEPTED -> {
+        pendingSequences.remove(open.request().sequence());
+        sequencer.sendInOrder(open.position(), () -> {});
+      }
+      case REJECTED -> rejectRequest(open, reason, reason.getLabel());
+      default -> {
+        noteFailure(open);
+        refuseRequest(open, reason);
+      }
+    }
+  }
+
+  /** Notes that a cancel or replace changes nothing, before a later request names its ClOrdID. */
+  void noteFailure(OpenRequest open) {
+    if (!open.isNewOrder()) {
+      lookup.addFailedRequest(open.getOwnKey(), open.order().key());
+    }
+  }
+
+  /** A rejection states the status of the order that it leaves unchanged, if there can be one. */
+  void rejectRequest(OpenRequest open, Reason reason, String text) {
+    boolean duplicate = reason == Reason.DUPLICATE_CLIENT_ORDER_ID;
+    if (!open.isNewOrder()) {
+      if (!duplicate) {
+        noteFailure(open);
+      }
+      lookup.findIntendedOrder(
+          open.order(),
+          reason == Reason.UNKNOWN_ORDER,
+          result -> sendRejection(open, reason, text, result));
+    } else if (duplicate) {
+      lookup.findOrder(open.order(), result -> sendRejection(open, reason, text, result));
+    } else {
+      sendRejection(open, reason, text, OrderLookup.Result.NOT_FOUND);
+    }
+  }
+
+  /** Sends a rejection that states the order of {@code result}. */
+  void sendRejection(OpenRequest open, Reason reason, String text, OrderLookup.Result result) {
+    FixRequest request = open.request();
+    if (!result.isAnswered()) {
+      sendRefusal(open, Answers.createBusinessRefusal(request, result.reason()));
+    } else if (result.found() == null) {
+      sequencer.sendInOrder(
+          open.position(),
+          () -> sendNow(request, Answers.createRejection(request, reason, text, null)));
+    } else {
+      sequencer.sendAfterReports(
+          open.position(),
+          result.found(),
+          order -> sendNow(request, Answers.createRejection(request, reason, text, order)));
+    }
+  }
+
+  void sendStatus(OpenRequest open, OrderLookup.Result result) {
+    if (result.found() == null) {
+      sendRejection(open, result.reason(), result.reason().getLabel(), result);
+    } else {
+      sequencer.sendAfterReports(
+          open.position(),
+          result.found(),
+          order -> sendNow(open.request(), ExecutionReports.describeStatus(open.request(), order)));
+    }
+  }
+
+  private void refuseRequest(OpenRequest open, Reason reason) {
+    FixRequest request = open.request();
+    TrackedOrder namesake = relay.findOrder(open.order().key());
+    // An order that may be live under this ClOrdID must not be reported as rejected.
+    boolean mayBeLive = request.isPossibleDuplicate() || (namesake != null && namesake.isLive());
+    sendRefusal(
+        open,
+        open.isNewOrder() && !mayBeLive
+            ? Answers.createOrderRefusal(request, reason)
+            : Answers.createBusinessRefusal(request, reason));
+  }
+
+  /** Does not wait for earlier answers, which stay unknown for as long as their shard is down. */
+  private void sendRefusal(OpenRequest open, Message refusal) {
+    sendNow(open.request(), refusal);
+    sequencer.sendInOrder(open.position(), () -> {});
+  }
+}

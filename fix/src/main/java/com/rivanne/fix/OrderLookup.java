@@ -1,0 +1,138 @@
+package com.rivanne.fix;
+
+import com.rivanne.client.ClientSession;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a shard for the order that a request names. Owned by the event loop. */
+final class OrderLookup {
+  private static final int MAX_FAILED_REQUESTS = 2048;
+
+  /** An order's state, which reflects none of its reports after {@code reportSequence}. */
+  record FoundOrder(TrackedOrder order, long reportSequence) {}
+
+  /**
+   * The outcome of a lookup.
+   *
+   * @param reason {@link Reason#NONE} if there is an order; otherwise why the named request was
+   *     rejected, {@link Reason#UNKNOWN_ORDER}, or a non-final reason if the shard did not answer
+   */
+  record Result(Reason reason, @Nullable FoundOrder found) {
+    static final Result NOT_FOUND = new Result(Reason.UNKNOWN_ORDER, null);
+
+    boolean isAnswered() {
+      return reason.getStatus().isFinal();
+    }
+  }
+
+  private final ClientSession client;
+  // For each recent cancel or replace that failed, the first ID of the chain that it continued. A
+  // shard has no record of those that were refused, or that the gateway rejected.
+  private final SequencedMap<RequestKey, RequestKey> originalKeys = new LinkedHashMap<>();
+
+  OrderLookup(ClientSession client) {
+    this.client = client;
+  }
+
+  /** Notes that the request {@code failed}, which named {@code original}, changed nothing. */
+  void addFailedRequest(RequestKey failed, RequestKey original) {
+    originalKeys.put(failed, originalKeys.getOrDefault(original, original));
+    if (originalKeys.size() > MAX_FAILED_REQUESTS) {
+      originalKeys.pollFirstEntry();
+    }
+  }
+
+  /** Finds the order that has had the client order ID of {@code reference}. */
+  void findOrder(OrderReference reference, Consumer<Result> callback) {
+    client.submitQuery(
+        createQuery(reference, reference.key()),
+        result ->
+            callback.accept(
+                result.matches().stream()
+                    .filter(match -> match.status() == OrderStatus.REJECTED)
+                    .map(match -> new Result(match.reason(), null))
+                    .findFirst()
+                    .orElseGet(() -> selectOrder(reference, result))));
+  }
+
+  void findOrderById(OrderReference reference, long orderId, Consumer<Result> callback) {
+    client.submitQuery(
+        createQuery(reference, orderId), result -> callback.accept(selectOrder(reference, result)));
+  }
+
+  /**
+   * Finds the order that a rejected cancel or replace was meant for, also if its OrigClOrdID is the
+   * ID of another failed request, or only its OrderID is right.
+   *
+   * @param idUnknown whether the shard has said that it has never seen the OrigClOrdID
+   */
+  void findIntendedOrder(OrderReference reference, boolean idUnknown, Consumer<Result> callback) {
+    Queue<Query> queries = new ArrayDeque<>();
+    if (!idUnknown) {
+      queries.add(createQuery(reference, reference.key()));
+    }
+    RequestKey original = originalKeys.get(reference.key());
+    if (original != null) {
+      queries.add(createQuery(reference, original));
+    }
+    if (reference.orderId() > OrderIds.NONE
+        && OrderIds.getShard(reference.orderId()) == reference.shard()) {
+      queries.add(createQuery(reference, reference.orderId()));
+    }
+    queryUntilFound(reference, queries, callback);
+  }
+
+  private void queryUntilFound(
+      OrderReference reference, Queue<Query> queries, Consumer<Result> callback) {
+    if (queries.isEmpty()) {
+      callback.accept(Result.NOT_FOUND);
+      return;
+    }
+    client.submitQuery(
+        queries.remove(),
+        queryResult -> {
+          Result result = selectOrder(reference, queryResult);
+          if (result.found() == null && result.isAnswered()) {
+            queryUntilFound(reference, queries, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private static Result selectOrder(OrderReference reference, QueryResult result) {
+    if (result.reason() != Reason.NONE) {
+      // A query changes nothing, so its timeout leaves no result unknown.
+      boolean timedOut = result.reason().getStatus() == ResultStatus.UNKNOWN;
+      return new Result(timedOut ? Reason.NO_LEADER : result.reason(), null);
+    }
+    for (QueryResult.Match match : result.matches()) {
+      if (match.details() != null && match.instrumentId() == reference.instrumentId()) {
+        RequestKey key = reference.key();
+        TrackedOrder order = TrackedOrder.fromMatch(match, key.firm(), key.symbol());
+        return new Result(Reason.NONE, new FoundOrder(order, match.details().reportSequence()));
+      }
+    }
+    return Result.NOT_FOUND;
+  }
+
+  private static Query createQuery(OrderReference reference, RequestKey key) {
+    return Query.forDetails(
+        key.firm(), reference.instrumentId(), ClientOrderId.of(key.clientOrderId()));
+  }
+
+  private static Query createQuery(OrderReference reference, long orderId) {
+    return Query.forDetails(reference.key().firm(), orderId, Query.LATEST);
+  }
+}

@@ -1,0 +1,108 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.read.LedgerClient;
+import com.rivanne.simulation.history.History;
+import com.rivanne.testkit.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import quickfix.Message;
+
+/** A simulated cluster with the FIX sessions of a buyer (firm 1) and a seller (firm 2). */
+abstract class FixScenario {
+  final RunContext run = new RunContext(new Simulator(1), new History(), new Coverage(), _ -> {});
+  final SimulatedCluster cluster = new SimulatedCluster(run);
+  final List<SimulatedInitiator> initiators = new ArrayList<>();
+  SimulatedInitiator buyer;
+  SimulatedInitiator seller;
+
+  @BeforeEach
+  void startCluster() {
+    cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    waitUntil(() -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    buyer = logOn("BUYER", "RIVANNE", Map.of(7001, "1"));
+    seller = logOn("SELLER", "RIVANNE", Map.of(7001, "2"));
+  }
+
+  @AfterEach
+  void closeInitiators() throws IOException {
+    for (SimulatedInitiator initiator : initiators) {
+      initiator.close();
+    }
+  }
+
+  SimulatedInitiator createInitiator(String sender, String target, Map<Integer, String> fields) {
+    initiators.add(new SimulatedInitiator(run, cluster, sender, target));
+    initiators.getLast().logonFields.putAll(fields);
+    return initiators.getLast();
+  }
+
+  SimulatedInitiator logOn(String sender, String target, Map<Integer, String> fields) {
+    SimulatedInitiator initiator = createInitiator(sender, target, fields);
+    waitUntil(initiator.session::isLoggedOn);
+    return initiator;
+  }
+
+  void closeFirstDay(boolean archives) {
+    var session =
+        new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
+    var ledger = new LedgerClient(session, Duration.ofSeconds(10));
+    waitUntil(ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, 1, 0))::isDone);
+    runFor(10);
+    if (archives) {
+      waitUntil(ledger.proposeCommand(new DayCommand(DayCommand.Type.ARCHIVE, 1, 0))::isDone);
+      runFor(2);
+    }
+  }
+
+  void submitSell(String clientOrderId, String price, int quantity) {
+    seller.sendMessage(
+        "35=D|11=%s|55=SIM0|54=2|40=2|44=%s|38=%d".formatted(clientOrderId, price, quantity));
+    runFor(1);
+  }
+
+  void assertAnswers(SimulatedInitiator initiator, String request, String... expected) {
+    expectMessages(initiator, () -> initiator.sendMessage(request), expected);
+  }
+
+  /** Checks that {@code action} causes exactly the messages with the {@code expected} fields. */
+  void expectMessages(SimulatedInitiator initiator, Runnable action, String... expected) {
+    int start = initiator.received.size();
+    action.run();
+    runFor(3);
+    List<Message> messages = initiator.received.subList(start, initiator.received.size());
+    assertThat(messages).as("Logouts: %s", initiator.logoutTexts).hasSameSizeAs(expected);
+    for (int index = 0; index < expected.length; index++) {
+      assertThat(selectFields(messages.get(index), expected[index]))
+          .as("%s", messages.get(index))
+          .isEqualTo(expected[index]);
+    }
+  }
+
+  static String selectFields(Message message, String pattern) {
+    return Stream.of(pattern.split("\\|", -1))
+        .map(field -> Integer.parseInt(field.substring(0, field.indexOf('='))))
+        .map(tag -> tag + "=" + getField(message, tag))
+        .collect(Collectors.joining("|"));
+  }
+
+  void runFor(int seconds) {
+    run.simulator().runFor(Duration.ofSeconds(seconds));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    run.simulator().runUntil(condition, Duration.ofSeconds(30));
+  }
+}
