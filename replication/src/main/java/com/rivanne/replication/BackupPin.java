@@ -29,7 +29,6 @@ final class BackupPin {
 
   private final LoopBinding binding;
   private final SnapshotStore store;
-  private final SnapshotEncoder encoder;
   private final Executor worker;
   private @Nullable BackupRequest pinRequest;
   private boolean capturePending;
@@ -39,13 +38,7 @@ final class BackupPin {
   private record Pinned(
       SettlementPosition position, byte[] snapshot, Map<String, StorageFile> files) {}
 
-  /** Runs on the replica's writer. */
-  interface SnapshotEncoder {
-    Snapshot encodeSnapshot(long index, long term, CapturedSnapshot captured);
-  }
-
-  BackupPin(LoopBinding binding, SnapshotStore store, SnapshotEncoder encoder) {
-    this.encoder = encoder;
+  BackupPin(LoopBinding binding, SnapshotStore store) {
     this.binding = binding;
     this.store = store;
     worker = binding.getContext().host().createWorker("backup", WorkerKind.BACKGROUND);
@@ -81,7 +74,7 @@ final class BackupPin {
   }
 
   /** Captures the state, if the entry at ({@code index}, {@code term}) has sealed the epoch. */
-  void onEntryApplied(StateMachine machine, Replica replica, long index, long term) {
+  void onEntryApplied(StateMachine machine, ReplicaHandle replica, long index, long term) {
     BackupRequest request = pinRequest;
     if (request == null || !capturePending) {
       return;
@@ -94,7 +87,10 @@ final class BackupPin {
           .getWriter()
           .execute(
               () -> {
-                Pinned written = openFiles(position, encoder.encodeSnapshot(index, term, captured));
+                Pinned written =
+                    openFiles(
+                        position,
+                        replica.getSnapshotWriter().encodeSnapshot(index, term, captured));
                 binding.execute(() -> onPinned(request, written));
               });
     }

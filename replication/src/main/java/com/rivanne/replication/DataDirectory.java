@@ -38,13 +38,19 @@ public final class DataDirectory {
   private final Directory root;
   private final RecoveredWal recoveredWal;
 
-  /** What storage holds for one group. */
+  /**
+   * What storage holds for one group.
+   *
+   * @param markedDamaged whether the stored hard state has the damaged mark, whatever the {@code
+   *     loss}
+   */
   record StoredReplica(
       int groupId,
       SnapshotStore snapshots,
       StoredState raftState,
       long commitIndex,
-      boolean snapshotLost) {}
+      StorageLoss loss,
+      boolean markedDamaged) {}
 
   private DataDirectory(Directory root, RecoveredWal recoveredWal) {
     this.root = root;
@@ -125,17 +131,41 @@ public final class DataDirectory {
     try {
       snapshot = snapshots.loadSnapshot();
     } catch (CorruptDataException e) {
-      // If the log has released entries in favor of it, the replica starts as damaged.
+      // If the log has released entries in favor of it, the replica starts as damaged. The file
+      // stays until a later snapshot replaces it.
       LOGGER.warn(
-          "Discarding the snapshot of {}: {}",
-          GroupNames.getDirectoryName(groupId),
-          e.getMessage());
-      snapshots.deleteSnapshot();
+          "Ignoring the snapshot of {}: {}", GroupNames.getDirectoryName(groupId), e.getMessage());
     }
     StoredState state = WalCodec.decodeState(recoveredWal, groupId, snapshot, configuredNodeIds);
-    boolean snapshotLost = WalCodec.isSnapshotLost(recoveredWal, groupId, state.snapshotIndex());
+    StorageLoss loss = findLoss(groupId, state, snapshots, snapshot);
+    if (loss != StorageLoss.NONE) {
+      LOGGER.warn(
+          "The {} of {} is lost; its files stay unchanged until a leader can replace them",
+          loss == StorageLoss.LOG ? "log" : "snapshot",
+          GroupNames.getDirectoryName(groupId));
+    }
     return new StoredReplica(
-        groupId, snapshots, state, WalCodec.readCommitIndex(recoveredWal, groupId), snapshotLost);
+        groupId,
+        snapshots,
+        state,
+        WalCodec.readCommitIndex(recoveredWal, groupId),
+        loss,
+        WalCodec.readHardState(recoveredWal, groupId, configuredNodeIds).damaged());
+  }
+
+  private StorageLoss findLoss(
+      int groupId, StoredState state, SnapshotStore store, @Nullable Snapshot snapshot) {
+    if (WalCodec.isSnapshotLost(recoveredWal, groupId, state.snapshotIndex())) {
+      return StorageLoss.SNAPSHOT;
+    }
+    // A damaged replica has entries only if a leader has sent them since the damage.
+    if (!state.hardState().damaged() || !state.entries().isEmpty()) {
+      return StorageLoss.NONE;
+    }
+    if (snapshot == null) {
+      return store.hasBytesBeyond(List.of()) ? StorageLoss.SNAPSHOT : StorageLoss.NONE;
+    }
+    return store.hasBytesBeyond(snapshot.files()) ? StorageLoss.LOG : StorageLoss.NONE;
   }
 
   private static String describeIdentity(ClusterConfig cluster, int nodeId) {

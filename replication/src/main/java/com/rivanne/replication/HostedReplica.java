@@ -59,15 +59,15 @@ final class HostedReplica implements ApplyScheduler.Applier {
     loopIndex = context.loopIndex();
     effects = new RaftEffects(binding, groupId, this::onPersisted, this::onSnapshotNeeded);
     // After a forced recovery, the index may name other entries than the lost ones.
-    storedCommitIndex = stored.snapshotLost() ? 0 : stored.commitIndex();
-    if (stored.snapshotLost()) {
-      context.disk().recordSnapshotLoss(groupId, stored.raftState());
+    storedCommitIndex = stored.loss() == StorageLoss.SNAPSHOT ? 0 : stored.commitIndex();
+    if (stored.loss() == StorageLoss.SNAPSHOT) {
+      effects.deferSnapshotLoss(
+          new DeferredSnapshotLoss(stored.raftState(), stored.markedDamaged()));
     }
     raft =
         new RaftReplica(
             createRaftConfig(context), stored.raftState(), context.loop().getRandom(), effects);
-    lifecycle =
-        new StateMachineLifecycle(binding, groupId, raft, stored.snapshots(), this::requestFlush);
+    lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     leadership =
         new LeadershipPolicy(raft, context.getElectionTimeoutNs(), context.loop().getTimeNs());
@@ -115,14 +115,13 @@ final class HostedReplica implements ApplyScheduler.Applier {
   /** Returns whether the group no longer needs this replica, and {@link #stop} is possible now. */
   boolean isRemovable() {
     return raft.getMembership().excludesNode(binding.getContext().nodeId())
-        && lifecycle.getDriver() != null;
+        && lifecycle.canStopReplica();
   }
 
   /** Runs {@code onStopped} on the event loop after the replica's last use of its storage. */
   void stop(Runnable onStopped) {
     stopped = true;
-    lifecycle.getBackupPin().releasePin();
-    lifecycle.stopMachine(() -> binding.execute(onStopped));
+    lifecycle.stopReplica(onStopped);
   }
 
   boolean isStopped() {
@@ -172,7 +171,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
    */
   void checkHealth(long loopBacklogBytes) {
     followPlacement();
-    lifecycle.cancelObsoleteDownload();
+    lifecycle.pollTransitions();
     lifecycle.getBackupPin().checkLease();
     snapshotRequests.pollStateMachine();
     StateMachineDriver driver = lifecycle.getDriver();

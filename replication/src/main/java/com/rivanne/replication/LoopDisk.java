@@ -89,19 +89,16 @@ final class LoopDisk {
     completions.add(onReleased);
   }
 
-  /**
-   * Atomically replaces the records of a lost snapshot with the damaged mark in {@code state}. Raft
-   * clears the mark once it has caught up, whereas the records would show a loss at every start.
-   */
-  void recordSnapshotLoss(int groupId, StoredState state) {
-    replaceState(groupId, state, () -> {});
-  }
-
   /** Atomically replaces all records of a group with {@code state}, which has no entries. */
   void replaceState(int groupId, StoredState state, Runnable onSynced) {
     appendHardState(groupId, state.hardState(), onSynced);
     resetLog(groupId, state.snapshotIndex(), () -> {});
     releaseEntries(groupId, state.snapshotIndex(), () -> {});
+  }
+
+  /** Runs {@code onSynced} once everything appended so far is durable. */
+  void runAfterSync(Runnable onSynced) {
+    completions.add(onSynced);
   }
 
   /** Also submits records that cause no submission, so that they precede another loop's. */

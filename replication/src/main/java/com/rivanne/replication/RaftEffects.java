@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one group's Raft effects on its event loop's network and disk. */
 final class RaftEffects implements RaftOutput {
@@ -17,6 +18,7 @@ final class RaftEffects implements RaftOutput {
   private final IntConsumer onSnapshotNeeded;
   // Only the replica's event loop writes it.
   private final AtomicLong appendedBytes = new AtomicLong();
+  private @Nullable DeferredSnapshotLoss snapshotLoss;
 
   RaftEffects(
       LoopBinding binding, int groupId, LongConsumer onPersisted, IntConsumer onSnapshotNeeded) {
@@ -31,6 +33,11 @@ final class RaftEffects implements RaftOutput {
     return appendedBytes.get();
   }
 
+  /** Keeps the group's stored entries until Raft writes what a leader has sent. */
+  void deferSnapshotLoss(DeferredSnapshotLoss loss) {
+    snapshotLoss = loss;
+  }
+
   @Override
   public void send(int receiverId, Message message) {
     PeerNetwork.Route route = binding.getContext().network().openRoute(receiverId);
@@ -41,11 +48,16 @@ final class RaftEffects implements RaftOutput {
 
   @Override
   public void persistHardState(long writeNumber, HardState hardState) {
-    getDisk().appendHardState(groupId, hardState, createCompletion(writeNumber));
+    if (!hardState.damaged()) {
+      recordSnapshotLoss();
+    }
+    HardState stored = snapshotLoss == null ? hardState : snapshotLoss.updateHardState(hardState);
+    getDisk().appendHardState(groupId, stored, createCompletion(writeNumber));
   }
 
   @Override
   public void persistEntries(long writeNumber, long firstIndex, List<Entry> entries) {
+    recordSnapshotLoss();
     getDisk().appendEntries(groupId, firstIndex, entries, createCompletion(writeNumber));
     for (int offset = 0; offset < entries.size(); offset++) {
       appendedBytes.setRelease(appendedBytes.getPlain() + entries.get(offset).payload().length);
@@ -54,6 +66,12 @@ final class RaftEffects implements RaftOutput {
 
   @Override
   public void persistLogReset(long writeNumber, long snapshotIndex) {
+    if (snapshotLoss != null && snapshotIndex == snapshotLoss.getSnapshotIndex()) {
+      // Raft resets an empty log at its start. Recording the loss will include that reset.
+      getDisk().runAfterSync(createCompletion(writeNumber));
+      return;
+    }
+    recordSnapshotLoss();
     getDisk().resetLog(groupId, snapshotIndex, createCompletion(writeNumber));
   }
 
@@ -61,6 +79,13 @@ final class RaftEffects implements RaftOutput {
   public void requestSnapshot(int leaderId, long minIndex) {
     // The leader's latest snapshot is never older than the start of its log.
     onSnapshotNeeded.accept(leaderId);
+  }
+
+  private void recordSnapshotLoss() {
+    if (snapshotLoss != null) {
+      getDisk().replaceState(groupId, snapshotLoss.createReplacementState(), () -> {});
+      snapshotLoss = null;
+    }
   }
 
   private LoopDisk getDisk() {

@@ -17,6 +17,7 @@ final class ReplicaHandle implements Replica {
   private final LoopBinding binding;
   private final int groupId;
   private final RaftReplica raft;
+  private final SnapshotWriter snapshotWriter;
   private final Runnable requestFlush;
   private final Consumer<String> onCorruption;
   private final PendingReads reads;
@@ -31,11 +32,13 @@ final class ReplicaHandle implements Replica {
       LoopBinding binding,
       int groupId,
       RaftReplica raft,
+      SnapshotWriter snapshotWriter,
       Runnable requestFlush,
       Consumer<String> onCorruption) {
     this.binding = binding;
     this.groupId = groupId;
     this.raft = raft;
+    this.snapshotWriter = snapshotWriter;
     this.requestFlush = requestFlush;
     this.onCorruption = onCorruption;
     reads = new PendingReads(raft);
@@ -50,6 +53,11 @@ final class ReplicaHandle implements Replica {
   /** Returns whether a worker of the state machine has stalled. Call periodically. */
   boolean detectStall() {
     return workers.detectStall(binding.getContext().loop().getTimeNs());
+  }
+
+  /** Returns an object that only tasks of {@link #getWriter} may use. Thread-safe. */
+  SnapshotWriter getSnapshotWriter() {
+    return snapshotWriter;
   }
 
   PendingReads getReads() {

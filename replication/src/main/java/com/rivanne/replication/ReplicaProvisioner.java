@@ -47,7 +47,7 @@ final class ReplicaProvisioner {
     if (hardState.membership().isMember(nodeId)
         || !hardState.damaged()
         || !stored.raftState().entries().isEmpty()
-        || stored.snapshotLost()
+        || stored.loss() == StorageLoss.SNAPSHOT
         || stored.raftState().snapshotIndex() > 0) {
       return claimedGroupIds.add(stored.groupId());
     }
@@ -80,8 +80,15 @@ final class ReplicaProvisioner {
           var snapshots =
               new SnapshotStore(root.openSubdirectory(GroupNames.getDirectoryName(groupId)));
           deleteFiles(snapshots);
-          var stored = new StoredReplica(groupId, snapshots, state, 0, /* snapshotLost= */ true);
-          context.loop().execute(() -> onCreated.accept(new HostedReplica(context, stored)));
+          var stored =
+              new StoredReplica(
+                  groupId, snapshots, state, 0, StorageLoss.NONE, /* markedDamaged= */ true);
+          Runnable start =
+              () -> {
+                context.disk().replaceState(groupId, state, () -> {});
+                onCreated.accept(new HostedReplica(context, stored));
+              };
+          context.loop().execute(start);
         });
   }
 

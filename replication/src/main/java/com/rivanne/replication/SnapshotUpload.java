@@ -87,7 +87,9 @@ final class SnapshotUpload implements ConnectionHandler {
     snapshot.writeMetadata(writer);
     byte[] encoded = writer.toByteArray();
     var response = new SnapshotMessage.Opened(snapshot.state().length, encoded.length);
-    replica.getExecutor().execute(() -> replica.getLifecycle().retainLogAfter(snapshot.index()));
+    replica
+        .getExecutor()
+        .execute(() -> replica.getLifecycle().getLogRetention().retainLogAfter(snapshot.index()));
     loop.execute(
         () -> {
           encodedSnapshot = encoded;
@@ -107,7 +109,7 @@ final class SnapshotUpload implements ConnectionHandler {
       int length = Math.clamp(file.getLength() - read.position(), 0, read.length());
       return file.readBytes(read.position(), length);
     } catch (CorruptDataException e) {
-      // The file is missing, or ends before the position.
+      // The file is missing or unreadable, or ends before the position.
       return new byte[0];
     }
   }

@@ -3,30 +3,37 @@ package com.rivanne.replication;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.raft.Trust;
+import com.rivanne.replication.DataDirectory.StoredReplica;
+import com.rivanne.replication.LifecycleState.Active;
+import com.rivanne.replication.LifecycleState.Downloading;
+import com.rivanne.replication.LifecycleState.DryRunning;
+import com.rivanne.replication.LifecycleState.Preparing;
+import com.rivanne.replication.LifecycleState.Preserving;
+import com.rivanne.replication.LifecycleState.Reason;
+import com.rivanne.replication.LifecycleState.Replacing;
+import com.rivanne.replication.LifecycleState.Restoring;
+import com.rivanne.replication.LifecycleState.Running;
+import com.rivanne.replication.LifecycleState.Saving;
+import com.rivanne.replication.LifecycleState.Stopped;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.WorkerKind;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores, snapshots and replaces the state machine of one replica. Owned by its event loop.
+ * Restores, snapshots and replaces the state machine of one replica, as transitions between {@link
+ * LifecycleState}s. Raft keeps running in all of them.
  *
- * <p>A replica that has fallen behind the leader's log, or has found a corrupt file, stops its
- * state machine, downloads a peer's snapshot or the corrupt extents, and restores a new one. Raft
- * keeps running meanwhile.
+ * <p>Owned by the replica's event loop. A task on a worker gets its inputs as arguments and posts
+ * its result to the loop; it uses no mutable field of this class.
  */
 final class StateMachineLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineLifecycle.class);
@@ -34,63 +41,58 @@ final class StateMachineLifecycle {
 
   private final LoopBinding binding;
   private final int groupId;
+  private final String groupName;
   private final RaftReplica raft;
   private final SnapshotStore store;
+  private final StorageLoss lossAtStart;
   private final Runnable requestFlush;
   private final BackupPin backupPin;
-  // Files to delete after the next stored snapshot, which a backup's capture found obsolete.
-  private final Queue<String> obsoleteFileNames = new ConcurrentLinkedQueue<>();
+  private final LogRetention logRetention;
   // Changes the replica's files while no state machine runs.
   private final Executor fileWorker;
-  private @Nullable StateMachineDriver driver;
-  private @Nullable SnapshotDownload download;
+  private LifecycleState state = new Preserving();
   private long snapshotIndex;
-  // The index of the snapshot that a peer began to download last.
-  private long uploadedIndex = Long.MAX_VALUE;
   private long snapshotTimeNs;
-  private boolean savingSnapshot;
-  private boolean repairing;
-  private boolean inDryRun;
-  private @Nullable DryRunResult dryRunResult;
   private long downloadRequestTimeNs;
-
-  private record DryRunResult(
-      long lastTerm,
-      long lastIndex,
-      SettlementPosition position,
-      NavigableMap<Long, Long> firstIndexByFillCount) {}
+  private @Nullable DryRunResult dryRunResult;
 
   StateMachineLifecycle(
-      LoopBinding binding,
-      int groupId,
-      RaftReplica raft,
-      SnapshotStore store,
-      Runnable requestFlush) {
+      LoopBinding binding, StoredReplica stored, RaftReplica raft, Runnable requestFlush) {
     this.binding = binding;
-    this.groupId = groupId;
     this.raft = raft;
-    this.store = store;
     this.requestFlush = requestFlush;
+    groupId = stored.groupId();
+    groupName = GroupNames.getDirectoryName(groupId);
+    store = stored.snapshots();
+    lossAtStart = stored.loss();
     fileWorker = binding.getContext().host().createWorker("replica-files", WorkerKind.BACKGROUND);
-    backupPin = new BackupPin(binding, store, this::encodeSnapshot);
+    backupPin = new BackupPin(binding, store);
+    logRetention = new LogRetention(raft, binding.getContext().config().snapshotLogBytes());
     snapshotIndex = raft.getCommitIndex();
-    restoreMachine();
+    if (lossAtStart == StorageLoss.NONE) {
+      restoreMachine(Reason.START);
+    }
   }
 
   /** Returns the driver of the running state machine, or null while there is none. */
   @Nullable StateMachineDriver getDriver() {
-    return driver;
+    return state instanceof Active active ? active.driver() : null;
   }
 
   /** Returns the download that must finish before a state machine runs again, if any. */
   @Nullable SnapshotDownload getDownload() {
-    return download;
+    return state instanceof Downloading downloading ? downloading.download() : null;
   }
 
   BackupPin getBackupPin() {
     return backupPin;
   }
 
+  LogRetention getLogRetention() {
+    return logRetention;
+  }
+
+  /** Thread-safe. */
   SnapshotStore getStore() {
     return store;
   }
@@ -99,13 +101,29 @@ final class StateMachineLifecycle {
     return snapshotIndex;
   }
 
-  /** Returns whether the state machine is stopped because of a corrupt file. */
+  /** Returns whether no state machine runs because a file is corrupt or lost. */
   boolean isRepairing() {
-    return repairing;
+    return state instanceof Preserving || isReplacingFor(Reason.REPAIR);
+  }
+
+  /** Returns whether the log must stay unchanged, because a dry run is applying all of it. */
+  boolean isInDryRun() {
+    return state instanceof DryRunning || isReplacingFor(Reason.DRY_RUN);
+  }
+
+  boolean isSavingSnapshot() {
+    return state instanceof Saving;
+  }
+
+  /** Returns whether {@link #stopReplica} is possible, because the file worker is idle. */
+  boolean canStopReplica() {
+    return state instanceof Active || state instanceof Preserving;
   }
 
   long getAppliedIndex() {
-    return driver == null || inDryRun ? snapshotIndex : driver.getAppliedIndex();
+    return state instanceof Active active && !(state instanceof DryRunning)
+        ? active.driver().getAppliedIndex()
+        : snapshotIndex;
   }
 
   long getLogBytesSinceSnapshot() {
@@ -114,271 +132,260 @@ final class StateMachineLifecycle {
 
   /** Returns the time since the state machine was last captured or started. */
   long getSnapshotAgeNs() {
-    return binding.getContext().loop().getTimeNs() - snapshotTimeNs;
-  }
-
-  boolean isSavingSnapshot() {
-    return savingSnapshot && driver != null;
+    return getTimeNs() - snapshotTimeNs;
   }
 
   /** Starts to save a snapshot, and returns false if that is not possible now. */
   boolean saveSnapshot() {
-    StateMachineDriver current = driver;
-    if (current == null || inDryRun || savingSnapshot || !current.isAtEntryBoundary()) {
+    if (!(state instanceof Running(StateMachineDriver driver)) || !driver.isAtEntryBoundary()) {
       return false;
     }
-    savingSnapshot = true;
-    snapshotTimeNs = binding.getContext().loop().getTimeNs();
-    long index = current.getAppliedIndex();
+    state = new Saving(driver);
+    snapshotTimeNs = getTimeNs();
+    long index = driver.getAppliedIndex();
     long term = raft.getEntryTerm(index);
-    CapturedSnapshot captured = current.getMachine().captureSnapshot();
-    current.getHandle().getWriter().execute(() -> writeSnapshot(index, term, captured));
+    CapturedSnapshot captured = driver.getMachine().captureSnapshot();
+    ReplicaHandle handle = driver.getHandle();
+    Runnable write =
+        () -> {
+          handle.getSnapshotWriter().writeSnapshot(index, term, captured);
+          binding.execute(() -> onSnapshotSaved(driver, index));
+        };
+    handle.getWriter().execute(write);
     return true;
-  }
-
-  /** Keeps the entries that a peer will need once it has the snapshot at {@code index}. */
-  void retainLogAfter(long index) {
-    uploadedIndex = index;
   }
 
   /** Replaces the state machine with a snapshot, preferably that of {@code leaderId}. */
   void requestDownload(int leaderId) {
-    downloadRequestTimeNs = binding.getContext().loop().getTimeNs();
-    stopMachine(() -> prepareDownload(leaderId));
-  }
-
-  /** Returns whether the log must stay unchanged, because a dry run is applying all of it. */
-  boolean isInDryRun() {
-    return inDryRun;
+    downloadRequestTimeNs = getTimeNs();
+    if (state instanceof Active) {
+      prepareDownload(Reason.CATCH_UP, leaderId);
+    } else if (state instanceof Preserving) {
+      prepareDownload(Reason.REPLACE_PRESERVED, leaderId);
+    }
   }
 
   /** Returns the position after the whole log, or null until a dry run has computed it. */
   @Nullable SettlementPosition pollDryRun() {
-    DryRunResult result = dryRunResult;
-    if (result != null
-        && result.lastTerm() == raft.getEntryTerm(raft.getLastIndex())
-        && result.lastIndex() == raft.getLastIndex()) {
-      return result.position();
+    if (dryRunResult != null && dryRunResult.matchesLog(raft)) {
+      return dryRunResult.position();
     }
-    if (driver != null && !inDryRun) {
-      inDryRun = true;
-      restartMachine();
+    if (state instanceof Preserving && lossAtStart == StorageLoss.SNAPSHOT) {
+      // The replica has no state to continue from, and a dry run would delete its files.
+      return SettlementPosition.NONE;
+    }
+    if (state instanceof Running || state instanceof Saving || state instanceof Preserving) {
+      restartMachine(Reason.DRY_RUN);
     }
     return null;
   }
 
-  /**
-   * Returns the first index at which the finished dry run had {@code fillCount} fills, or else the
-   * last index.
-   */
+  /** Calls {@link DryRunResult#findIndexOfFill} on the result of the finished dry run. */
   long findIndexOfFill(long fillCount) {
-    var entry =
-        Objects.requireNonNull(dryRunResult).firstIndexByFillCount().ceilingEntry(fillCount);
-    return entry == null ? raft.getLastIndex() : entry.getValue();
+    return Objects.requireNonNull(dryRunResult).findIndexOfFill(fillCount);
   }
 
   /** Calls {@link StateMachineDriver#deliverEvents} if a state machine runs. */
   long driveMachine(long maxBytes) {
-    StateMachineDriver current = driver;
-    if (current == null) {
+    StateMachineDriver driver = getDriver();
+    if (driver == null) {
       return 0;
     }
-    long appliedBytes = current.deliverEvents(maxBytes);
-    if (inDryRun && current.getAppliedIndex() == raft.getLastIndex()) {
-      SettlementPosition position = current.getMachine().getSettlementPosition();
-      dryRunResult =
-          new DryRunResult(
-              raft.getEntryTerm(raft.getLastIndex()),
-              raft.getLastIndex(),
-              position,
-              current.getFirstIndexByFillCount());
-      inDryRun = false;
-      restartMachine();
+    long appliedBytes = driver.deliverEvents(maxBytes);
+    if (state instanceof DryRunning && driver.getAppliedIndex() == raft.getLastIndex()) {
+      dryRunResult = DryRunResult.readFrom(driver, raft);
+      restartMachine(Reason.START);
     }
     return appliedBytes;
   }
 
   /** Stops the state machine, if one runs, and repairs all of its files. */
   void onCorruption(String fileName) {
-    if (driver != null) {
-      LOGGER.warn(
-          "Repairing {}: file {} is corrupt", GroupNames.getDirectoryName(groupId), fileName);
-      repairing = true;
-      stopMachine(() -> prepareDownload(Replica.NO_LEADER));
+    if (state instanceof Active) {
+      LOGGER.warn("Repairing {}: file {} is corrupt", groupName, fileName);
+      prepareDownload(Reason.REPAIR, Replica.NO_LEADER);
     }
   }
 
-  /**
-   * Returns to the local snapshot if no peer serves a download and no leader asks for it any more.
-   * The replica may have become the only one from which the others can recover.
-   */
-  void cancelObsoleteDownload() {
-    long expiryNs =
-        DOWNLOAD_REQUEST_EXPIRY_IN_ELECTION_TIMEOUTS * binding.getContext().getElectionTimeoutNs();
-    if (download != null
-        && !repairing
+  /** Makes the transitions that depend on time or on Raft's progress. Call periodically. */
+  void pollTransitions() {
+    if (state instanceof Preserving && isLogContinuedByLeader()) {
+      restoreMachine(Reason.START);
+    } else if (state instanceof Downloading(Reason reason, SnapshotDownload download)
+        && reason != Reason.REPAIR
         && download.hasExhaustedPeers()
-        && binding.getContext().loop().getTimeNs() - downloadRequestTimeNs > expiryNs) {
+        && hasDownloadRequestExpired()) {
+      // No peer serves the download, and no leader asks for it any more. The local files may now be
+      // the only ones from which the group can recover, so the replica returns to them.
       download.endAttempt();
-      restoreMachine();
+      if (reason == Reason.REPLACE_PRESERVED) {
+        state = new Preserving();
+      } else {
+        restoreMachine(Reason.START);
+      }
     }
   }
 
-  private Snapshot encodeSnapshot(long index, long term, CapturedSnapshot captured) {
-    ByteWriter state = new ByteWriter();
-    CapturedSnapshot.Files files = captured.writeTo(state);
-    obsoleteFileNames.addAll(files.obsolete());
-    return new Snapshot(index, term, state.toByteArray(), store.createManifest(files.retained()));
+  /** Stops for good, and runs {@code onStopped} on the event loop once no file is in use. */
+  void stopReplica(Runnable onStopped) {
+    backupPin.releasePin();
+    closeMachine(new Stopped(), () -> binding.execute(onStopped));
   }
 
-  private void writeSnapshot(long index, long term, CapturedSnapshot captured) {
-    store.saveSnapshot(encodeSnapshot(index, term, captured));
-    while (!obsoleteFileNames.isEmpty()) {
-      store.getFilesDirectory().deleteFile(obsoleteFileNames.remove());
-    }
-    binding.execute(() -> onSnapshotSaved(index));
+  private boolean isReplacingFor(Reason reason) {
+    return state instanceof Replacing replacing && replacing.reason() == reason;
   }
 
-  private void onSnapshotSaved(long index) {
-    long neededIndex =
-        raft.getFollowers().stream()
-            .filter(FollowerStatus::responsive)
-            .mapToLong(this::findNeededIndex)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    // Memory keeps one more interval than the disk, for followers that lag. One that has been away
-    // catches up sooner from a snapshot.
-    boolean keepsInterval = raft.getFollowers().stream().allMatch(FollowerStatus::responsive);
-    raft.compactLog(Math.min(keepsInterval ? snapshotIndex : index, neededIndex));
-    releaseLog(index);
+  /** Returns whether a leader supplies the committed entries that follow the stored snapshot. */
+  private boolean isLogContinuedByLeader() {
+    return raft.getCommitIndex() > snapshotIndex || raft.getTrust() != Trust.DAMAGED;
   }
 
-  /**
-   * Returns the index after which {@code follower} continues, unless that is too far back. A busy
-   * group takes several snapshots while a follower catches up, and each would restart its download.
-   */
-  private long findNeededIndex(FollowerStatus follower) {
-    long maxBytes = binding.getContext().config().snapshotLogBytes();
-    return LongStream.of(follower.appliedIndex(), follower.matchIndex(), uploadedIndex)
-        .filter(index -> index >= raft.getBaseIndex() && index <= raft.getLastIndex())
-        .filter(index -> raft.getLogBytesAfter(index) <= maxBytes)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  private boolean hasDownloadRequestExpired() {
+    return getTimeNs() - downloadRequestTimeNs
+        > DOWNLOAD_REQUEST_EXPIRY_IN_ELECTION_TIMEOUTS
+            * binding.getContext().getElectionTimeoutNs();
   }
 
-  private void releaseLog(long newSnapshotIndex) {
-    snapshotIndex = newSnapshotIndex;
-    Runnable onReleased = binding.bindCallback(() -> savingSnapshot = false);
-    binding.getContext().disk().releaseEntries(groupId, snapshotIndex, onReleased);
-    requestFlush.run();
+  private long getTimeNs() {
+    return binding.getContext().loop().getTimeNs();
   }
 
-  private void restartMachine() {
-    stopMachine(() -> binding.execute(this::restoreMachine));
-  }
-
-  /** Runs {@code onClosed} on the file worker once the state machine has closed its files. */
-  void stopMachine(Runnable onClosed) {
-    StateMachineDriver stopped = driver;
-    if (stopped == null) {
-      return;
-    }
-    driver = null;
-    // A successor in the same term would count as leader before it has applied this one's
-    // proposals.
-    raft.stepDown();
-    raft.setCampaigningAllowed(false);
-    Runnable closeFiles =
+  /** The state machine of {@code driver} may have stopped since it captured the snapshot. */
+  private void onSnapshotSaved(StateMachineDriver driver, long index) {
+    logRetention.compactLog(snapshotIndex, index);
+    releaseLog(
+        index,
         () -> {
-          stopped.getMachine().closeFiles();
-          onClosed.run();
-        };
-    stopped.getHandle().stopMachine(stopped.getMachine(), () -> fileWorker.execute(closeFiles));
-  }
-
-  /** Runs on the file worker. */
-  private void prepareDownload(int preferredSourceId) {
-    Snapshot stored = store.findIntactSnapshot();
-    binding.execute(() -> startDownload(preferredSourceId, stored));
-  }
-
-  private void startDownload(int preferredSourceId, @Nullable Snapshot stored) {
-    inDryRun = false;
-    if (repairing && snapshotIndex == 0) {
-      // The whole log is available, so applying it again rebuilds every file.
-      fileWorker.execute(store::deleteSnapshot);
-      restoreMachine();
-      return;
-    }
-    var installer = new SnapshotInstaller(store);
-    download =
-        new SnapshotDownload(
-            binding.getContext(),
-            groupId,
-            snapshotIndex,
-            raft::getMembership,
-            installer,
-            fileWorker,
-            this::onSnapshotInstalled);
-    download.preferSource(preferredSourceId);
-    if (stored == null || stored.index() != snapshotIndex) {
-      return;
-    }
-    if (repairing) {
-      download.beginRepair(stored);
-    } else {
-      fileWorker.execute(() -> installer.assumeIntact(stored));
-    }
-  }
-
-  private void onSnapshotInstalled(Snapshot snapshot) {
-    LOGGER.info(
-        "Restoring {} from a verified snapshot at index {}",
-        GroupNames.getDirectoryName(groupId),
-        snapshot.index());
-    raft.onSnapshotInstalled(snapshot.index(), snapshot.term());
-    releaseLog(snapshot.index());
-    restoreMachine();
-  }
-
-  private void restoreMachine() {
-    savingSnapshot = false;
-    download = null;
-    long expectedIndex = snapshotIndex;
-    var handle = new ReplicaHandle(binding, groupId, raft, requestFlush, this::onCorruption);
-    fileWorker.execute(
-        () -> {
-          try {
-            StateMachine machine = readMachine(handle, expectedIndex);
-            binding.execute(() -> startMachine(machine, handle));
-          } catch (CorruptDataException e) {
-            LOGGER.warn("Repairing {}: {}", GroupNames.getDirectoryName(groupId), e.getMessage());
-            binding.execute(() -> repairing = true);
-            prepareDownload(Replica.NO_LEADER);
+          if (state.equals(new Saving(driver))) {
+            state = new Running(driver);
           }
         });
   }
 
-  private StateMachine readMachine(ReplicaHandle handle, long expectedIndex) {
+  private void releaseLog(long newSnapshotIndex, Runnable onReleased) {
+    snapshotIndex = newSnapshotIndex;
+    binding
+        .getContext()
+        .disk()
+        .releaseEntries(groupId, snapshotIndex, binding.bindCallback(onReleased));
+    requestFlush.run();
+  }
+
+  /** Enters {@code next}, and runs {@code onClosed} on the file worker once no file is open. */
+  private void closeMachine(LifecycleState next, Runnable onClosed) {
+    StateMachineDriver driver = getDriver();
+    state = next;
+    if (driver == null) {
+      fileWorker.execute(onClosed);
+      return;
+    }
+    // A state machine counts as the leader once it has applied the first entry of the term. If the
+    // replica kept leading, the next state machine could thus serve requests before it has applied
+    // the entries that this one proposed.
+    raft.stepDown();
+    raft.setCampaigningAllowed(false);
+    Runnable closeFiles =
+        () -> {
+          driver.getMachine().closeFiles();
+          onClosed.run();
+        };
+    driver.getHandle().stopMachine(driver.getMachine(), () -> fileWorker.execute(closeFiles));
+  }
+
+  private void restartMachine(Reason reason) {
+    closeMachine(new Preparing(reason), () -> binding.execute(() -> restoreMachine(reason)));
+  }
+
+  private void prepareDownload(Reason reason, int preferredSourceId) {
+    closeMachine(
+        new Preparing(reason),
+        () -> {
+          Snapshot stored = store.findIntactSnapshot();
+          binding.execute(() -> startDownload(reason, preferredSourceId, stored));
+        });
+  }
+
+  private void startDownload(Reason reason, int preferredSourceId, @Nullable Snapshot stored) {
+    if (reason == Reason.REPAIR && snapshotIndex == 0) {
+      // The log starts at the first entry, so applying it again rebuilds every file.
+      fileWorker.execute(store::deleteSnapshot);
+      restoreMachine(reason);
+      return;
+    }
+    var installer = new SnapshotInstaller(store);
+    // Preserved files extend beyond the stored snapshot, so only a later snapshot may replace them.
+    long minIndex = reason == Reason.REPLACE_PRESERVED ? snapshotIndex + 1 : snapshotIndex;
+    var download =
+        new SnapshotDownload(
+            binding.getContext(),
+            groupId,
+            minIndex,
+            raft::getMembership,
+            installer,
+            fileWorker,
+            snapshot -> onSnapshotInstalled(reason, snapshot));
+    state = new Downloading(reason, download);
+    download.preferSource(preferredSourceId);
+    if (stored == null || stored.index() != snapshotIndex) {
+      return;
+    }
+    if (reason == Reason.REPAIR) {
+      download.beginRepair(stored);
+    } else if (reason == Reason.CATCH_UP) {
+      fileWorker.execute(() -> installer.assumeIntact(stored));
+    }
+  }
+
+  private void onSnapshotInstalled(Reason reason, Snapshot snapshot) {
+    LOGGER.info("Restoring {} from a verified snapshot at index {}", groupName, snapshot.index());
+    raft.onSnapshotInstalled(snapshot.index(), snapshot.term());
+    releaseLog(snapshot.index(), () -> {});
+    restoreMachine(reason);
+  }
+
+  private void restoreMachine(Reason reason) {
+    state = new Restoring(reason);
+    long expectedIndex = snapshotIndex;
+    StateMachineFactory factory = binding.getContext().factory();
+    var handle =
+        new ReplicaHandle(
+            binding, groupId, raft, new SnapshotWriter(store), requestFlush, this::onCorruption);
+    fileWorker.execute(
+        () -> {
+          try {
+            StateMachine machine = readMachine(factory, handle, expectedIndex);
+            binding.execute(() -> startMachine(reason, machine, handle));
+          } catch (CorruptDataException e) {
+            LOGGER.warn("Repairing {}: {}", groupName, e.getMessage());
+            binding.execute(() -> prepareDownload(Reason.REPAIR, Replica.NO_LEADER));
+          }
+        });
+  }
+
+  /** Runs on the file worker. */
+  private StateMachine readMachine(
+      StateMachineFactory factory, ReplicaHandle handle, long expectedIndex) {
     Snapshot snapshot = store.loadSnapshot();
     long index = snapshot == null ? 0 : snapshot.index();
     if (index != expectedIndex) {
       throw new CorruptDataException(
           "snapshot", "index is " + index + ", expected " + expectedIndex);
     }
-    obsoleteFileNames.clear();
     store.restoreFiles(snapshot == null ? List.of() : snapshot.files());
-    ByteReader state = snapshot == null ? null : new ByteReader(snapshot.state());
-    return binding.getContext().factory().restoreMachine(handle, store.getFilesDirectory(), state);
+    ByteReader encodedState = snapshot == null ? null : new ByteReader(snapshot.state());
+    return factory.restoreMachine(handle, store.getFilesDirectory(), encodedState);
   }
 
-  private void startMachine(StateMachine machine, ReplicaHandle handle) {
-    driver = new StateMachineDriver(machine, handle, raft, snapshotIndex, inDryRun, backupPin);
-    repairing = false;
-    snapshotTimeNs = binding.getContext().loop().getTimeNs();
-    if (inDryRun) {
+  private void startMachine(Reason reason, StateMachine machine, ReplicaHandle handle) {
+    boolean dryRun = reason == Reason.DRY_RUN;
+    var driver = new StateMachineDriver(machine, handle, raft, snapshotIndex, dryRun, backupPin);
+    snapshotTimeNs = getTimeNs();
+    if (dryRun) {
+      state = new DryRunning(driver);
       machine.onDryRunStart();
     } else {
+      state = new Running(driver);
       machine.onStart();
     }
     requestFlush.run();

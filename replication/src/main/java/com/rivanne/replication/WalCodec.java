@@ -44,15 +44,18 @@ final class WalCodec {
     return readIndex(wal, getCommitIndexKey(groupId));
   }
 
+  static HardState readHardState(RecoveredWal wal, int groupId, List<Integer> configuredNodeIds) {
+    byte[] encoded = wal.getGroup(groupId).getHardState();
+    return encoded == null
+        ? HardState.forEmptyStorage(configuredNodeIds)
+        : HardState.readFrom(new ByteReader(encoded));
+  }
+
   static StoredState decodeState(
       RecoveredWal wal, int groupId, @Nullable Snapshot snapshot, List<Integer> configuredNodeIds) {
     RecoveredGroup group = wal.getGroup(groupId);
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
-    byte[] encoded = group.getHardState();
-    HardState hardState =
-        encoded == null
-            ? HardState.forEmptyStorage(configuredNodeIds)
-            : HardState.readFrom(new ByteReader(encoded));
+    HardState hardState = readHardState(wal, groupId, configuredNodeIds);
     boolean isSnapshotLost = isSnapshotLost(wal, groupId, snapshotIndex);
     // Released entries cannot replace a lost snapshot, because the next write may recycle them.
     List<WalEntry> entries = isSnapshotLost ? List.of() : group.getEntries();

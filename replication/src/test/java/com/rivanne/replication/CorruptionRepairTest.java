@@ -6,13 +6,17 @@ import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.SnapshotStore;
+import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionRepairTest {
   private static final String VALUES_PATH = "shard-0/files/" + ListMachine.FILE_NAME;
@@ -137,6 +141,107 @@ class CorruptionRepairTest {
     cluster.startNode(2);
 
     assertDisksAreIntact();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldLoseNothingWhileEveryReplicaLacksItsSnapshot(FileDamage damage) {
+    cluster.commitValues(3);
+    List<MemoryDisk.Image> images = stopAllNodes();
+    for (MemoryDisk disk : cluster.disks) {
+      damage.applyTo(disk, SNAPSHOT_PATH);
+    }
+
+    assertRestartsKeepShardFiles();
+
+    assertThat(cluster.getStatus(0).disk()).isEqualTo(DiskCondition.CORRUPT);
+    List<MemoryDisk.Image> damagedImages = stopAllNodes();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      damagedImages
+          .get(nodeId)
+          .contentsByPath()
+          .put(SNAPSHOT_PATH, images.get(nodeId).contentsByPath().get(SNAPSHOT_PATH));
+      cluster.disks[nodeId].restoreImage(damagedImages.get(nodeId));
+      cluster.startNode(nodeId);
+    }
+    assertDisksAreIntact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*\\.wal", ".*\\.wal|.*/snapshot"})
+  void shouldKeepTheFilesWhileEveryReplicaLacksItsLog(String deletedPathPattern) {
+    cluster.commitValues(3);
+    cluster.runUntilStable();
+    stopAllNodes();
+    for (MemoryDisk disk : cluster.disks) {
+      disk.listPaths().stream()
+          .filter(path -> path.matches(deletedPathPattern))
+          .forEach(path -> FileDamage.DELETE.applyTo(disk, path));
+    }
+
+    assertRestartsKeepShardFiles();
+  }
+
+  @Test
+  void shouldKeepTheFilesWhileEveryReplicaHasAnOutdatedSnapshot() {
+    byte[] outdated = cluster.disks[0].captureImage().contentsByPath().get(SNAPSHOT_PATH);
+    cluster.commitValues(500);
+    List<MemoryDisk.Image> images = stopAllNodes();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      images.get(nodeId).contentsByPath().put(SNAPSHOT_PATH, outdated);
+      cluster.disks[nodeId].restoreImage(images.get(nodeId));
+    }
+
+    assertRestartsKeepShardFiles();
+  }
+
+  @Test
+  void shouldRepairAnUnreadableBlockAtTheEndOfTheSnapshotsPartOfAFile() {
+    cluster.commitValues(3);
+    cluster.runUntilStable();
+    cluster.hosts[1].killProcess();
+    cluster.disks[1].restartProcess();
+    var store = new SnapshotStore(cluster.disks[1].getRoot().openSubdirectory("shard-0"));
+    long listedLength = store.loadSnapshot().files().getFirst().length();
+    assertThat(listedLength).isLessThan(readValuesFile(1).length);
+    assertThat(listedLength % MemoryDisk.BLOCK_BYTES).isPositive();
+
+    cluster.disks[1].loseByte(VALUES_PATH, (int) listedLength);
+    cluster.startNode(1);
+
+    assertDisksAreIntact();
+  }
+
+  @Test
+  void shouldAssembleAFileThatIsUnreadableInADifferentExtentOnEachReplica() {
+    cluster.commitEntries(12, Extent.MAX_BYTES / ListMachine.RECORD_BYTES / 4);
+    cluster.runUntilStable();
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.disks[nodeId].loseByte(VALUES_PATH, nodeId * Extent.MAX_BYTES + 9);
+    }
+
+    assertDisksAreIntact();
+  }
+
+  /** Kills the processes, whose unsynced writes stay visible, and returns the disks' contents. */
+  private List<MemoryDisk.Image> stopAllNodes() {
+    Arrays.stream(cluster.hosts).forEach(SimulatedHost::killProcess);
+    Arrays.stream(cluster.disks).forEach(MemoryDisk::restartProcess);
+    return Arrays.stream(cluster.disks).map(MemoryDisk::captureImage).toList();
+  }
+
+  private void assertRestartsKeepShardFiles() {
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      List<MemoryDisk.Image> images = stopAllNodes();
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      cluster.runUntilStable();
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        assertThat(cluster.disks[nodeId].captureImage().contentsByPath())
+            .containsAllEntriesOf(
+                images.get(nodeId).contentsByPath().subMap("shard-0/", "shard-1/"));
+      }
+    }
   }
 
   private byte[] readValuesFile(int nodeId) {

@@ -61,6 +61,7 @@ final class ListCluster {
 
   void startNode(int nodeId) {
     SimulatedHost host = simulator.startNode(nodeId, 1);
+    host.attachDisk(disks[nodeId]);
     hosts[nodeId] = host;
     machines[nodeId] = null;
     var node = new RecoveredNode(host, disks[nodeId].getRoot(), topology, nodeId, CONFIG);

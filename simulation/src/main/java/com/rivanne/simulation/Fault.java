@@ -12,6 +12,7 @@ enum Fault {
   MASS_POWER_LOSS,
   FAILED_SYNC,
   STALLED_DISK,
+  /** Writes that need space wait until it is freed. */
   FULL_DISK,
   /** A bit flips in any file of a stopped node. */
   BIT_FLIP,
@@ -33,5 +34,11 @@ enum Fault {
   CONNECTION_RESET,
   SLOW_NETWORK,
   /** A client stops reading. */
-  PAUSED_CLIENT
+  PAUSED_CLIENT,
+  /** Writes that need space fail, although the file system shows free space. */
+  EXCEEDED_QUOTA,
+  /** A byte of any file of a stopped node is lost, and reads of it fail. */
+  READ_ERROR,
+  /** A stopped node's snapshot files are all empty. */
+  EMPTY_SNAPSHOTS
 }

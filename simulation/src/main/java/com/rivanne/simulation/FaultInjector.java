@@ -85,8 +85,9 @@ final class FaultInjector {
   private boolean isApplicable(Fault fault, SimulatedNode node) {
     boolean hasDisk = node.getRole() != Role.GATEWAY;
     return switch (fault) {
-      case BIT_FLIP, WIPED_DISK, ROLLED_BACK_DISK -> hasDisk && cluster.toleratesDataLoss(node);
-      case POWER_LOSS_DURING_WRITE, FAILED_SYNC, STALLED_DISK, FULL_DISK -> hasDisk;
+      case BIT_FLIP, READ_ERROR, EMPTY_SNAPSHOTS, WIPED_DISK, ROLLED_BACK_DISK ->
+          hasDisk && cluster.toleratesDataLoss(node);
+      case POWER_LOSS_DURING_WRITE, FAILED_SYNC, STALLED_DISK, FULL_DISK, EXCEEDED_QUOTA -> hasDisk;
       default -> true;
     };
   }
@@ -112,6 +113,12 @@ final class FaultInjector {
         node.fillDisk();
         yield node::freeDisk;
       }
+      case EXCEEDED_QUOTA -> {
+        node.exhaustQuota();
+        yield node::freeDisk;
+      }
+      case READ_ERROR -> failNode(node, node::makeByteUnreadable);
+      case EMPTY_SNAPSHOTS -> failNode(node, node::emptySnapshots);
       case WIPED_DISK -> failNode(node, node::wipeDisk);
       case ROLLED_BACK_DISK -> failNode(node, node::restoreBackup);
       case STALLED_DISK -> {

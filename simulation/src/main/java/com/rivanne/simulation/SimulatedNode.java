@@ -12,12 +12,14 @@ import com.rivanne.node.status.StatusService;
 import com.rivanne.replication.NodeReplicas;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.testkit.disk.SimulatedCrashException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, its backups, and the node process that runs on it at the moment. */
@@ -139,9 +141,10 @@ final class SimulatedNode {
     run.traceEvent("starting " + getName());
     sampleHighestEpoch();
     ioErrorInjected = false;
-    disk.setCapacityBytes(Long.MAX_VALUE);
+    removeSpaceLimits();
     disk.restartProcess();
     host = run.simulator().startNode(getId(), config.eventLoopCount());
+    host.attachDisk(disk);
     host.setFailureHandler(this::onProcessFailure);
     if (config.role() == Role.GATEWAY) {
       gateway = Node.startGateway(host, () -> cluster, NodeSettings.SMALL);
@@ -196,12 +199,16 @@ final class SimulatedNode {
   }
 
   void fillDisk() {
+    disk.setCapacityBytes(drawSpaceLimitBytes());
+  }
+
+  void exhaustQuota() {
     ioErrorInjected = true;
-    disk.setCapacityBytes(disk.getUsedBytes() + choices.drawInt(0, MAX_FREE_BYTES_OF_FULL_DISK));
+    disk.setQuotaBytes(drawSpaceLimitBytes());
   }
 
   void freeDisk() {
-    disk.setCapacityBytes(Long.MAX_VALUE);
+    removeSpaceLimits();
     if (!isRunning()) {
       restartProcess();
     }
@@ -217,6 +224,24 @@ final class SimulatedNode {
     MemoryDisk.Image before = disk.captureImage();
     flip.run();
     BitFlip.findChange(this, before, run.getTimeNs()).ifPresent(bitFlips::add);
+  }
+
+  void makeByteUnreadable() {
+    flipBit(
+        () -> {
+          SortedMap<String, byte[]> contentsByPath = disk.captureImage().contentsByPath();
+          contentsByPath.values().removeIf(contents -> contents.length == 0);
+          var file = choices.pickOne(List.copyOf(contentsByPath.entrySet()));
+          disk.loseByte(file.getKey(), choices.drawInt(0, file.getValue().length - 1));
+        });
+  }
+
+  void emptySnapshots() {
+    killProcess();
+    recordDataLoss();
+    disk.listPaths().stream()
+        .filter(path -> path.endsWith("/snapshot"))
+        .forEach(path -> FileDamage.EMPTY.applyTo(disk, path));
   }
 
   static boolean isRetainedFile(String path) {
@@ -260,6 +285,15 @@ final class SimulatedNode {
   @Override
   public String toString() {
     return getName() + (isRunning() ? " " + getGroups() : " is down");
+  }
+
+  private long drawSpaceLimitBytes() {
+    return disk.getUsedBytes() + choices.drawInt(0, MAX_FREE_BYTES_OF_FULL_DISK);
+  }
+
+  private void removeSpaceLimits() {
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    disk.setQuotaBytes(Long.MAX_VALUE);
   }
 
   private void recordDataLoss() {

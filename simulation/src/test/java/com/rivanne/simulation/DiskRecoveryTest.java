@@ -9,12 +9,17 @@ import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.transport.WorkerKind;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DiskRecoveryTest {
   @ParameterizedTest
@@ -46,9 +51,9 @@ class DiskRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, ClusterConfig.LEDGER_GROUP_ID})
-  void shouldRefuseOrdersWhileAMajorityLacksSpace(int groupId) {
-    Scenario scenario = new Scenario(1);
+  @MethodSource("listGroupsAndSeeds")
+  void shouldRefuseOrdersWhileAMajorityLacksSpace(int groupId, long seed) {
+    Scenario scenario = new Scenario(seed);
     List<SimulatedNode> members = scenario.getMembers(groupId);
     List<MemoryDisk> disks =
         members.stream().skip(members.size() / 2).map(SimulatedNode::getDisk).toList();
@@ -65,9 +70,10 @@ class DiskRecoveryTest {
     assertNothingIsLost(scenario);
   }
 
-  @Test
-  void shouldRefuseOrdersWhileAMajorityCannotWriteForLackOfSpace() {
-    Scenario scenario = new Scenario(1);
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldRefuseOrdersWhileAMajorityCannotWriteForLackOfSpace(long seed) {
+    Scenario scenario = new Scenario(seed);
     List<SimulatedNode> followers = scenario.getMembers(0).subList(1, 3);
 
     // On a real file system without free blocks, writes wait.
@@ -84,6 +90,61 @@ class DiskRecoveryTest {
       node.getHost().resumeWorkers();
     }
     assertNothingIsLost(scenario);
+  }
+
+  @Test
+  void shouldWaitOnDisksWithoutAFreeByte() {
+    Scenario scenario = new Scenario(1);
+    List<MemoryDisk> disks =
+        scenario.cluster.getNodes().stream().map(SimulatedNode::getDisk).toList();
+
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+    disks.forEach(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
+    assertNothingIsLost(scenario);
+  }
+
+  @Test
+  void shouldKeepEveryFileUntilTheEmptiedSnapshotsOfAllReplicasArePutBack() {
+    Scenario scenario = createScenarioWithEveryKindOfFile(FileDamage.EMPTY);
+    Map<SimulatedNode, MemoryDisk.Image> imagesByNode = new LinkedHashMap<>();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      imagesByNode.put(node, node.getDisk().captureImage());
+      node.emptySnapshots();
+      node.restartProcess();
+    }
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("corrupt files"));
+    imagesByNode.forEach(
+        (node, original) -> {
+          MemoryDisk.Image image = node.getDisk().captureImage();
+          original
+              .contentsByPath()
+              .forEach(
+                  (path, contents) -> {
+                    if (path.endsWith("/snapshot")) {
+                      image.contentsByPath().put(path, contents);
+                    } else if (SimulatedNode.isRetainedFile(path)) {
+                      assertThat(image.contentsByPath().get(path)).as(path).startsWith(contents);
+                    }
+                  });
+          node.killProcess();
+          node.getDisk().restoreImage(image);
+          node.restartProcess();
+        });
+    assertNothingIsLost(scenario);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("recovery.seedCount", 1));
+  }
+
+  static Stream<Arguments> listGroupsAndSeeds() {
+    return Stream.of(0, ClusterConfig.LEDGER_GROUP_ID)
+        .flatMap(groupId -> listSeeds().mapToObj(seed -> Arguments.of(groupId, seed)));
   }
 
   private static Scenario createScenarioWithEveryKindOfFile(FileDamage damage) {

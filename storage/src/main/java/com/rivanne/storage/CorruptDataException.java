@@ -1,6 +1,8 @@
 package com.rivanne.storage;
 
-/** A file is missing, is too short or fails a checksum. A peer's copy can repair it. */
+import java.io.IOException;
+
+/** A file is missing, too short or unreadable, or fails a checksum. A peer's copy can repair it. */
 public final class CorruptDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
@@ -9,6 +11,12 @@ public final class CorruptDataException extends RuntimeException {
   public CorruptDataException(String fileName, String problem) {
     super("file " + fileName + " is corrupt: " + problem);
     this.fileName = fileName;
+  }
+
+  /** Reports that the device failed a read of {@code length} bytes at {@code position}. */
+  public CorruptDataException(String fileName, long position, int length, IOException cause) {
+    this(fileName, "cannot read " + length + " bytes at position " + position + ": " + cause);
+    initCause(cause);
   }
 
   /** Returns the name of the file within its directory. */

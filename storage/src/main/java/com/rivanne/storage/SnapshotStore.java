@@ -4,11 +4,11 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ public final class SnapshotStore {
   /**
    * Returns the stored snapshot, or null if there is none.
    *
-   * @throws CorruptDataException if the snapshot fails a checksum
+   * @throws CorruptDataException if the snapshot is unreadable or fails a checksum
    */
   public @Nullable Snapshot loadSnapshot() {
     // A process that was killed inside saveSnapshot can leave a visible but unsynced rename.
@@ -93,7 +93,8 @@ public final class SnapshotStore {
    * Truncates the files of {@code manifest} to their listed lengths and deletes all other retained
    * files. Syncs nothing, because it is repeated at every start.
    *
-   * @throws CorruptDataException if a listed file is missing or too short
+   * @throws CorruptDataException if a listed file is missing, too short, or unreadable at its
+   *     listed end
    */
   public void restoreFiles(List<ManifestEntry> manifest) {
     retainedDirectory.resetChecksums(manifest);
@@ -102,7 +103,7 @@ public final class SnapshotStore {
     // Every file is truncated before one is reported: a repair must not keep a torn suffix.
     for (ManifestEntry retained : manifest) {
       unlistedNames.remove(retained.name());
-      if (truncateFile(retained) < retained.length()) {
+      if (!truncateFile(retained)) {
         incompleteFiles.add(retained);
       }
     }
@@ -110,8 +111,22 @@ public final class SnapshotStore {
     if (!incompleteFiles.isEmpty()) {
       ManifestEntry file = incompleteFiles.getFirst();
       throw new CorruptDataException(
-          file.name(), "missing or shorter than " + file.length() + " bytes");
+          file.name(), "missing, unreadable or shorter than " + file.length() + " bytes");
     }
+  }
+
+  /** Returns whether {@link #restoreFiles} would delete bytes for {@code manifest}. */
+  public boolean hasBytesBeyond(List<ManifestEntry> manifest) {
+    Map<String, Long> lengthsByName =
+        manifest.stream().collect(Collectors.toMap(ManifestEntry::name, ManifestEntry::length));
+    for (String name : filesDirectory.listFiles()) {
+      try (StorageFile file = filesDirectory.openFile(name)) {
+        if (file.getLength() > lengthsByName.getOrDefault(name, 0L)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Durably deletes the snapshot. The retained files stay until {@link #restoreFiles}. */
@@ -132,6 +147,8 @@ public final class SnapshotStore {
   /** Returns whether the local file holds {@code extent} with the right checksum. */
   public boolean hasExtent(Extent extent) {
     try (StorageFile file = filesDirectory.openFile(extent.fileName())) {
+      long endPosition = extent.position() + extent.length();
+      ExtentWriter.verifyBlockIsReadable(file, endPosition, filesDirectory.getBlockBytes());
       return extent.matchesBytes(file.readBytes(extent.position(), extent.length()));
     } catch (CorruptDataException e) {
       return false;
@@ -155,33 +172,13 @@ public final class SnapshotStore {
    * Durably stores a peer's {@code copy} of {@code extent}. A lagging peer has only a prefix, which
    * suffices if the rest is intact locally. No state machine may be using the files.
    *
-   * @return false, with no byte changed, if the result would fail the extent's checksum
+   * @return false if the result would fail the extent's checksum, in which case no byte is changed,
+   *     or if the device still cannot read the extent
    */
   public boolean writeExtent(Extent extent, ByteReader copy) {
-    byte[] bytes = copy.getArray();
-    int start = copy.getPosition();
-    int length = copy.getRemaining();
     try (StorageFile file = openOrCreateFile(extent.fileName())) {
-      int storedLength = Math.clamp(file.getLength() - extent.position(), 0, extent.length());
-      byte[] stored =
-          storedLength == 0 ? new byte[0] : file.readBytes(extent.position(), storedLength);
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes, start, length);
-      if (storedLength > length) {
-        checksum.update(stored, length, storedLength - length);
-      }
-      if (Math.max(length, storedLength) != extent.length()
-          || (int) checksum.getValue() != extent.checksum()) {
-        return false;
-      }
-      // The matching prefix is not rewritten, because a torn write could damage the stored
-      // snapshot.
-      int offset = Arrays.mismatch(stored, 0, storedLength, bytes, start, start + length);
-      if (offset >= 0 && offset < length) {
-        file.write(extent.position() + offset, bytes, start + offset, length - offset);
-      }
-      file.sync();
-      return true;
+      return ExtentWriter.writeExtent(
+          file, extent, copy.readBytes(copy.getRemaining()), filesDirectory.getBlockBytes());
     }
   }
 
@@ -191,11 +188,16 @@ public final class SnapshotStore {
         : filesDirectory.createFile(name);
   }
 
-  /** Returns the resulting length. */
-  private long truncateFile(ManifestEntry retained) {
+  /** Returns false, with no byte changed, if the file is too short or cannot be truncated. */
+  private boolean truncateFile(ManifestEntry retained) {
     try (StorageFile file = openOrCreateFile(retained.name())) {
-      file.truncate(retained.length());
-      return file.getLength();
+      if (file.getLength() > retained.length()) {
+        ExtentWriter.verifyBlockIsReadable(file, retained.length(), filesDirectory.getBlockBytes());
+        file.truncate(retained.length());
+      }
+      return file.getLength() == retained.length();
+    } catch (CorruptDataException e) {
+      return false;
     }
   }
 

@@ -1,6 +1,6 @@
 package com.rivanne.storage;
 
-/** An I/O operation failed, or a file has an unsupported format version. */
+/** An I/O operation other than a read failed, or a file has an unsupported format version. */
 public final class StorageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -1,8 +1,8 @@
 package com.rivanne.storage;
 
 /**
- * An open file with positional access. Thread-safe. Every method blocks and reports an I/O error as
- * {@link StorageException}.
+ * An open file with positional access. Thread-safe. Every method blocks, and all but the reads
+ * report an I/O error as {@link StorageException}.
  *
  * <p>A power loss may lose or tear any write or truncation since the last {@link #sync}.
  */
@@ -15,7 +15,8 @@ public interface StorageFile extends AutoCloseable {
   /**
    * Reads exactly {@code length} bytes.
    *
-   * @throws CorruptDataException if the file ends before {@code position + length}
+   * @throws CorruptDataException if the file ends before {@code position + length}, or the device
+   *     cannot read the range
    */
   void read(long position, byte[] target, int offset, int length);
 

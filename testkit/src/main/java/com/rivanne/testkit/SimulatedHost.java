@@ -1,5 +1,6 @@
 package com.rivanne.testkit;
 
+import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
@@ -35,6 +36,7 @@ public final class SimulatedHost implements Host {
   private final List<Runnable> suspendedThreads = new ArrayList<>();
   private @Nullable Consumer<Throwable> failureHandler;
   private @Nullable SimulatedEventLoop runningLoop;
+  private @Nullable MemoryDisk disk;
   private long clockOffsetNs;
   private boolean alive = true;
   private boolean powered = true;
@@ -94,6 +96,12 @@ public final class SimulatedHost implements Host {
    */
   public void setFailureHandler(Consumer<Throwable> handler) {
     failureHandler = handler;
+  }
+
+  /** Lets this process's workers block while a write to {@code disk} lacks space. */
+  public void attachDisk(MemoryDisk disk) {
+    this.disk = disk;
+    disk.setSpaceRetryDelay(SuspendableTask::suspendCurrentTask);
   }
 
   public boolean isAlive() {
@@ -164,6 +172,10 @@ public final class SimulatedHost implements Host {
           "loop %d uses an object of loop %d"
               .formatted(loops.indexOf(runningLoop), loops.indexOf(owner)));
     }
+  }
+
+  boolean canBlockOnDisk() {
+    return alive && disk != null && disk.isCapacityLimited();
   }
 
   boolean isPowered() {

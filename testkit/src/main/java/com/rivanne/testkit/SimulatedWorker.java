@@ -7,9 +7,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** A serial executor. Each task takes a random time and has all of its effects at the end. */
+/**
+ * A serial executor. Each task takes a random time and has all of its effects at the end, unless it
+ * blocks on a full disk.
+ */
 final class SimulatedWorker implements Executor {
   private static final long MIN_TASK_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(20);
+  // As in the real file system's SpaceRetry.
+  private static final long SPACE_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Simulator simulator;
   private final SimulatedHost host;
@@ -50,7 +55,29 @@ final class SimulatedWorker implements Executor {
       host.suspendThread(this::finishTask);
       return;
     }
-    host.runTask(tasks.element());
+    if (host.canBlockOnDisk()) {
+      continueTask(new SuspendableTask(tasks.element()));
+    } else {
+      host.runTask(tasks.element());
+      startNextTask();
+    }
+  }
+
+  private void continueTask(SuspendableTask task) {
+    if (host.isAlive() && !host.isStalled(kind)) {
+      host.runTask(task::resumeTask);
+    }
+    if (!host.isAlive()) {
+      task.cancelTask();
+    }
+    if (task.isFinished()) {
+      startNextTask();
+    } else {
+      simulator.schedule(SPACE_RETRY_DELAY_NS, () -> continueTask(task));
+    }
+  }
+
+  private void startNextTask() {
     tasks.remove();
     if (!tasks.isEmpty()) {
       startTask();

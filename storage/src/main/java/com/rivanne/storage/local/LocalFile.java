@@ -6,6 +6,7 @@ import com.rivanne.storage.StorageFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
@@ -57,8 +58,10 @@ final class LocalFile implements StorageFile {
         }
         readBytes += chunkBytes;
       }
-    } catch (IOException e) {
+    } catch (ClosedChannelException e) {
       throw new StorageException("cannot read " + path, e);
+    } catch (IOException e) {
+      throw new CorruptDataException(getName(), position, length, e);
     }
   }
 

@@ -57,7 +57,12 @@ final class SegmentFiles {
   /** Renames all segments out of the log. They stay on disk for the operator. */
   void quarantineSegments() {
     for (Segment segment : listSegments()) {
-      directory.renameFile(getFileName(segment), getFileName(segment) + DAMAGED_SUFFIX);
+      // Segment numbers are reused, so the name may belong to a log that was set aside earlier.
+      String targetName = getFileName(segment) + DAMAGED_SUFFIX;
+      for (int copyNumber = 2; directory.hasFile(targetName); copyNumber++) {
+        targetName = getFileName(segment) + "." + copyNumber + DAMAGED_SUFFIX;
+      }
+      directory.renameFile(getFileName(segment), targetName);
     }
     directory.sync();
   }

@@ -7,9 +7,12 @@ import com.rivanne.storage.StorageFile;
 public enum FileDamage {
   FLIP_BIT,
   TRUNCATE,
-  DELETE;
+  DELETE,
+  /** A byte is lost, and reads of it fail as with {@code EIO}. */
+  READ_ERROR,
+  EMPTY;
 
-  /** Damages the middle of the non-empty file at {@code path}. */
+  /** Damages all or the middle of the file at {@code path}. */
   public void applyTo(MemoryDisk disk, String path) {
     int nameOffset = path.lastIndexOf('/') + 1;
     Directory directory = new MemoryDirectory(disk, path.substring(0, nameOffset));
@@ -17,6 +20,8 @@ public enum FileDamage {
       int position = Math.toIntExact(file.getLength() / 2);
       switch (this) {
         case FLIP_BIT -> disk.flipBit(path, position);
+        case READ_ERROR -> disk.loseByte(path, position);
+        case EMPTY -> file.truncate(0);
         case TRUNCATE -> file.truncate(position);
         case DELETE -> directory.deleteFile(file.getName());
       }

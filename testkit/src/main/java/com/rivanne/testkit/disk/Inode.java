@@ -4,6 +4,8 @@ import com.rivanne.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** The contents of a file: what reads return, what is durable, and the changes between the two. */
@@ -11,6 +13,7 @@ final class Inode {
   private final ByteWriter visible = new ByteWriter();
   private final ByteWriter durable = new ByteWriter();
   private final List<Change> unsyncedChanges = new ArrayList<>();
+  private final NavigableSet<Integer> unreadablePositions = new TreeSet<>();
   private boolean hasAbandonedChanges;
 
   int getLength() {
@@ -27,12 +30,30 @@ final class Inode {
 
   void write(int position, byte[] bytes) {
     applyChange(new Write(position, bytes));
+    unreadablePositions.subSet(position, position + bytes.length).clear();
   }
 
   void truncate(int length) {
     if (length < getLength()) {
       applyChange(new Truncation(length));
+      unreadablePositions.tailSet(length).clear();
     }
+  }
+
+  void markUnreadable(int position) {
+    unreadablePositions.add(position);
+  }
+
+  boolean isReadable(int position, int length) {
+    return unreadablePositions.subSet(position, position + length).isEmpty();
+  }
+
+  /**
+   * Returns whether a change that starts or ends at {@code position} splits an unreadable block.
+   */
+  boolean splitsUnreadableBlock(int position) {
+    int offset = position % MemoryDisk.BLOCK_BYTES;
+    return offset > 0 && !isReadable(position - offset, MemoryDisk.BLOCK_BYTES);
   }
 
   void sync() {

@@ -27,6 +27,8 @@ public final class MemoryDisk {
   private final RandomGenerator random;
   private final SortedMap<String, DirectoryEntries> directoriesByPrefix = new TreeMap<>();
   private long capacityBytes = UNLIMITED;
+  private long quotaBytes = UNLIMITED;
+  private volatile @Nullable Runnable spaceRetryDelay;
   private long operationCount;
   private long crashOperationCount = UNLIMITED;
   private boolean shouldFailNextSync;
@@ -76,9 +78,29 @@ public final class MemoryDisk {
     shouldFailNextSync = true;
   }
 
-  /** Makes writes fail that would grow the files beyond {@code capacityBytes} in total. */
+  /**
+   * Makes writes wait that would grow the files beyond {@code capacityBytes} in total, as on a full
+   * {@code LocalDirectory}. Waiting requires {@link #setSpaceRetryDelay}.
+   */
   public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  public synchronized boolean isCapacityLimited() {
+    return capacityBytes != UNLIMITED;
+  }
+
+  /** Sets what a write that lacks space runs between its attempts, without this disk's monitor. */
+  public void setSpaceRetryDelay(Runnable spaceRetryDelay) {
+    this.spaceRetryDelay = spaceRetryDelay;
+  }
+
+  /**
+   * Makes writes fail that would grow the files beyond {@code quotaBytes} in total. Like a user
+   * quota, the limit does not show in the free space.
+   */
+  public synchronized void setQuotaBytes(long quotaBytes) {
+    this.quotaBytes = quotaBytes;
   }
 
   public synchronized long getUsedBytes() {
@@ -101,6 +123,15 @@ public final class MemoryDisk {
   public synchronized void flipBit(String path, int position) {
     Inode inode = Objects.requireNonNull(collectInodesByPath().get(path), path);
     inode.flipBit(Objects.checkIndex(position, inode.getLength()), random.nextInt(Byte.SIZE));
+  }
+
+  /**
+   * Destroys the byte at {@code position}. Reads of it fail, and so do changes to a part of its
+   * block, until the whole block is overwritten or freed.
+   */
+  public synchronized void loseByte(String path, int position) {
+    flipBit(path, position);
+    Objects.requireNonNull(collectInodesByPath().get(path)).markUnreadable(position);
   }
 
   /** Flips a bit in a random non-empty file that matches, and returns its path or else null. */
@@ -143,6 +174,18 @@ public final class MemoryDisk {
 
   synchronized long getUsableBytes() {
     return capacityBytes == UNLIMITED ? UNLIMITED : Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  void waitForSpace(String name) {
+    Objects.requireNonNull(spaceRetryDelay, "a write to " + name + " lacks space and cannot wait")
+        .run();
+  }
+
+  synchronized void verifyQuota(String name, long growthBytes) {
+    if (quotaBytes != UNLIMITED && growthBytes > Math.max(0, quotaBytes - getUsedBytes())) {
+      throw new StorageException(
+          "cannot write " + name + ": quota of " + quotaBytes + " bytes exceeded");
+    }
   }
 
   synchronized int getBootCount() {

@@ -3,6 +3,7 @@ package com.rivanne.testkit.disk;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
+import java.io.IOException;
 import java.util.Arrays;
 
 /** An open file of a {@link MemoryDisk}. */
@@ -42,6 +43,10 @@ final class MemoryFile implements StorageFile {
       if (position + length > getLength()) {
         throw new CorruptDataException(name, "ends before position " + (position + length));
       }
+      if (!inode.isReadable(Math.toIntExact(position), length)) {
+        throw new CorruptDataException(
+            name, position, length, new IOException("simulated I/O error"));
+      }
       inode.read(Math.toIntExact(position), target, offset, length);
     }
   }
@@ -52,12 +57,14 @@ final class MemoryFile implements StorageFile {
       throw new IllegalArgumentException(
           "position " + position + " or length " + length + " is not aligned to a block");
     }
+    while (position + length - getLength() > disk.getUsableBytes()) {
+      disk.waitForSpace(name);
+    }
     synchronized (disk) {
-      long growthBytes = position + length - getLength();
       disk.beginOperation();
-      if (growthBytes > 0 && growthBytes > disk.getUsableBytes()) {
-        throw new StorageException("cannot write " + name + ": no space left on device");
-      }
+      disk.verifyQuota(name, position + length - getLength());
+      verifyBlockIsModifiable(position);
+      verifyBlockIsModifiable(position + length);
       inode.write(Math.toIntExact(position), Arrays.copyOfRange(source, offset, offset + length));
       if (isWriteThrough) {
         sync();
@@ -70,6 +77,9 @@ final class MemoryFile implements StorageFile {
     synchronized (disk) {
       verifyOpen();
       disk.beginOperation();
+      if (length < getLength()) {
+        verifyBlockIsModifiable(length);
+      }
       inode.truncate(Math.toIntExact(length));
     }
   }
@@ -96,6 +106,14 @@ final class MemoryFile implements StorageFile {
         isClosed = true;
         disk.addOpenFiles(-1);
       }
+    }
+  }
+
+  /** A file system reads a block before it changes a part of it. */
+  private void verifyBlockIsModifiable(long position) {
+    if (inode.splitsUnreadableBlock(Math.toIntExact(position))) {
+      throw new StorageException(
+          "cannot modify the unreadable block of " + name + " at position " + position);
     }
   }
 

@@ -249,6 +249,20 @@ class WriteAheadLogTest {
     }
   }
 
+  @Test
+  void shouldSetAnUnreadableLogAsideWithoutOverwritingAnEarlierOne() {
+    commitEntries(1, 1, 12);
+    String path = disk.listPaths().getFirst();
+    disk.getRoot().createFile(path + ".damaged").close();
+    disk.getRoot().sync();
+    disk.loseByte(path, 0);
+
+    restartLog();
+
+    assertThat(wal.damage()).contains(path, "cannot read");
+    assertThat(disk.listPaths()).contains(path + ".damaged", path + ".2.damaged");
+  }
+
   private void assertIntactOrDamagedAfterRestart(int entryCount) {
     disk.getRoot().sync();
     restartLog();

@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.WorkerKind;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryDiskTest {
   private final MemoryDisk disk = new MemoryDisk(1);
@@ -57,14 +63,40 @@ class MemoryDiskTest {
   }
 
   @Test
-  void shouldAllowOnlyOverwritesWhenFull() {
+  void shouldAllowOnlyOverwritesAtTheQuota() {
     StorageFile file = createDurableFile();
-    disk.setCapacityBytes(1);
+    disk.setQuotaBytes(1);
 
     file.write(0, new byte[1], 0, 1);
 
+    assertThatThrownBy(() -> file.write(1, new byte[1], 0, 1)).hasMessageContaining("quota");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldBlockOnlyTheWorkerThatAppendsToAFullDisk(boolean isKilledWhileBlocked) {
+    StorageFile file = createDurableFile();
+    Simulator simulator = new Simulator(1);
+    SimulatedHost host = simulator.startNode(0, 1);
+    host.attachDisk(disk);
+    disk.setCapacityBytes(1);
+
+    host.createWorker("append", WorkerKind.BACKGROUND)
+        .execute(() -> file.write(1, new byte[1], 0, 1));
+    host.createWorker("overwrite", WorkerKind.BACKGROUND)
+        .execute(() -> file.write(0, new byte[] {8}, 0, 1));
+    simulator.runFor(Duration.ofSeconds(1));
+
     assertThat(root.getUsableBytes()).isZero();
-    assertThatThrownBy(() -> file.write(1, new byte[1], 0, 1)).hasMessageContaining("no space");
+    assertThat(disk.captureImage().contentsByPath().get("a")).containsExactly(8);
+
+    if (isKilledWhileBlocked) {
+      host.killProcess();
+    }
+    disk.setCapacityBytes(2);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(file.getLength()).isEqualTo(isKilledWhileBlocked ? 1 : 2);
   }
 
   private StorageFile createDurableFile() {
