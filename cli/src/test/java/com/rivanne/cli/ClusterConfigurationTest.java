@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
@@ -102,7 +103,28 @@ class ClusterConfigurationTest {
   void shouldSkipOnlyRowThatSumsTheOthers(String symbol, String tickSize, int instrumentCount)
       throws IOException {
     Path file = writeInstruments("symbol,tick_size\nA,0.01\nB,0.05\n" + symbol + "," + tickSize);
-    assertThat(InstrumentFile.readInstruments(file, 1)).hasSize(instrumentCount);
+    assertThat(InstrumentFile.readInstruments(file, 1, IgnoredColumns.NONE))
+        .hasSize(instrumentCount);
+  }
+
+  @Test
+  void shouldRefuseUnknownInstrumentColumnUnlessItIsIgnored() throws IOException {
+    String file = writeInstruments("symbol,tick_size,lot_size\nA,0.01,100").toString();
+
+    runCommand("init", "--instruments", file).assertBadInput("line 2", "--ignore-column lot_size");
+    runCommand("init", "--instruments", file, "--ignore-column", "lot_size").assertSuccess();
+  }
+
+  @Test
+  void shouldStoreSymbolsWithoutFormulasAndReadThemBack() throws IOException {
+    Path file = writeInstruments("symbol,tick_size\n@ES,0.25\n'=A,1\nB,1");
+    runCommand("init", "--instruments", file.toString()).assertSuccess();
+
+    assertThat(directory.getInstrumentFile()).content().contains("\n'@ES,", "\n''=A,");
+    assertThat(
+            InstrumentFile.readInstruments(directory.getInstrumentFile(), 64, IgnoredColumns.NONE))
+        .extracting(instrument -> instrument.symbol())
+        .containsExactly("@ES", "'=A", "B");
   }
 
   @Test

@@ -3,6 +3,8 @@ package com.rivanne.deployment;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.CsvReader;
+import com.rivanne.console.input.IgnoredColumns;
+import com.rivanne.console.output.CsvEscaping;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.Limits;
@@ -13,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +31,8 @@ public final class InstrumentFile {
   private static final String SYMBOL = "symbol";
   private static final String TICK_SIZE = "tick_size";
   private static final String SHARD = "shard";
+  // Marks a row whose symbol has the apostrophes of CsvEscaping. Any other symbol is exact.
+  private static final String ESCAPED = "escaped";
   private static final Pattern SHARD_SYNTAX = Pattern.compile("\\d{1,9}");
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final int DEFAULT_INSTRUMENT_COUNT = 2400;
@@ -44,18 +49,20 @@ public final class InstrumentFile {
     return instruments;
   }
 
-  public static List<InstrumentConfig> readInstruments(Path file, int shardCount)
-      throws IOException {
-    List<InstrumentTerms> rows = readTerms(file, shardCount);
+  public static List<InstrumentConfig> readInstruments(
+      Path file, int shardCount, IgnoredColumns ignoredColumns) throws IOException {
+    List<InstrumentTerms> rows = readTerms(file, shardCount, ignoredColumns);
     return IntStream.range(0, rows.size())
         .mapToObj(id -> rows.get(id).toInstrument(id, shardCount))
         .toList();
   }
 
-  public static List<InstrumentTerms> readTerms(Path file, int shardCount) throws IOException {
+  public static List<InstrumentTerms> readTerms(
+      Path file, int shardCount, IgnoredColumns ignoredColumns) throws IOException {
     List<InstrumentTerms> instruments = new ArrayList<>();
     Set<String> symbols = new HashSet<>();
-    try (CsvReader csv = CsvReader.open(file, List.of(SYMBOL, TICK_SIZE), List.of(SHARD))) {
+    try (CsvReader csv =
+        CsvReader.open(file, List.of(SYMBOL, TICK_SIZE), List.of(SHARD, ESCAPED), ignoredColumns)) {
       while (csv.readRow()) {
         int id = instruments.size();
         String symbol = readSymbol(csv);
@@ -86,10 +93,19 @@ public final class InstrumentFile {
 
   public static void printInstruments(
       List<InstrumentConfig> instruments, OutputFormat format, PrintWriter out) {
-    try (RowWriter rows = format.openRowWriter(out, SYMBOL, TICK_SIZE, SHARD)) {
+    boolean hasEscapedSymbol =
+        format == OutputFormat.CSV
+            && instruments.stream()
+                .map(InstrumentConfig::symbol)
+                .anyMatch(symbol -> !CsvEscaping.escapeFormulas(symbol).equals(symbol));
+    String[] columns = {SYMBOL, TICK_SIZE, SHARD, ESCAPED};
+    int columnCount = columns.length - (hasEscapedSymbol ? 0 : 1);
+    try (RowWriter rows = format.openRowWriter(out, Arrays.copyOf(columns, columnCount))) {
       for (InstrumentConfig instrument : instruments) {
-        rows.writeRow(
-            instrument.symbol(), Prices.formatUnits(instrument.tickSize()), instrument.shard());
+        Object[] cells = {
+          instrument.symbol(), Prices.formatUnits(instrument.tickSize()), instrument.shard(), true
+        };
+        rows.writeRow(Arrays.copyOf(cells, columnCount));
       }
     }
   }
@@ -104,7 +120,8 @@ public final class InstrumentFile {
   }
 
   private static String readSymbol(CsvReader csv) {
-    String symbol = csv.getRequiredText(SYMBOL).strip();
+    String text = csv.getRequiredText(SYMBOL).strip();
+    String symbol = csv.getBoolean(ESCAPED) ? CsvEscaping.unescapeFormulas(text) : text;
     String problem = InstrumentTerms.findSymbolProblem(symbol);
     if (problem != null) {
       throw csv.createError(SYMBOL, problem);

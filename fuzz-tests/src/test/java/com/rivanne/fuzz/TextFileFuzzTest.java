@@ -7,6 +7,7 @@ import com.rivanne.cli.order.OrderFiles;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
@@ -71,7 +72,9 @@ class TextFileFuzzTest {
   @FuzzTest
   void shouldReadOrRefuseInstrumentFile(byte[] input) throws IOException {
     parseReplacedFile(
-        directory.getInstrumentFile(), input, file -> InstrumentFile.readInstruments(file, 2));
+        directory.getInstrumentFile(),
+        input,
+        file -> InstrumentFile.readInstruments(file, 2, IgnoredColumns.NONE));
   }
 
   static Stream<Object> createHostFiles() {
@@ -82,7 +85,8 @@ class TextFileFuzzTest {
   @MethodSource("createHostFiles")
   @FuzzTest
   void shouldReadOrRefuseHostFile(byte[] input) throws IOException {
-    parseReplacedFile(getOrderFile(), input, HostFile::readEntries);
+    parseReplacedFile(
+        getOrderFile(), input, file -> HostFile.readEntries(file, IgnoredColumns.NONE));
   }
 
   static Stream<Object> createWorkloads() throws IOException {

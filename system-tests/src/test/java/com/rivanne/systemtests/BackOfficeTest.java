@@ -22,8 +22,8 @@ class BackOfficeTest extends UpFixture {
       """
       1,S-1,new,RV0001,sell,limit,day,10.25,100,
       7,B-1,new,RV0001,buy,limit,day,10.30,60,
-      7,S-2,new,RV0002,sell,limit,day,2.00,5,
-      7,B-2,new,RV0002,buy,limit,day,2.00,5,
+      7,=1+1,new,RV0002,sell,limit,day,2.00,5,
+      7,007,new,RV0002,buy,limit,day,2.00,5,
       """;
   private static final List<String> FIRST_STATEMENT =
       List.of("asset,opening,change,closing", "CASH,0.0000,-615.0000,-615.0000", "RV0001,0,60,60");
@@ -99,6 +99,9 @@ class BackOfficeTest extends UpFixture {
 
     assertThat(Files.readAllLines(export.resolve("statement.csv"))).isEqualTo(FIRST_STATEMENT);
     assertThat(Files.readAllLines(export.resolve("fills.csv"))).hasSize(4);
+    assertThat(export.resolve("fills.csv")).content().contains(",B-1,", ",'=1+1,", ",'007,");
+    assertThat(String.join("\n", readLines("statement --firm 7 --fills")))
+        .contains(",'=1+1,", ",007,");
     CsvRow control = CsvRow.parseRows(Files.readString(export.resolve("control.csv"))).getFirst();
     assertThat(
             Stream.of("fill_rows", "bought_quantity", "sold_quantity", "cash_paid", "cash_received")
@@ -136,7 +139,7 @@ class BackOfficeTest extends UpFixture {
     assertThat(readLines("statement --firm 7 --archive", archives)).isEqualTo(FIRST_STATEMENT);
     assertThat(readRows("fills --archive", archives))
         .extracting(row -> row.getText("buy_client_order_id"))
-        .containsExactlyInAnyOrder("B-1", "B-2");
+        .containsExactlyInAnyOrder("B-1", "007");
 
     Path events = archives.resolve("day-00001/shard-0-0000000000000000.blocks");
     byte[] bytes = Files.readAllBytes(events);

@@ -1,6 +1,7 @@
 package com.rivanne.cli.control;
 
 import com.rivanne.cli.common.FormatOption;
+import com.rivanne.cli.common.IgnoreColumnOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
@@ -42,6 +43,7 @@ final class AddInstrumentCommand extends ControlCommand {
       description = "A CSV file with symbol, tick_size and optionally shard, in place of symbols.")
   @Nullable Path file;
 
+  @Mixin IgnoreColumnOption ignoreOption = new IgnoreColumnOption();
   @Mixin FormatOption format = new FormatOption();
 
   @Override
@@ -63,7 +65,7 @@ final class AddInstrumentCommand extends ControlCommand {
   private List<InstrumentTerms> readRequestedTerms(int shardCount) throws IOException {
     BigDecimal tick = tickSize;
     if (file != null && symbols.isEmpty() && tick == null) {
-      return InstrumentFile.readTerms(file, shardCount);
+      return InstrumentFile.readTerms(file, shardCount, ignoreOption.getColumns());
     }
     if (file != null || symbols.isEmpty() || tick == null) {
       throw new InputException("pass either symbols and --tick-size, or --file");

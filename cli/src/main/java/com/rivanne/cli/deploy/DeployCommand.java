@@ -37,7 +37,8 @@ public final class DeployCommand extends ClusterCommand {
   @Override
   public Integer call() throws IOException {
     Deployment deployment =
-        DeploymentPlanner.planDeployment(HostFile.readEntries(hostFile), venue.createVenue());
+        DeploymentPlanner.planDeployment(
+            HostFile.readEntries(hostFile, venue.getIgnoredColumns()), venue.createVenue());
     ClusterDirectory directory = getClusterDirectory();
     BundleWriter writer = new BundleWriter(directory, deployment);
     try (var _ = directory.lockFiles()) {

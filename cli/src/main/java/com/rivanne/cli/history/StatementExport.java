@@ -31,7 +31,7 @@ final class StatementExport {
     }
     this.printer = printer;
     this.directory = directory.toAbsolutePath();
-    format = requestedFormat == OutputFormat.TABLE ? OutputFormat.CSV : requestedFormat;
+    format = requestedFormat == OutputFormat.TABLE ? OutputFormat.SPREADSHEET : requestedFormat;
   }
 
   void writeFiles(Statement statement) throws IOException {
@@ -50,7 +50,8 @@ final class StatementExport {
             "fills.csv", out -> addTotals(control, printer.printFills(statement, format, out)));
     control.put("statement_sha256", computeSha256(linesFile));
     control.put("fills_sha256", computeSha256(fillsFile));
-    writeFile("control.csv", out -> format.printRecord(out, control));
+    // Programs compare the digests, so they get no apostrophe.
+    writeFile("control.csv", out -> OutputFormat.CSV.printRecord(out, control));
   }
 
   private static void addTotals(Map<String, Object> control, ControlTotals totals) {

@@ -51,7 +51,8 @@ public final class PlanOptions extends VenueOptions implements ClusterSetup.Opti
     checkEqual("--gateways", gatewayCount, existing.getNodes(Role.GATEWAY).size());
     checkEqual("--firms", firmCount, existing.firmCount());
     if (instrumentFile != null
-        && !InstrumentFile.readInstruments(instrumentFile, existing.getShardCount())
+        && !InstrumentFile.readInstruments(
+                instrumentFile, existing.getShardCount(), getIgnoredColumns())
             .equals(existing.instruments())) {
       throw createConflict("--instruments " + instrumentFile, "other instruments");
     }

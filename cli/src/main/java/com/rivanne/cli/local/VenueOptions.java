@@ -1,13 +1,16 @@
 package com.rivanne.cli.local;
 
+import com.rivanne.cli.common.IgnoreColumnOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.InstrumentFile;
 import com.rivanne.deployment.planning.VenuePlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin that describes a new cluster's venue. A null field is an option that was not given. */
@@ -33,6 +36,12 @@ public class VenueOptions {
       description = "CSV file with symbol and tick_size (default: RV0001 to RV2400, tick 0.01).")
   @Nullable Path instrumentFile;
 
+  @Mixin IgnoreColumnOption ignoreOption = new IgnoreColumnOption();
+
+  public IgnoredColumns getIgnoredColumns() {
+    return ignoreOption.getColumns();
+  }
+
   public VenuePlan createVenue() throws IOException {
     int shards = getShardCount();
     int firms = Objects.requireNonNullElse(firmCount, DEFAULT_FIRM_COUNT);
@@ -42,7 +51,7 @@ public class VenueOptions {
         firms,
         instrumentFile == null
             ? InstrumentFile.createDefaultInstruments(shards)
-            : InstrumentFile.readInstruments(instrumentFile, shards));
+            : InstrumentFile.readInstruments(instrumentFile, shards, getIgnoredColumns()));
   }
 
   int getShardCount() {

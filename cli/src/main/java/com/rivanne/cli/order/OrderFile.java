@@ -4,6 +4,7 @@ import com.rivanne.client.MassCancel;
 import com.rivanne.client.Request;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.CsvReader;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.Limits;
@@ -38,8 +39,10 @@ final class OrderFile {
 
   private final Path file;
   private final String sourceName;
+  private final IgnoredColumns ignoredColumns;
 
-  private OrderFile(Path file, String sourceName) {
+  private OrderFile(Path file, String sourceName, IgnoredColumns ignoredColumns) {
+    this.ignoredColumns = ignoredColumns;
     this.file = file;
     this.sourceName = sourceName;
   }
@@ -47,13 +50,13 @@ final class OrderFile {
   /**
    * Opens {@code source}. A pipe, or {@code -} for standard input, is copied to a temporary file.
    */
-  static OrderFile open(Path source) throws IOException {
+  static OrderFile open(Path source, IgnoredColumns ignoredColumns) throws IOException {
     boolean standardInput = source.toString().equals("-");
     if (Files.isDirectory(source)) {
       throw new InputException(source + ": is a directory");
     }
     if (!standardInput && Files.isRegularFile(source)) {
-      return new OrderFile(source, source.toString());
+      return new OrderFile(source, source.toString(), ignoredColumns);
     }
     Path copy = Files.createTempFile("rivanne-orders", ".csv");
     copy.toFile().deleteOnExit();
@@ -61,13 +64,15 @@ final class OrderFile {
         OutputStream output = Files.newOutputStream(copy)) {
       input.transferTo(output);
     }
-    return new OrderFile(copy, standardInput ? "standard input" : source.toString());
+    return new OrderFile(
+        copy, standardInput ? "standard input" : source.toString(), ignoredColumns);
   }
 
-  /** Passes each row to its consumer in file order, and returns the names of ignored columns. */
-  List<String> readRequests(Consumer<Request> consumer, Consumer<MassCancel> massCancelConsumer)
+  /** Passes each row to its consumer in file order. */
+  void readRequests(Consumer<Request> consumer, Consumer<MassCancel> massCancelConsumer)
       throws IOException {
-    try (CsvReader reader = CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS)) {
+    try (CsvReader reader =
+        CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, ignoredColumns)) {
       while (reader.readRow()) {
         Action action = reader.getEnum("action", Action.class);
         if (action == Action.MASS_CANCEL) {
@@ -76,7 +81,6 @@ final class OrderFile {
           consumer.accept(parseRequest(reader, action));
         }
       }
-      return reader.getIgnoredColumns();
     }
   }
 

@@ -2,6 +2,7 @@ package com.rivanne.cli.order;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
+import com.rivanne.cli.common.IgnoreColumnOption;
 import com.rivanne.client.ClientException;
 import com.rivanne.client.MassCancelResult;
 import com.rivanne.client.Result;
@@ -41,6 +42,7 @@ public final class ReplayCommand extends ClusterCommand {
 
   @Mixin ConnectionOptions connection = new ConnectionOptions(DEFAULT_TIMEOUT_SECONDS);
   @Mixin TradingDayOption dayOption = new TradingDayOption();
+  @Mixin IgnoreColumnOption ignoreOption = new IgnoreColumnOption();
   @Mixin FormatOption format = new FormatOption(OutputFormat.CSV);
 
   @Override
@@ -48,11 +50,9 @@ public final class ReplayCommand extends ClusterCommand {
     if (!(rowsPerSecond >= MIN_RATE)) {
       throw new InputException("--rate " + rowsPerSecond + " is below " + MIN_RATE);
     }
-    OrderFile orders = OrderFile.open(file);
+    OrderFile orders = OrderFile.open(file, ignoreOption.getColumns());
     // The first pass sends nothing, so a malformed file has no effect.
-    for (String column : orders.readRequests(_ -> {}, _ -> {})) {
-      getErr().println("warning: ignoring the unknown column '" + column + "'");
-    }
+    orders.readRequests(_ -> {}, _ -> {});
     Map<ResultStatus, Long> counts;
     try (RowWriter writer = ResultRow.openWriter(format.getFormat(), getOut())) {
       counts = sendRequests(orders, writer);

@@ -46,6 +46,13 @@ class DeployTest {
   @TempDir private Path temporaryDirectory;
 
   @Test
+  void shouldRefuseAValueInAnUnknownColumn() throws IOException {
+    deployHosts(HOSTS.replace("Client Host", "Client Address"))
+        .assertBadInput(
+            "'trade.invalid' is in an unknown column", "--ignore-column Client_Address");
+  }
+
+  @Test
   void shouldSpreadShardsOverZonesAndTheLedgerOverRacks() throws IOException {
     deployHosts(HOSTS).assertSuccess();
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.Request;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Side;
 import java.io.IOException;
@@ -55,6 +56,8 @@ class OrderFileTest {
     return List.of(
         CLEAN_TEXT,
         CLEAN_TEXT.strip(),
+        CLEAN_TEXT.replace("post_only", "post_only,stop_price"),
+        "," + HEADER + ROWS.replaceAll("(?m)^", "0,"),
         "\uFEFF" + CLEAN_TEXT.replace("\n", "\r\n"),
         CLEAN_TEXT.replace('\n', '\r'),
         CLEAN_TEXT.replace(',', '\t'),
@@ -141,6 +144,21 @@ class OrderFileTest {
   }
 
   @Test
+  void shouldRefuseAValueInAnUnknownColumnUnlessItIsIgnored() throws IOException {
+    String text =
+        HEADER.replace("\n", ",Stop Price,\n") + ROWS.replace(",false\n", ",false,11.5,note\n");
+
+    assertThatThrownBy(() -> readText(text))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("line 3, column 12 (Stop Price): '11.5' is in an unknown column")
+        .hasMessageEndingWith("--ignore-column Stop_Price,13");
+    assertThatThrownBy(() -> readText(text, "stop_price")).hasMessageContaining("column 13");
+    assertThatThrownBy(() -> readText(text, "post_only"))
+        .hasMessageContaining("applies only to unknown columns");
+    assertThat(readText(text, "stop_price", "13")).isEqualTo(EXPECTED_REQUESTS);
+  }
+
+  @Test
   void shouldRefuseOversizedRows() {
     assertThatThrownBy(() -> readText(HEADER + "1".repeat(1_000_000)))
         .hasMessageContaining("exceeds the maximum");
@@ -170,7 +188,7 @@ class OrderFileTest {
             directory.resolve("cancels.csv"), HEADER + "1,a,mass_cancel\n1,b,Mass Cancel,AAA,SELL");
     List<MassCancel> cancels = new ArrayList<>();
 
-    OrderFile.open(file).readRequests(_ -> {}, cancels::add);
+    OrderFile.open(file, IgnoredColumns.NONE).readRequests(_ -> {}, cancels::add);
 
     assertThat(cancels)
         .containsExactly(MassCancel.forFirm(1, "a"), new MassCancel(1, "b", "AAA", Side.SELL));
@@ -178,13 +196,14 @@ class OrderFileTest {
         .hasMessageContaining("is not allowed in a mass cancel");
   }
 
-  private List<Request> readText(String text) throws IOException {
-    return readFile(Files.writeString(directory.resolve("orders.csv"), text));
+  private List<Request> readText(String text, String... ignoredColumns) throws IOException {
+    return readFile(Files.writeString(directory.resolve("orders.csv"), text), ignoredColumns);
   }
 
-  private static List<Request> readFile(Path file) throws IOException {
+  private static List<Request> readFile(Path file, String... ignoredColumns) throws IOException {
     List<Request> requests = new ArrayList<>();
-    OrderFile.open(file).readRequests(requests::add, _ -> {});
+    OrderFile.open(file, IgnoredColumns.of(List.of(ignoredColumns)))
+        .readRequests(requests::add, _ -> {});
     return requests;
   }
 }

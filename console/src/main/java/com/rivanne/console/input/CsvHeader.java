@@ -45,6 +45,14 @@ record CsvHeader(char separator, int lineNumber, List<String> cells) {
     return cells.stream().map(CsvHeader::normalizeName).toList();
   }
 
+  /** Returns a value of {@code --ignore-column} for a column, which needs no shell quoting. */
+  String formatColumnArgument(int index) {
+    String name = cells.get(index);
+    return normalizeName(name).isEmpty()
+        ? Integer.toString(index + 1)
+        : IGNORED_CHARACTERS.matcher(name).replaceAll("_");
+  }
+
   List<String> findMissingColumns(List<String> columns) {
     List<String> names = getNormalizedNames();
     return columns.stream().filter(column -> !names.contains(normalizeName(column))).toList();

@@ -11,13 +11,14 @@ import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
@@ -39,10 +40,15 @@ public final class CsvReader implements AutoCloseable {
   private final CsvRecords records;
   private final Map<String, Integer> indexesByColumn = new HashMap<>();
   private final NumberParser numberParser = new NumberParser();
+  private final List<Integer> unknownIndexes;
   private @Nullable InputException ambiguityError;
 
   private CsvReader(
-      String sourceName, Reader reader, List<String> requiredColumns, List<String> optionalColumns)
+      String sourceName,
+      Reader reader,
+      List<String> requiredColumns,
+      List<String> optionalColumns,
+      IgnoredColumns ignoredColumns)
       throws IOException {
     this.sourceName = sourceName;
     this.reader = reader;
@@ -59,23 +65,32 @@ public final class CsvReader implements AutoCloseable {
       hasRecord = readRecord();
     }
     Stream.concat(requiredColumns.stream(), optionalColumns.stream()).forEach(this::mapColumn);
+    unknownIndexes = findUnknownIndexes(ignoredColumns);
   }
 
   /** Opens {@code file}, which is decompressed if its name ends in {@code .gz}. */
   public static CsvReader open(
-      Path file, List<String> requiredColumns, List<String> optionalColumns) throws IOException {
-    return open(file, file.toString(), requiredColumns, optionalColumns);
+      Path file,
+      List<String> requiredColumns,
+      List<String> optionalColumns,
+      IgnoredColumns ignoredColumns)
+      throws IOException {
+    return open(file, file.toString(), requiredColumns, optionalColumns, ignoredColumns);
   }
 
   /** Opens {@code file}, a copy of the input that the user knows as {@code sourceName}. */
   public static CsvReader open(
-      Path file, String sourceName, List<String> requiredColumns, List<String> optionalColumns)
+      Path file,
+      String sourceName,
+      List<String> requiredColumns,
+      List<String> optionalColumns,
+      IgnoredColumns ignoredColumns)
       throws IOException {
     InputStream input = Files.newInputStream(file);
     try {
       boolean compressed = sourceName.toLowerCase(Locale.ROOT).endsWith(".gz");
       Reader reader = decodeText(compressed ? new GZIPInputStream(input) : input);
-      return new CsvReader(sourceName, reader, requiredColumns, optionalColumns);
+      return new CsvReader(sourceName, reader, requiredColumns, optionalColumns, ignoredColumns);
     } catch (IOException exception) {
       input.close();
       throw new InputException(
@@ -84,15 +99,6 @@ public final class CsvReader implements AutoCloseable {
       input.close();
       throw exception;
     }
-  }
-
-  /** Returns the names in the header that are neither required nor optional. */
-  public List<String> getIgnoredColumns() {
-    return IntStream.range(0, header.cells().size())
-        .filter(index -> !indexesByColumn.containsValue(index))
-        .mapToObj(header.cells()::get)
-        .filter(name -> !name.isBlank())
-        .toList();
   }
 
   /** Moves to the next data row, and returns false at the end of the file. */
@@ -106,6 +112,7 @@ public final class CsvReader implements AutoCloseable {
       }
       // Concatenated files repeat their header.
       if (!cells.equals(header.cells())) {
+        checkUnknownCells(cells);
         return true;
       }
     }
@@ -206,6 +213,50 @@ public final class CsvReader implements AutoCloseable {
       throw createError(names.lastIndexOf(name), "the header has this column twice");
     }
     indexesByColumn.put(column, names.indexOf(name));
+  }
+
+  private List<Integer> findUnknownIndexes(IgnoredColumns ignoredColumns) {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < header.cells().size(); index++) {
+      boolean isNamed = ignoredColumns.namesColumn(index, header.cells().get(index));
+      if (indexesByColumn.containsValue(index)) {
+        if (isNamed) {
+          throw createError(index, "--ignore-column applies only to unknown columns");
+        }
+      } else if (!isNamed && !ignoredColumns.includesAll()) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** A value in an unknown column, such as a stop price, could change the meaning of its row. */
+  private void checkUnknownCells(List<String> cells) {
+    for (int index : unknownIndexes) {
+      if (hasUnknownValue(cells, index)) {
+        String names =
+            unknownIndexes.stream()
+                .filter(other -> hasUnknownValue(cells, other))
+                .map(header::formatColumnArgument)
+                .collect(Collectors.joining(","));
+        throw createError(
+            index,
+            "'%s' is in an unknown column; if it has no effect on the row, pass --ignore-column %s"
+                .formatted(cells.get(index), names));
+      }
+    }
+  }
+
+  private boolean hasUnknownValue(List<String> cells, int index) {
+    if (index >= cells.size() || cells.get(index).isBlank()) {
+      return false;
+    }
+    // R and pandas write row numbers into a first column without a name.
+    boolean isRowNumber =
+        index == 0
+            && header.cells().getFirst().isBlank()
+            && cells.getFirst().chars().allMatch(Character::isDigit);
+    return !isRowNumber;
   }
 
   private int getIndex(String column) {

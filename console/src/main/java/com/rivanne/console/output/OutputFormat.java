@@ -9,16 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** The values of {@code --format}. */
 public enum OutputFormat {
   TABLE,
+  /** CSV in which only text that could be a formula gets an apostrophe. */
   CSV,
   JSON,
-  /** CSV in which text that a spreadsheet would evaluate or convert starts with an apostrophe. */
+  /** CSV in which text that a spreadsheet would convert or round gets one too. */
   SPREADSHEET;
 
   public RowWriter openRowWriter(PrintWriter out, String... columnNames) {
     List<String> columns = List.of(columnNames);
     return switch (this) {
       case TABLE -> new TableRowWriter(out, columns);
-      case CSV, SPREADSHEET -> new CsvRowWriter(out, columns, this == SPREADSHEET);
+      case CSV -> new CsvRowWriter(out, columns, CsvEscaping::formatCell);
+      case SPREADSHEET -> new CsvRowWriter(out, columns, CsvEscaping::formatSpreadsheetCell);
       case JSON -> new JsonRowWriter(out, columns);
     };
   }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OutputFormatTest {
   @Test
@@ -21,9 +25,43 @@ class OutputFormatTest {
   }
 
   @Test
-  void shouldKeepTextExactInCsv() {
+  void shouldEscapeOnlyFormulasInCsv() {
     assertThat(formatRows(OutputFormat.CSV))
-        .isEqualTo("id,change\n007,1000\n=1+1,-0.25\n\"a,\"\"b\"\"\",\n");
+        .isEqualTo("id,change\n007,1000\n'=1+1,-0.25\n\"a,\"\"b\"\"\",\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          =HYPERLINK(A1)      | '=HYPERLINK(A1)     | '=HYPERLINK(A1)
+          +A1                 | '+A1                | '+A1
+          -1+1                | '-1+1               | '-1+1
+          @SUM(A1)            | '@SUM(A1)           | '@SUM(A1)
+          ` =1`               | ' =1                | ' =1
+          '=1                 | ''=1                | ''=1
+          a;=1                | a;'=1               | a;'=1
+          1;'=1               | 1;''=1              | '1;''=1
+          'a                  | 'a                  | ''a
+          -5                  | -5                  | '-5
+          007                 | 007                 | '007
+          9223372036854775807 | 9223372036854775807 | '9223372036854775807
+          42                  | 42                  | 42
+          A-1                 | A-1                 | A-1
+          """)
+  void shouldEscapeIdReversibly(String id, String expectedCsv, String expectedSpreadsheet) {
+    assertThat(formatId(OutputFormat.CSV, id)).isEqualTo("id\n" + expectedCsv + "\n");
+    assertThat(formatId(OutputFormat.SPREADSHEET, id))
+        .isEqualTo("id\n" + expectedSpreadsheet + "\n");
+    assertThat(formatId(OutputFormat.JSON, id)).contains('"' + id + '"');
+    assertThat(CsvEscaping.unescapeFormulas(expectedCsv)).isEqualTo(id);
+  }
+
+  @Test
+  void shouldEscapeAFormulaInAList() {
+    assertThat(formatId(OutputFormat.CSV, List.of("=1", "b"))).isEqualTo("id\n'=1 b\n");
   }
 
   @Test
@@ -58,6 +96,12 @@ class OutputFormatTest {
     StringWriter text = new StringWriter();
     OutputFormat.JSON.openRowWriter(new PrintWriter(text), "id").close();
     assertThat(text).hasToString("[]\n");
+  }
+
+  private static String formatId(OutputFormat format, Object id) {
+    StringWriter text = new StringWriter();
+    format.printRecord(new PrintWriter(text, true), Map.of("id", id));
+    return text.toString();
   }
 
   private static String formatRows(OutputFormat format) {

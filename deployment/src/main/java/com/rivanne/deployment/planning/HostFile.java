@@ -3,6 +3,7 @@ package com.rivanne.deployment.planning;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.CsvReader;
+import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.FailureDomains;
 import java.io.IOException;
@@ -32,9 +33,14 @@ public final class HostFile {
     this.csv = csv;
   }
 
-  public static List<HostEntry> readEntries(Path file) throws IOException {
+  public static List<HostEntry> readEntries(Path file, IgnoredColumns ignoredColumns)
+      throws IOException {
     try (CsvReader csv =
-        CsvReader.open(file, List.of(HOST, ROLE, CORES), List.of(ZONE, RACK, PORT, CLIENT_HOST))) {
+        CsvReader.open(
+            file,
+            List.of(HOST, ROLE, CORES),
+            List.of(ZONE, RACK, PORT, CLIENT_HOST),
+            ignoredColumns)) {
       HostFile reader = new HostFile(csv);
       while (csv.readRow()) {
         reader.addEntry();

@@ -1,5 +1,6 @@
 package com.rivanne.cli.order;
 
+import com.rivanne.console.input.IgnoredColumns;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -8,6 +9,6 @@ public final class OrderFiles {
   private OrderFiles() {}
 
   public static void readRequests(Path file) throws IOException {
-    OrderFile.open(file).readRequests(_ -> {}, _ -> {});
+    OrderFile.open(file, IgnoredColumns.NONE).readRequests(_ -> {}, _ -> {});
   }
 }
