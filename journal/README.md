@@ -13,6 +13,7 @@ Start with the [baseline](baseline.md).
 - [The start of a short command](command-start.md)
 - [Repairing corrupt files, and full disks](corruption-repair.md)
 - [Changing credentials and certificates without a restart](credential-distribution.md)
+- [Formulas and unknown columns in CSV](csv-formulas.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)
 - [The code against the specifications of what it relies on](dependency-assumptions.md)
 - [Design review](design-review.md)
@@ -58,6 +59,7 @@ Start with the [baseline](baseline.md).
 - [Catching up after sessions move](shared-report-scans.md)
 - [Deterministic simulation](simulation.md)
 - [The one-hour soak](soak.md)
+- [Status and the dashboard during outages](status-during-outages.md)
 - [System tests and the demo](system-tests.md)
 - [From one million requests a second toward three](three-million.md)
 - [Closing and archiving a trading day](trading-day.md)

@@ -446,11 +446,16 @@ components:
     Status:
       type: object
       required:
-        [time_ms, settled_epoch, lag_epochs, blocking_shards, problems, nodes, shards, ledger_leader, latency_bounds_us, gateways]
+        [time_ms, settled_epoch, lag_epochs, settlement_stalled, blocking_shards, problems, nodes, shards, ledger_leader, latency_bounds_us, gateways]
       properties:
         time_ms: { $ref: "#/components/schemas/Count", description: Unix time of the gateway. }
         settled_epoch: { $ref: "#/components/schemas/Count" }
-        lag_epochs: { $ref: "#/components/schemas/Count", description: New orders are refused above 100. }
+        lag_epochs:
+          type: [integer, "null"]
+          description: New orders are refused above 100. Null if no shard has a leader.
+        settlement_stalled:
+          type: boolean
+          description: A shard or the ledger has no leader, or the lag exceeds 100.
         blocking_shards: { $ref: "#/components/schemas/Counts", description: The shards that settlement waits for. }
         problems: { type: array, items: { type: string } }
         nodes:
@@ -473,7 +478,7 @@ components:
               replicas: { type: array, items: { type: string } }
               term: { $ref: "#/components/schemas/Count" }
               open_epoch: { $ref: "#/components/schemas/Count", description: 0 if no replica answers. }
-              fill_count: { $ref: "#/components/schemas/Count" }
+              fill_count: { $ref: "#/components/schemas/Count", description: Can be too low without a leader. }
         ledger_leader: { type: [string, "null"] }
         latency_bounds_us: { $ref: "#/components/schemas/Counts" }
         gateways:

@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -27,6 +28,18 @@ function submitOrder(firm, side, id) {
     `order submit --firm ${firm} --side ${side} --instrument RV0001 --price 1000.25 --quantity 60 --client-order-id`,
     id,
   );
+}
+
+function issueToken(credentialArguments) {
+  const file = runCommand(`credential ${credentialArguments}`);
+  return readFileSync(file, "utf8").match(/^token=(.*)/m)[1];
+}
+
+function launchBrowser(...flags) {
+  const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"])
+    .toString()
+    .trim();
+  return chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu", ...flags] });
 }
 
 async function openPage(url, options = {}) {
@@ -61,10 +74,7 @@ before(async () => {
   signInUrl = new URL(runCommand("dashboard"));
   submitOrder(1, "sell", "private");
   submitOrder(2, "buy", MARKUP_ID);
-  const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"])
-    .toString()
-    .trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu"] });
+  browser = await launchBrowser();
 });
 
 afterEach(() => assert.deepEqual(pageErrors, []));
@@ -95,6 +105,10 @@ test("shows a healthy cluster, and looks up a firm and an order", async () => {
   await saveScreenshot(page, "healthy");
   await submitLookup(page, "2", MARKUP_ID);
   await waitForText(page, "td", "filled");
+  await submitLookup(page, "3", "resting ");
+  await waitForText(page, ".error", "The ID starts or ends with a space");
+  await submitLookup(page, "3", "x".repeat(41));
+  await waitForText(page, ".error", "must be 1 to 40");
   await submitLookup(page, "11");
   await waitForText(page, ".error", "firm 11 does not exist");
 
@@ -104,13 +118,12 @@ test("shows a healthy cluster, and looks up a firm and an order", async () => {
 });
 
 test("gives a firm only the lookup of its own data", async () => {
-  const token = readFileSync(runCommand("credential desk --firms 2"), "utf8").match(
-    /^token=(.*)/m,
-  )[1];
-  const page = await openPage(signInUrl.origin);
+  const token = issueToken("desk --firms 2");
+  const page = await openPage(`${signInUrl.origin}/#token=${token.slice(0, 9)}…`);
+  await waitForText(page, ".error", "copy it again");
   await page.getByLabel("Token").fill("wrong");
   await page.keyboard.press("Enter");
-  await waitForText(page, ".error", "the token is not valid");
+  await waitForText(page, ".error", "the token is not valid for this cluster");
   await saveScreenshot(page, "sign-in");
 
   await page.getByLabel("Token").fill(token);
@@ -122,11 +135,34 @@ test("gives a firm only the lookup of its own data", async () => {
   await waitForText(page, "td", MARKUP_ID);
   assert.equal(await page.locator("#shards").isVisible(), false);
   await saveScreenshot(page, "firm");
+
+  runCommand("revoke desk");
+  await waitForText(page, "#sign-in", "the token is not valid");
+  assert.equal(await page.locator("td").count(), 0);
+});
+
+test("works over HTTPS with the gateway's certificate", async () => {
+  const pem = readFileSync(join(clusterDirectory, "credentials/gateway-1.crt"));
+  const publicKey = new X509Certificate(pem).publicKey.export({ type: "spki", format: "der" });
+  const digest = createHash("sha256").update(publicKey).digest("base64");
+  const pinnedBrowser = await launchBrowser(`--ignore-certificate-errors-spki-list=${digest}`);
+  try {
+    const page = await pinnedBrowser.newPage();
+    await page.goto(signInUrl.href.replace("http:", "https:"));
+    await waitForText(page, "#health", "Healthy");
+    await submitLookup(page, "2");
+    await waitForText(page, "td", MARKUP_ID);
+  } finally {
+    await pinnedBrowser.close();
+  }
 });
 
 test("shows an outage, the recovery and a revocation", async () => {
   const page = await openPage(signInUrl.href, { colorScheme: "dark" });
   await waitForText(page, "#health", "Healthy");
+
+  const firmPage = await openPage(`${signInUrl.origin}/#token=${issueToken("firm --firms 2")}`);
+  await waitForText(firmPage, "#health", "Connected");
 
   runCommand("down ledger-1 ledger-2 ledger-3 matching-1");
   await waitForText(page, "#health", "Settlement stalled");
@@ -137,11 +173,22 @@ test("shows an outage, the recovery and a revocation", async () => {
     .locator("#shards .leaderless")
     .nth(SHARD_COUNT - 1)
     .waitFor();
+  await waitForText(page, "#lag", "stalled");
+  await waitForText(page, "#blocking", "Settlement waits for shards 0, 1, 2, 3");
+  await waitForText(page, "main > :first-child", "start matching-1, matching-2");
   await saveScreenshot(page, "outage");
+
+  runCommand("up ledger-1 ledger-2 ledger-3");
+  await waitForText(page, "#nodes li", "leader");
+  await submitLookup(page, "2");
+  await waitForText(page, "td", "-60,015");
+  await waitForText(page, ".error", "Fills are unavailable");
 
   runCommand("down gateway-1");
   await waitForText(page, "#health", "does not answer");
+  await waitForText(firmPage, "#problems", "The data below is stale");
   runCommand("up");
+  await waitForText(firmPage, "#health", "Connected");
   await waitForText(page, "#health", "Healthy");
 
   runCommand("revoke dashboard");
@@ -150,9 +197,7 @@ test("shows an outage, the recovery and a revocation", async () => {
 
 // All shards of this cluster share their nodes, so the test edits a real response.
 test("marks the shard that settlement waits for", async () => {
-  const token = readFileSync(runCommand("credential viewer --firms all --read-only"), "utf8").match(
-    /^token=(.*)/m,
-  )[1];
+  const token = issueToken("viewer --firms all --read-only");
   const page = await openPage(`${signInUrl.origin}/#token=${token}`);
   await page.route("**/v1/status*", async (route) => {
     const status = await (await route.fetch()).json();

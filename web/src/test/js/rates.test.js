@@ -40,7 +40,23 @@ test("ignores the counters of a gateway that has restarted", () => {
     createStatus(1000, 8, [900, 0, 0], 10),
   );
 
-  assert.deepEqual([sample.requestRate, sample.p99Ms], [0, null]);
+  assert.deepEqual([sample.requestRate, sample.p99Ms], [null, null]);
+});
+
+test("has no fill rate while a shard replays its log without a leader", () => {
+  const replaying = createStatus(0, 7, [0, 0, 0], 10);
+  replaying.shards[0].leader = null;
+
+  assert.equal(computeSample(replaying, createStatus(1000, 7, [0, 0, 0], 160_000)).fillRate, null);
+});
+
+test("leaves a gap in every series after an unobserved interval", () => {
+  const { timeMs, shardRequestRates, ...series } = computeSample(
+    createStatus(0, 7, [500, 0, 0], 10),
+    createStatus(30_000, 7, [900, 0, 0], 70),
+  );
+
+  assert.deepEqual([...new Set(Object.values(series))], [null]);
 });
 
 test("groups the digits of an amount without rounding it", () => {

@@ -22,7 +22,8 @@
  * @typedef {object} Status
  * @property {number} time_ms
  * @property {number} settled_epoch
- * @property {number} lag_epochs
+ * @property {number | null} lag_epochs
+ * @property {boolean} settlement_stalled
  * @property {number[]} blocking_shards
  * @property {string[]} problems
  * @property {ClusterNode[]} nodes
@@ -44,8 +45,12 @@
  */
 
 const TOKEN_KEY = "rivanne-token";
-const STATUS_TIMEOUT_MS = 5_000;
+const POLLED_RESOURCES = new Set(["status", "credential"]);
+const POLL_TIMEOUT_MS = 5_000;
 const READ_TIMEOUT_MS = 30_000;
+const UNAUTHORIZED = 401;
+// A request header cannot carry other characters, or many more.
+const TOKEN_SYNTAX = /^[!-~]{1,1024}$/;
 
 export class ApiError extends Error {
   /**
@@ -55,6 +60,7 @@ export class ApiError extends Error {
   constructor(statusCode, message) {
     super(message);
     this.statusCode = statusCode;
+    this.isTokenRefused = statusCode === UNAUTHORIZED;
   }
 }
 
@@ -75,10 +81,15 @@ export function setToken(token) {
  * @returns {Promise<Resources[Name]>}
  */
 export async function fetchResource(name, parameters = {}) {
+  if (!TOKEN_SYNTAX.test(getToken())) {
+    throw new ApiError(UNAUTHORIZED, "the token is not valid; copy it again, without other text");
+  }
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   const response = await fetch(`v1/${name}?${query}`, {
     headers: { authorization: `Bearer ${getToken()}` },
-    signal: AbortSignal.timeout(name === "status" ? STATUS_TIMEOUT_MS : READ_TIMEOUT_MS),
+    signal: AbortSignal.timeout(POLLED_RESOURCES.has(name) ? POLL_TIMEOUT_MS : READ_TIMEOUT_MS),
+  }).catch((cause) => {
+    throw new Error("This gateway does not answer", { cause });
   });
   const body = await response.json();
   if (!response.ok) {

@@ -73,9 +73,19 @@ export function renderHealth(state, text) {
   }
 }
 
+/** @param {string[]} problems */
+export function renderProblems(problems) {
+  const list = getElement("problems");
+  getElement("problem-panel").hidden = problems.length === 0;
+  // Replacing equal items would clear the selection of a command that the user is copying.
+  if (list.textContent !== problems.join("")) {
+    list.replaceChildren(...problems.map((problem) => createElement("li", "", problem)));
+  }
+}
+
 /** @param {Status} status */
 function renderSummary(status) {
-  if (status.lag_epochs > MAX_LAG_EPOCHS) {
+  if (status.settlement_stalled) {
     renderHealth("down", "Settlement stalled");
   } else if (status.problems.length > 0) {
     renderHealth("degraded", formatQuantity(status.problems.length, "problem"));
@@ -86,10 +96,10 @@ function renderSummary(status) {
   const fillCount = sumValues(status.shards.map((shard) => shard.fill_count));
   getElement("summary").textContent =
     `${upCount} of ${status.nodes.length} nodes up · ${formatQuantity(fillCount, "fill")} · ${formatTime(status)}`;
+  getElement("lag").textContent =
+    status.lag_epochs === null ? "stalled" : formatCount(status.lag_epochs);
   getElement("settled-epoch").textContent = formatCount(status.settled_epoch || null);
-  getElement("problems").replaceChildren(
-    ...status.problems.map((problem) => createElement("li", "", problem)),
-  );
+  renderProblems(status.problems);
 }
 
 /** @param {Sample[]} samples */
@@ -100,7 +110,6 @@ function renderCharts(samples) {
   getElement("refusal-rate").textContent = formatCount(latest.refusalRate);
   getElement("latency-p50").textContent = formatLatency(latest.p50Ms);
   getElement("latency-p99").textContent = formatLatency(latest.p99Ms);
-  getElement("lag").textContent = formatCount(latest.lagEpochs);
   drawChart(
     getElement("rate-chart"),
     samples,

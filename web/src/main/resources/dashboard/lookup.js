@@ -2,13 +2,11 @@
 
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
+import { findLatestFills } from "./fills.js";
 import { formatCount, groupDigits } from "./format.js";
 
 /** @import {Row} from "./api.js" */
 
-const MAX_FILL_ROWS = 100;
-// From a second to an hour. A longer window is read only while there are few fills.
-const FILL_WINDOWS_EPOCHS = [10, 100, 600, 36_000];
 const NUMBER_COLUMNS = new Set(["closing", "epoch", "price", "quantity", "filled_quantity"]);
 
 let latestLookupNumber = 0;
@@ -27,9 +25,7 @@ export async function runLookup(values) {
     ids.client_order_id || ids.order_id
       ? describeOrders({ ...query, ...ids })
       : describeFirm(query);
-  const elements = await lookup.catch((/** @type {Error} */ error) => [
-    createElement("p", "error", error.message),
-  ]);
+  const elements = await lookup.catch((error) => [createErrorMessage(error)]);
   if (lookupNumber === latestLookupNumber) {
     output.replaceChildren(...elements);
   }
@@ -48,13 +44,18 @@ async function describeOrders(query) {
     reason: "Reason",
     filled_quantity: "Filled",
   };
-  return [
-    createTable(
-      `Order ${query.client_order_id || query.order_id} of firm ${query.firm}`,
-      columns,
-      orders,
-    ),
-  ];
+  const id = query.client_order_id || query.order_id;
+  const table = createTable(`Order “${id}” of firm ${query.firm}`, columns, orders);
+  if (id !== id.trim()) {
+    table.append(
+      createElement(
+        "p",
+        "error",
+        "The ID starts or ends with a space, and IDs are compared exactly.",
+      ),
+    );
+  }
+  return [table];
 }
 
 /**
@@ -66,6 +67,27 @@ async function describeFirm(query) {
   const lines = statement.lines.filter(
     ({ asset }) => !query.instrument || asset === query.instrument || asset === "CASH",
   );
+  // Balances need only the ledger, so they do not wait for the shards.
+  const placeholder = createElement("p", "", "Reading fills…");
+  describeFills(query, statement)
+    .catch((error) => createErrorMessage(error, "Fills are unavailable: "))
+    .then((element) => placeholder.replaceWith(element));
+  return [
+    createTable(
+      `Balances at epoch ${formatCount(statement.to_epoch)}`,
+      { asset: "Asset", closing: "Balance" },
+      lines,
+    ),
+    createElement("div", "", placeholder),
+  ];
+}
+
+/**
+ * @param {Record<string, string>} query
+ * @param {{from_epoch: number, to_epoch: number}} settledRange
+ * @returns {Promise<HTMLElement>}
+ */
+async function describeFills(query, { from_epoch, to_epoch }) {
   const columns = {
     epoch: "Epoch",
     instrument: "Instrument",
@@ -74,38 +96,31 @@ async function describeFirm(query) {
     price: "Price",
     quantity: "Quantity",
   };
-
-  let fillTable = createElement(
-    "p",
-    "",
-    "The firm has too many fills to list; enter an instrument.",
+  const { fills, timeoutEpoch } = await findLatestFills(
+    (parameters) => fetchResource("fills", { ...query, ...parameters }),
+    from_epoch,
+    to_epoch,
   );
-  for (const epochCount of FILL_WINDOWS_EPOCHS) {
-    const fromEpoch = Math.max(statement.from_epoch, statement.to_epoch - epochCount);
-    const { fills, has_more } = await fetchResource("fills", {
-      ...query,
-      from_epoch: String(fromEpoch),
-    });
-    // An incomplete page lacks the latest fills.
-    if (!has_more) {
-      fillTable = createTable(
-        `Latest fills since epoch ${formatCount(fromEpoch)}`,
-        columns,
-        fills.slice(-MAX_FILL_ROWS).reverse(),
-      );
-    }
-    if (has_more || fills.length >= MAX_FILL_ROWS || fromEpoch === statement.from_epoch) {
-      break;
-    }
+  if (timeoutEpoch === null) {
+    return createTable(`Latest fills since epoch ${formatCount(from_epoch)}`, columns, fills);
   }
-  return [
-    createTable(
-      `Balances at epoch ${formatCount(statement.to_epoch)}`,
-      { asset: "Asset", closing: "Balance" },
-      lines,
-    ),
-    fillTable,
-  ];
+  const notice = createElement(
+    "p",
+    "error",
+    `The search for fills timed out at epoch ${formatCount(timeoutEpoch)}; enter an instrument.`,
+  );
+  return fills.length === 0
+    ? notice
+    : createElement("div", "", createTable("Latest fills", columns, fills), notice);
+}
+
+/**
+ * @param {Error} error
+ * @param {string} prefix
+ * @returns {HTMLElement}
+ */
+function createErrorMessage(error, prefix = "") {
+  return createElement("p", "error", prefix + error.message);
 }
 
 /**

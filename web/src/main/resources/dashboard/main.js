@@ -1,41 +1,53 @@
-// Signs in, and polls the cluster's status.
+// Signs in, and polls the gateway.
 
 import { ApiError, fetchResource, getToken, setToken } from "./api.js";
-import { ClusterView, renderHealth } from "./cluster.js";
+import { ClusterView, renderHealth, renderProblems } from "./cluster.js";
 import { getElement, handleSubmit } from "./dom.js";
 import { runLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 1000;
-const UNAUTHORIZED = 401;
 const FORBIDDEN = 403;
+const GATEWAY_REMEDY =
+  "The data below is stale. This page retries by itself; another gateway's address works too.";
 
 const view = new ClusterView();
 const main = getElement("main");
 
 /** @returns {Promise<void>} */
-async function pollStatus() {
+async function pollGateway() {
   try {
-    const status = await fetchResource("status");
-    showPage(true);
-    main.className = "";
-    view.renderStatus(status);
+    await (main.classList.contains("firm-view") ? updateFirmView() : updateClusterView());
+    main.classList.remove("stale");
   } catch (error) {
-    if (error instanceof ApiError && error.statusCode === UNAUTHORIZED) {
+    if (error instanceof ApiError && error.isTokenRefused) {
       setToken("");
       showPage(false);
+      getElement("lookup-result").replaceChildren();
       getElement("sign-in-error").textContent = error.message;
       return;
     }
-    if (error instanceof ApiError && error.statusCode === FORBIDDEN) {
-      return showFirmView();
-    }
-    main.className = "stale";
-    renderHealth(
-      "down",
-      error instanceof ApiError ? error.message : "This gateway does not answer",
-    );
+    const { message } = /** @type {Error} */ (error);
+    showPage(true);
+    main.classList.add("stale");
+    renderHealth("down", message);
+    renderProblems([`${message}. ${GATEWAY_REMEDY}`]);
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  setTimeout(pollGateway, POLL_INTERVAL_MS);
+}
+
+/** @returns {Promise<void>} */
+async function updateClusterView() {
+  try {
+    const status = await fetchResource("status");
+    showPage(true);
+    view.renderStatus(status);
+  } catch (error) {
+    if (!(error instanceof ApiError && error.statusCode === FORBIDDEN)) {
+      throw error;
+    }
+    main.classList.add("firm-view");
+    await updateFirmView();
+  }
 }
 
 /**
@@ -43,10 +55,11 @@ async function pollStatus() {
  *
  * @returns {Promise<void>}
  */
-async function showFirmView() {
-  main.className = "firm-view";
-  showPage(true);
+async function updateFirmView() {
   const { name, firms } = await fetchResource("credential");
+  showPage(true);
+  renderHealth("up", "Connected");
+  renderProblems([]);
   getElement("summary").textContent = `${name} · firms ${firms}`;
 }
 
@@ -81,5 +94,5 @@ handleSubmit("lookup", runLookup);
 if (getToken() === "") {
   showPage(false);
 } else {
-  await pollStatus();
+  await pollGateway();
 }

@@ -5,14 +5,17 @@
 /**
  * @typedef {object} Sample
  * @property {number} timeMs
- * @property {number} requestRate
- * @property {number} fillRate
- * @property {number} refusalRate
+ * @property {number | null} requestRate null if no gateway process answered both times
+ * @property {number | null} fillRate null if no shard had a leader both times
+ * @property {number | null} refusalRate
  * @property {number[]} shardRequestRates
  * @property {number | null} p50Ms null if no request was answered
  * @property {number | null} p99Ms
- * @property {number | null} lagEpochs null if no ledger node answered
+ * @property {number | null} lagEpochs null if no shard has a leader
  */
+
+// Exceeds the poll interval plus the gateway's timeout for a silent node.
+const MAX_INTERVAL_MS = 4_000;
 
 /**
  * @param {Status} previous
@@ -20,27 +23,43 @@
  * @returns {Sample}
  */
 export function computeSample(previous, current) {
-  const seconds = (current.time_ms - previous.time_ms) / 1000;
+  const intervalMs = current.time_ms - previous.time_ms;
+  const seconds = intervalMs / 1000;
+  const computeRate = (/** @type {number[]} */ counts) =>
+    counts.length === 0 ? null : sumValues(counts) / seconds;
+  if (intervalMs > MAX_INTERVAL_MS) {
+    // The average over an unobserved interval is not a current value.
+    return {
+      timeMs: current.time_ms,
+      requestRate: null,
+      fillRate: null,
+      refusalRate: null,
+      shardRequestRates: [],
+      p50Ms: null,
+      p99Ms: null,
+      lagEpochs: null,
+    };
+  }
   const requestCounts = sumIncreases(previous, current, (gateway) => gateway.request_counts);
   const refusalCounts = sumIncreases(previous, current, (gateway) =>
     Object.values(gateway.refusal_counts),
   );
   const latencyCounts = sumIncreases(previous, current, (gateway) => gateway.latency_counts);
   // Without a leader, the count can come from a replica that is replaying old fills.
-  const fillCounts = current.shards.map((shard, index) =>
-    previous.shards[index].leader === null
-      ? 0
+  const fillCounts = current.shards.flatMap((shard, index) =>
+    previous.shards[index].leader === null || shard.leader === null
+      ? []
       : Math.max(0, shard.fill_count - previous.shards[index].fill_count),
   );
   return {
     timeMs: current.time_ms,
-    requestRate: sumValues(requestCounts) / seconds,
-    fillRate: sumValues(fillCounts) / seconds,
-    refusalRate: sumValues(refusalCounts) / seconds,
+    requestRate: computeRate(requestCounts),
+    fillRate: computeRate(fillCounts),
+    refusalRate: requestCounts.length === 0 ? null : sumValues(refusalCounts) / seconds,
     shardRequestRates: requestCounts.map((count) => count / seconds),
     p50Ms: estimateQuantileMs(0.5, latencyCounts, current.latency_bounds_us),
     p99Ms: estimateQuantileMs(0.99, latencyCounts, current.latency_bounds_us),
-    lagEpochs: current.settled_epoch === 0 ? null : current.lag_epochs,
+    lagEpochs: current.lag_epochs,
   };
 }
 
@@ -80,7 +99,10 @@ function sumIncreases(previous, current, getCounts) {
     const earlier = previous.gateways.find(
       (other) => other.name === gateway.name && other.process_id === gateway.process_id,
     );
-    const earlierCounts = getCounts(earlier ?? gateway);
+    if (earlier === undefined) {
+      continue;
+    }
+    const earlierCounts = getCounts(earlier);
     for (const [index, count] of getCounts(gateway).entries()) {
       totals[index] = (totals[index] ?? 0) + Math.max(0, count - earlierCounts[index]);
     }

@@ -4,6 +4,9 @@ import java.math.BigDecimal;
 
 /** The venue's limits on prices and quantities. Prices and money are in units of 0.0001. */
 public final class Limits {
+  /** New orders are refused while settlement trails matching by more epochs. */
+  public static final int MAX_LAG_EPOCHS = 100;
+
   public static final long MIN_PRICE = 1;
   public static final long MAX_PRICE = 1_000_000 * Prices.UNITS_PER_WHOLE;
   public static final long MAX_QUANTITY = 1_000_000_000_000L;

@@ -101,7 +101,12 @@ final class HostedReplica implements ApplyScheduler.Applier {
 
   ReplicaStatus getStatus() {
     return new ReplicaStatus(
-        groupId, raft.getStatus(), lifecycle.getAppliedIndex(), isCaughtUp(), getDiskCondition());
+        groupId,
+        raft.getStatus(),
+        lifecycle.getAppliedIndex(),
+        isCaughtUp(),
+        raft.isLeader() && !isNewLeader(),
+        getDiskCondition());
   }
 
   /**

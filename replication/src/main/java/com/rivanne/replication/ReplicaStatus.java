@@ -7,6 +7,12 @@ import com.rivanne.raft.RaftStatus;
  * The state of one replica.
  *
  * @param caughtUp whether the state machine runs and has applied nearly all committed entries
+ * @param leading whether it leads and has applied every entry of earlier terms
  */
 public record ReplicaStatus(
-    int groupId, RaftStatus raft, long appliedIndex, boolean caughtUp, DiskCondition disk) {}
+    int groupId,
+    RaftStatus raft,
+    long appliedIndex,
+    boolean caughtUp,
+    boolean leading,
+    DiskCondition disk) {}

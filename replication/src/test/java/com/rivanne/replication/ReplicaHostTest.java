@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.GroupNames;
+import com.rivanne.raft.RaftRole;
 import com.rivanne.raft.Trust;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageException;
@@ -13,11 +14,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaHostTest {
   private final ListCluster cluster = new ListCluster();
+
+  @Test
+  void shouldReportLeadershipOnlyAfterReplayingTheLog() {
+    cluster.commitValues(20);
+    cluster.runUntilStable();
+    long appliedIndex = cluster.getStatus(0).appliedIndex();
+    List<Integer> nodeIds = List.of(0, 1, 2);
+    nodeIds.forEach(cluster::cutPower);
+    nodeIds.forEach(cluster::startNode);
+
+    cluster.runUntil(
+        () ->
+            !listStartedStatuses(nodeIds, status -> status.raft().role() == RaftRole.LEADER)
+                .isEmpty());
+    assertThat(listStartedStatuses(nodeIds, ReplicaStatus::leading)).isEmpty();
+    cluster.runUntil(() -> !listStartedStatuses(nodeIds, ReplicaStatus::leading).isEmpty());
+
+    assertThat(listStartedStatuses(nodeIds, ReplicaStatus::leading).getFirst().appliedIndex())
+        .isGreaterThan(appliedIndex);
+  }
 
   @Test
   void shouldKeepCommittedEntriesWhenEveryNodeLosesPower() {
@@ -221,5 +243,14 @@ class ReplicaHostTest {
               return snapshot != null && snapshot.index() >= indexByGroupName.get(name);
             })
         .count();
+  }
+
+  private List<ReplicaStatus> listStartedStatuses(
+      List<Integer> nodeIds, Predicate<ReplicaStatus> condition) {
+    return nodeIds.stream()
+        .filter(nodeId -> cluster.machines[nodeId] != null)
+        .map(cluster::getStatus)
+        .filter(condition)
+        .toList();
   }
 }

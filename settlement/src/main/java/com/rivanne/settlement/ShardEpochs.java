@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.protocol.Limits;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  public static final int MAX_LAG_EPOCHS = 100;
+  public static final int MAX_LAG_EPOCHS = Limits.MAX_LAG_EPOCHS;
 
   private static final int SNAPSHOT_VERSION = 1;
 

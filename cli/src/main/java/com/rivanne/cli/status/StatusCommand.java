@@ -75,11 +75,11 @@ public final class StatusCommand extends ClusterCommand {
   private void printSummary(StatusDocument document) {
     getOut()
         .printf(
-            "%nShards with a leader: %d of %d%nSettled epoch: %d (%d behind matching)%n",
+            "%nShards with a leader: %d of %d%nSettled epoch: %d (%s)%n",
             document.shards().stream().filter(shard -> shard.leader() != null).count(),
             document.shards().size(),
             document.settledEpoch(),
-            document.lagEpochs());
+            document.lagEpochs() == null ? "stalled" : document.lagEpochs() + " behind matching");
     document.problems().forEach(problem -> getOut().println("Problem: " + problem));
   }
 }

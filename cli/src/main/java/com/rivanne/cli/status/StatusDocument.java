@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The output of {@code rivanne status}. The JSON keys are the component names in snake case. */
 record StatusDocument(
     long settledEpoch,
-    long lagEpochs,
+    @Nullable Long lagEpochs,
+    boolean settlementStalled,
     List<Integer> blockingShards,
     List<String> problems,
     List<Node> nodes,
@@ -33,7 +34,8 @@ record StatusDocument(
     GroupView ledger = status.getLedger();
     return new StatusDocument(
         status.getSettledEpoch(),
-        status.getLagEpochs(),
+        status.findLagEpochs(),
+        status.isSettlementStalled(),
         status.getBlockingShards(),
         status.describeProblems(),
         status.getNodes().stream().map(report -> describeNode(report, directory)).toList(),

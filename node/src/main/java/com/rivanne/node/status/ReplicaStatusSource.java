@@ -3,7 +3,6 @@ package com.rivanne.node.status;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
-import com.rivanne.raft.RaftRole;
 import com.rivanne.raft.RaftStatus;
 import com.rivanne.raft.Trust;
 import com.rivanne.replication.ReplicaHost;
@@ -55,7 +54,7 @@ public final class ReplicaStatusSource implements StatusSource {
         };
     return new GroupStatus(
         replica.groupId(),
-        raft.role() == RaftRole.LEADER,
+        replica.leading(),
         raft.term(),
         replica.appliedIndex(),
         epochByGroupId.applyAsLong(replica.groupId()),

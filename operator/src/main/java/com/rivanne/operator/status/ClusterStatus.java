@@ -2,7 +2,10 @@ package com.rivanne.operator.status;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.protocol.Limits;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The answers of all nodes to one round of status requests, arranged by group. Immutable. */
 public final class ClusterStatus {
@@ -21,11 +25,15 @@ public final class ClusterStatus {
   private final ClusterConfig config;
   private final List<NodeReport> nodes;
   private final Map<Integer, Map<NodeConfig, GroupStatus>> answersByGroupId = new HashMap<>();
+  private final Map<NodeConfig, NodeStatus> statusesByNode = new HashMap<>();
 
   public ClusterStatus(ClusterConfig config, List<NodeReport> nodes) {
     this.config = config;
     this.nodes = List.copyOf(nodes);
     for (NodeReport report : nodes) {
+      if (report.status() != null) {
+        statusesByNode.put(report.node(), report.status());
+      }
       for (GroupStatus group : report.getGroups()) {
         answersByGroupId
             .computeIfAbsent(group.groupId(), _ -> new LinkedHashMap<>())
@@ -51,25 +59,41 @@ public final class ClusterStatus {
     return getLedger().getEpoch();
   }
 
-  /** Returns how far the highest open epoch is ahead of the settled epoch. */
-  public long getLagEpochs() {
-    long openEpoch = getShards().stream().mapToLong(GroupView::getEpoch).max().orElse(0);
-    return Math.max(0, openEpoch - getSettledEpoch());
+  /**
+   * Returns the highest lag of a shard's leader, by which it refuses orders. Only a leader advances
+   * the open epoch, so without any the lag is unknown and the result is null.
+   */
+  public @Nullable Long findLagEpochs() {
+    return getShards().stream()
+        .flatMap(
+            shard ->
+                findLeaderActivity(shard)
+                    .map(activity -> activity.getLagEpochs(shard.groupId()))
+                    .stream())
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   public boolean isSettlementLagging() {
-    return !getLedger().answers().isEmpty() && getLagEpochs() > NOTABLE_LAG_EPOCHS;
+    return isLagAbove(NOTABLE_LAG_EPOCHS);
   }
 
-  /** Returns the shards whose seal of the next epoch a lagging settlement is waiting for. */
+  /** Returns whether a group has no leader, or the lag is so high that orders are refused. */
+  public boolean isSettlementStalled() {
+    return Stream.concat(getShards().stream(), Stream.of(getLedger()))
+            .anyMatch(group -> group.findLeader().isEmpty())
+        || isLagAbove(Limits.MAX_LAG_EPOCHS);
+  }
+
+  /** Returns the shards without a leader, and those whose seal a lagging settlement waits for. */
   public List<Integer> getBlockingShards() {
     long nextEpoch = getSettledEpoch() + 1;
-    return isSettlementLagging()
-        ? getShards().stream()
-            .filter(shard -> shard.getEpoch() <= nextEpoch)
-            .map(GroupView::groupId)
-            .toList()
-        : List.of();
+    boolean isLagging = isSettlementLagging();
+    return getShards().stream()
+        .filter(
+            shard -> shard.findLeader().isEmpty() || (isLagging && shard.getEpoch() <= nextEpoch))
+        .map(GroupView::groupId)
+        .toList();
   }
 
   /** Returns one sentence for each problem, with its remedy where the operator has one. */
@@ -112,6 +136,15 @@ public final class ClusterStatus {
                         .containsAll(report.status().storedGroupIds()))
         .map(NodeReport::node)
         .toList();
+  }
+
+  private boolean isLagAbove(long limitEpochs) {
+    Long lagEpochs = findLagEpochs();
+    return lagEpochs != null && lagEpochs > limitEpochs;
+  }
+
+  private Optional<Activity> findLeaderActivity(GroupView shard) {
+    return shard.findLeader().map(statusesByNode::get).map(NodeStatus::activity);
   }
 
   private boolean isMoving(int shard) {

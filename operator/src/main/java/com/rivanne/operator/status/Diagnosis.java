@@ -24,10 +24,11 @@ final class Diagnosis {
   }
 
   List<String> describeProblems() {
+    // A missing leader stops trading, so its remedy comes first.
+    checkLeaders();
     status.getNodes().forEach(this::checkDisk);
     status.getNodes().forEach(this::checkNode);
     checkSpace();
-    checkLeaders();
     checkSettlement();
     checkMoves();
     return problems;
@@ -151,11 +152,12 @@ final class Diagnosis {
   }
 
   private void checkSettlement() {
+    List<Integer> blockingShards = status.getBlockingShards();
+    String cause = blockingShards.isEmpty() ? "" : " and waits for " + formatShards(blockingShards);
     if (status.isSettlementLagging()) {
-      List<Integer> blockingShards = status.getBlockingShards();
-      problems.add(
-          "settlement trails matching by %d epochs".formatted(status.getLagEpochs())
-              + (blockingShards.isEmpty() ? "" : " and waits for " + formatShards(blockingShards)));
+      problems.add("settlement trails matching by " + status.findLagEpochs() + " epochs" + cause);
+    } else if (status.isSettlementStalled()) {
+      problems.add("settlement has stalled" + cause);
     }
   }
 

@@ -65,9 +65,31 @@ class ClusterStatusTest {
     setAnswer(0, createServing(0, true, 1, SETTLED_EPOCH + 40));
     assertThat(createStatus().describeProblems())
         .containsExactly(
-            "no status from d: refused",
             "no leader for shards 1-2: no majority of replicas is running with its data; start d",
+            "no status from d: refused",
             "settlement trails matching by 40 epochs and waits for shards 1-2");
+  }
+
+  @Test
+  void shouldReportStalledSettlementWithoutAnyShardLeader() {
+    List.of(0, 1, 3).forEach(answersByNodeId::remove);
+    ClusterStatus status = createStatus();
+
+    assertThat(status.findLagEpochs()).isNull();
+    assertThat(status.isSettlementStalled()).isTrue();
+    assertThat(status.getBlockingShards()).containsExactly(0, 1, 2);
+    assertThat(status.describeProblems())
+        .contains("settlement has stalled and waits for shards 0-2");
+  }
+
+  @Test
+  void shouldTakeTheLagFromShardLeadersWhileNoLedgerReplicaAnswers() {
+    answersByNodeId.remove(4);
+    ClusterStatus status = createStatus();
+
+    assertThat(status.findLagEpochs()).isEqualTo(OPEN_EPOCH - SETTLED_EPOCH);
+    assertThat(status.isSettlementStalled()).isTrue();
+    assertThat(status.getBlockingShards()).isEmpty();
   }
 
   @Test
@@ -103,8 +125,14 @@ class ClusterStatusTest {
   }
 
   private void setAnswer(int nodeId, GroupStatus... groups) {
+    Activity activity = new Activity(CONFIG.getShardCount());
+    for (GroupStatus group : groups) {
+      if (group.groupId() != ClusterConfig.LEDGER_GROUP_ID) {
+        activity.recordReplica(group.groupId(), 0, group.epoch() - SETTLED_EPOCH);
+      }
+    }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(1, true, List.of(groups), List.of(), List.of(), new Activity(0)).writeTo(frame);
+    new NodeStatus(1, true, List.of(groups), List.of(), List.of(), activity).writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
 

@@ -19,6 +19,7 @@ final class StaticFiles {
           "cluster.js",
           "dom.js",
           "events.js",
+          "fills.js",
           "format.js",
           "lookup.js",
           "main.js",

@@ -1,6 +1,5 @@
 package com.rivanne.web.api;
 
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.NodeStatus;
@@ -13,14 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The response to {@code GET /v1/status}. Counters are cumulative, so a reader derives rates. */
 record StatusBody(
     long timeMs,
     long settledEpoch,
-    long lagEpochs,
+    @Nullable Long lagEpochs,
+    boolean settlementStalled,
     List<Integer> blockingShards,
     List<String> problems,
     List<NodeBody> nodes,
@@ -68,7 +67,8 @@ record StatusBody(
     return new StatusBody(
         timeMs,
         status.getSettledEpoch(),
-        computeLagEpochs(status),
+        status.findLagEpochs(),
+        status.isSettlementStalled(),
         status.getBlockingShards(),
         status.describeProblems(),
         status.getNodes().stream().map(StatusBody::describeNode).toList(),
@@ -76,24 +76,6 @@ record StatusBody(
         status.getLedger().findLeaderName(),
         Activity.getLatencyBoundsUs(),
         gateways);
-  }
-
-  /**
-   * Returns the lag by which leaders refuse orders. The ledger can be ahead of the last cut that
-   * they received, so the difference of the epochs can stay below the limit during a stall.
-   */
-  private static long computeLagEpochs(ClusterStatus status) {
-    return status.getNodes().stream()
-        .flatMap(report -> Stream.ofNullable(report.status()))
-        .flatMapToLong(
-            node ->
-                node.groups().stream()
-                    .filter(
-                        group ->
-                            group.leading() && group.groupId() != ClusterConfig.LEDGER_GROUP_ID)
-                    .mapToLong(group -> node.activity().getLagEpochs(group.groupId())))
-        .max()
-        .orElse(status.getLagEpochs());
   }
 
   private static NodeBody describeNode(NodeReport report) {

@@ -1,0 +1,47 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { findLatestFills } from "../../main/resources/dashboard/fills.js";
+
+const SETTLED_EPOCH = 500_000;
+
+function createFills(firstEpoch, epochCount, fillsPerEpoch) {
+  return Array.from({ length: epochCount * fillsPerEpoch }, (_, sequence) => ({
+    epoch: firstEpoch + Math.floor(sequence / fillsPerEpoch),
+    sequence,
+  }));
+}
+
+function createPageReader(allFills, pageSize) {
+  return async ({ from_epoch, to_epoch, cursor }) => {
+    assert.ok(Number(from_epoch) <= Number(to_epoch));
+    const fills = allFills.filter(({ epoch }) => epoch >= from_epoch && epoch <= to_epoch);
+    const endIndex = Number(cursor) + pageSize;
+    return {
+      fills: fills.slice(Number(cursor), endIndex),
+      next_cursor: String(endIndex),
+      has_more: endIndex < fills.length,
+    };
+  };
+}
+
+for (const [name, fills, pageSize] of [
+  ["a burst that has ended", createFills(SETTLED_EPOCH - 3000, 200, 300), 5000],
+  ["an epoch of several pages", createFills(77, 2, 12_000), 5000],
+  ["unsettled epochs", createFills(SETTLED_EPOCH - 50, 151, 300), 5000],
+  ["short pages", createFills(1, 400, 1), 7],
+  ["a firm with few fills", createFills(1, 3, 1), 5000],
+  ["a firm without fills", [], 5000],
+]) {
+  test(`finds the latest fills of ${name}`, async () => {
+    assert.deepEqual(await findLatestFills(createPageReader(fills, pageSize), 1, SETTLED_EPOCH), {
+      fills: fills.slice(-100).reverse(),
+      timeoutEpoch: null,
+    });
+  });
+}
+
+test("reports a timeout instead of an empty list", async () => {
+  const { timeoutEpoch } = await findLatestFills(createPageReader([], 1), 1, SETTLED_EPOCH, 0);
+
+  assert.ok(timeoutEpoch >= SETTLED_EPOCH);
+});
