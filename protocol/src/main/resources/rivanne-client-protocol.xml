@@ -34,6 +34,7 @@
     <field name="referenceDigest" id="3" type="int64" description="Of the cached instrument list, or 0"/>
     <field name="sessionId" id="5" type="int64" description="Owns the cancel-on-disconnect orders; kept across reconnects"/>
     <field name="gracePeriodMs" id="6" type="uint16" description="1 to 60,000 for cancel-on-disconnect, or 0"/>
+    <field name="historyId" id="7" type="int64" sinceVersion="1" description="The history of the client's cursors and fill epoch; 0 if it has none"/>
     <data name="token" id="4" type="shortText"/>
   </sbe:message>
 
@@ -41,6 +42,7 @@
     <field name="referenceDigest" id="1" type="int64" description="Identifies the instrument list; never 0"/>
     <field name="tradingDay" id="2" type="uint16"/>
     <field name="shardCount" id="3" type="uint16"/>
+    <field name="historyId" id="6" type="int64" sinceVersion="1" description="Changes when a restore or recovery may have lost reports"/>
     <group name="permittedFirms" id="4">
       <field name="firstFirm" id="1" type="int32"/>
       <field name="lastFirm" id="2" type="int32"/>

@@ -136,6 +136,9 @@ paths:
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: The cursor precedes a restore or recovery. Discard it, and reconcile.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
         "410": { $ref: "#/components/responses/Archived" }
         "429": { $ref: "#/components/responses/TooManyReads" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -194,6 +197,26 @@ paths:
                 required: [trading_day]
                 properties:
                   trading_day: { type: integer, minimum: 1 }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: Show the ID of the history that the venue serves
+      description: |
+        The ID changes when a restore or recovery may have lost acknowledged orders and fills.
+        Reconcile whenever it differs from the one that you stored.
+      responses:
+        "200":
+          description: The current history.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [history_id]
+                properties:
+                  history_id: { type: string }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 

@@ -25,6 +25,7 @@ import com.rivanne.cli.order.BookCommand;
 import com.rivanne.cli.order.OrderCommand;
 import com.rivanne.cli.order.ReplayCommand;
 import com.rivanne.cli.recovery.RecoverCommand;
+import com.rivanne.cli.recovery.ReopenCommand;
 import com.rivanne.cli.recovery.ReplaceNodeCommand;
 import com.rivanne.cli.security.CredentialCommand;
 import com.rivanne.cli.security.RenewCommand;
@@ -79,6 +80,7 @@ final class Subcommands {
           RecoverCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ReopenCommand.class,
           CredentialCommand.class,
           RevokeCommand.class,
           RenewCommand.class,

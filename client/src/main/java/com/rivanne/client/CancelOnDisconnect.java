@@ -41,6 +41,7 @@ public record CancelOnDisconnect(Duration gracePeriod, @Nullable String sessionN
         logon.highestFillEpoch(),
         logon.referenceDigest(),
         sessionId,
-        (int) gracePeriod.toMillis());
+        (int) gracePeriod.toMillis(),
+        logon.historyId());
   }
 }

@@ -48,6 +48,10 @@ public final class ClientSession {
   private @Nullable LogonAccepted logon;
   private @Nullable ReportStream reports;
   private @Nullable MarketStream marketStream;
+  // Of the first logon. A session never continues in another history.
+  private long historyId;
+  // Whether the current connection's logon named historyId, as one that carries a cursor must.
+  private boolean historyAnnounced;
 
   ClientSession(
       LoopResources resources,
@@ -184,10 +188,22 @@ public final class ClientSession {
               + permittedFirms);
     }
     int shardCount = getLogon().referenceData().getShardCount();
-    reports = new ReportStream(firms, topicMask, cursor, shardCount, listener);
-    if (cursor.getHighestFillEpoch() > 0) {
+    reports =
+        new ReportStream(
+            firms,
+            topicMask,
+            cursor,
+            shardCount,
+            cursor.hasHistory() ? cursor.getHistoryId() : historyId,
+            listener);
+    if (cursor.hasHistory() && cursor.getHistoryId() != historyId) {
+      SessionError error = SessionError.forChangedHistory(cursor.getHistoryId(), historyId);
+      close();
+      // Deferred, so that the caller is ready for the failure.
+      resources.loop.defer(() -> listener.onFailure(error));
+    } else if (cursor.getHighestFillEpoch() > 0 || (cursor.hasHistory() && !historyAnnounced)) {
       // Only a logon carries the epoch that keeps new orders from settling before known fills.
-      link.reconnect("logging on again with the fill epoch of the cursor");
+      link.reconnect("logging on again with the fill epoch and history ID of the cursor");
     } else {
       resumeReports();
     }
@@ -253,7 +269,7 @@ public final class ClientSession {
       offeredReferenceData = resources.referenceData;
       long digest = offeredReferenceData == null ? 0 : offeredReferenceData.getDigest();
       long fillEpoch = reports == null ? 0 : reports.getHighestFillEpoch();
-      Logon request = new Logon(token, streamId, fillEpoch, digest);
+      Logon request = new Logon(token, streamId, fillEpoch, digest).withHistoryId(historyId);
       resources.encoder.writeLogon(
           connection.beginFrame(),
           cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request));
@@ -340,6 +356,12 @@ public final class ClientSession {
     }
 
     private void onLogon(LogonAccepted accepted) {
+      historyAnnounced = accepted.historyId() == historyId;
+      if (logon != null && !historyAnnounced) {
+        onSessionError(SessionError.forChangedHistory(historyId, accepted.historyId()));
+        return;
+      }
+      historyId = accepted.historyId();
       if (logon != null && !accepted.referenceData().isExtensionOf(logon.referenceData())) {
         throw new MalformedDataException("gateway lacks or has changed known instruments");
       }

@@ -146,9 +146,7 @@ final class FutureAdapter implements SessionListener {
 
   @Override
   public void onFailure(SessionError error) {
-    failSession(
-        new ClientException(
-            "gateway refused the session with " + error.code() + ": " + error.message()));
+    failSession(new ClientException(error));
   }
 
   @Override

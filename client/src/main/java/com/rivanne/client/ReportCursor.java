@@ -13,49 +13,65 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable position in a report stream. An application that stores {@link #toString()}
  * atomically with the effects of an event can resume without gap or repeat. A cursor is valid only
- * for the cluster, firms and topics of the subscription that produced it.
+ * for the cluster, firms and topics of the subscription that produced it, and only until a restore
+ * or recovery changes the history.
  */
 public final class ReportCursor {
   /** Precedes the first report and the first epoch of the first day that is not archived. */
   public static final ReportCursor OLDEST =
-      new ReportCursor(new long[0], Subscribe.FROM_OLDEST, 0, 0);
+      new ReportCursor(new long[0], Subscribe.FROM_OLDEST, 0, 0, 0);
 
   /** Precedes the first report and the first epoch, so it is refused once a day is archived. */
-  public static final ReportCursor BEGINNING = new ReportCursor(new long[0], 0, 0, 0);
+  public static final ReportCursor BEGINNING = new ReportCursor(new long[0], 0, 0, 0, 0);
 
   /** Stands for the position of each shard and of the ledger when the subscription starts. */
-  public static final ReportCursor NOW = new ReportCursor(new long[0], Subscribe.FROM_NOW, 0, 0);
+  public static final ReportCursor NOW = new ReportCursor(new long[0], Subscribe.FROM_NOW, 0, 0, 0);
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   // Empty in the three constants, where every shard's position equals settledEpoch.
   private final long[] reportSequences;
   private final long settledEpoch;
   private final long netCount;
   private final long highestFillEpoch;
+  private final long historyId;
 
-  ReportCursor(long[] reportSequences, long settledEpoch, long netCount, long highestFillEpoch) {
+  ReportCursor(
+      long[] reportSequences,
+      long settledEpoch,
+      long netCount,
+      long highestFillEpoch,
+      long historyId) {
     this.reportSequences = reportSequences.clone();
     this.settledEpoch = settledEpoch;
     this.netCount = netCount;
     this.highestFillEpoch = highestFillEpoch;
+    this.historyId = historyId;
   }
 
-  /** Creates a cursor without nets from each shard's {@link ClientSession#getReportSequence}. */
-  public static ReportCursor ofReports(long[] reportSequences, long highestFillEpoch) {
-    return new ReportCursor(reportSequences, Subscribe.FROM_NOW, 0, highestFillEpoch);
+  /**
+   * Creates a cursor without nets from each shard's {@link ClientSession#getReportSequence}, and
+   * the history ID of that session's logon.
+   */
+  public static ReportCursor ofReports(
+      long[] reportSequences, long highestFillEpoch, long historyId) {
+    return new ReportCursor(reportSequences, Subscribe.FROM_NOW, 0, highestFillEpoch, historyId);
   }
 
   /** Parses the output of {@link #toString()}, or throws IllegalArgumentException. */
   public static ReportCursor parse(String text) {
     try {
       ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text.strip()));
-      FormatVersions.checkVersion(reader, FORMAT_VERSION, "format");
+      int version = FormatVersions.readVersion(reader, 1, FORMAT_VERSION, "format");
       long[] sequences = new long[reader.readCount()];
       Arrays.setAll(sequences, shard -> reader.readSignedVarLong());
       var cursor =
           new ReportCursor(
-              sequences, reader.readSignedVarLong(), reader.readVarLong(), reader.readVarLong());
+              sequences,
+              reader.readSignedVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              version == 1 ? 0 : reader.readVarLong());
       if (computeChecksum(reader.getArray(), reader.getPosition()) != reader.readInt()
           || reader.hasRemaining()) {
         throw new MalformedDataException("checksum mismatch");
@@ -78,6 +94,15 @@ public final class ReportCursor {
           "cursor has " + reportSequences.length + " shards, but the cluster has " + shardCount);
     }
     return reportSequences.clone();
+  }
+
+  /** Returns false for the three constants, which are valid in every history. */
+  boolean hasHistory() {
+    return reportSequences.length > 0;
+  }
+
+  long getHistoryId() {
+    return historyId;
   }
 
   long getSettledEpoch() {
@@ -115,6 +140,7 @@ public final class ReportCursor {
     writer.writeSignedVarLong(settledEpoch);
     writer.writeVarLong(netCount);
     writer.writeVarLong(highestFillEpoch);
+    writer.writeVarLong(historyId);
     writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }

@@ -20,6 +20,7 @@ final class ReportStream {
   private final int topicMask;
   private final SessionListener listener;
   private final long[] reportSequences;
+  private final long historyId;
   private long settledEpoch;
   private long highestFillEpoch;
   // Nets of the epoch after settledEpoch: those ever delivered, and those that this connection
@@ -29,10 +30,16 @@ final class ReportStream {
   private boolean established;
 
   ReportStream(
-      FirmSet firms, int topicMask, ReportCursor cursor, int shardCount, SessionListener listener) {
+      FirmSet firms,
+      int topicMask,
+      ReportCursor cursor,
+      int shardCount,
+      long historyId,
+      SessionListener listener) {
     this.firms = firms;
     this.topicMask = topicMask;
     this.listener = listener;
+    this.historyId = historyId;
     reportSequences = cursor.getReportSequences(shardCount);
     settledEpoch = cursor.getSettledEpoch();
     deliveredNetCount = cursor.getNetCount();
@@ -40,7 +47,8 @@ final class ReportStream {
   }
 
   ReportCursor getCursor() {
-    return new ReportCursor(reportSequences, settledEpoch, deliveredNetCount, highestFillEpoch);
+    return new ReportCursor(
+        reportSequences, settledEpoch, deliveredNetCount, highestFillEpoch, historyId);
   }
 
   long getReportSequence(int shard) {

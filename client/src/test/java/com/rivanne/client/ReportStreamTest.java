@@ -139,7 +139,7 @@ class ReportStreamTest {
 
   @Test
   void shouldRefuseADamagedCursor() {
-    String text = new ReportCursor(new long[] {500, 600}, 7, 2, 9).toString();
+    String text = new ReportCursor(new long[] {500, 600}, 7, 2, 9, 0).toString();
     List<String> damagedTexts =
         new ArrayList<>(List.of("", "not base64!", text.substring(0, 8), text + "AAAA"));
     for (int index = 0; index < text.length() - 1; index++) {

@@ -32,6 +32,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final StateStore store;
   private final ReportRelay relay;
   private final SessionState initialState;
+  private final long historyId;
   private final Runnable closeHandler;
   private final RecentMessages messages;
   private final FixEngine engine;
@@ -54,6 +55,7 @@ final class ActiveSession implements FixEngine.Listener {
     store = venue.getStore();
     relay = venue.getRelay();
     initialState = venue.getLoadedState();
+    historyId = venue.getHistoryId();
     messages = new RecentMessages(initialState);
     engine = new FixEngine(logon, messages, this);
     delivery = new DeliveryTracker(loop, engine, messages, relay);
@@ -235,6 +237,7 @@ final class ActiveSession implements FixEngine.Listener {
             requestDays.getDay(nextInboundSequence),
             nextOutboundSequence,
             Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
+            historyId,
             delivery.getConfirmedSequences(),
             unconfirmedReports));
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextInboundSequence the initiator has received the answer to every message before it
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save
+ * @param historyId the history to which the positions belong
  * @param reportSequences for each shard, the position through which the initiator has its reports
  * @param unconfirmedReports every report that was sent after those positions, or null if not known
  */
@@ -23,21 +24,23 @@ record SessionState(
     int inboundDay,
     int nextOutboundSequence,
     long highestFillEpoch,
+    long historyId,
     long[] reportSequences,
     @Nullable List<SentReport> unconfirmedReports) {
-  static final SessionState INITIAL = new SessionState(1, 0, 1, 0, new long[0], List.of());
+  static final SessionState INITIAL = new SessionState(1, 0, 1, 0, 0, new long[0], List.of());
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** A report, and the MsgSeqNum under which it was sent. */
   record SentReport(int messageSequence, int shard, long reportSequence) {}
 
   static SessionState readFrom(ByteReader reader) {
-    FormatVersions.checkVersion(reader, FORMAT_VERSION, "session state");
+    int version = FormatVersions.readVersion(reader, 2, FORMAT_VERSION, "session state");
     int nextInboundSequence = reader.readVarInt();
     int inboundDay = reader.readVarInt();
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
+    long historyId = version >= 3 ? reader.readVarLong() : 0;
     long[] sequences = new long[reader.readCount()];
     Arrays.setAll(sequences, _ -> reader.readSignedVarLong());
     List<SentReport> reports = reader.readBoolean() ? new ArrayList<>() : null;
@@ -53,6 +56,7 @@ record SessionState(
         inboundDay,
         nextOutboundSequence,
         highestFillEpoch,
+        historyId,
         sequences,
         reports);
   }
@@ -63,6 +67,7 @@ record SessionState(
     writer.writeVarInt(inboundDay);
     writer.writeVarInt(nextOutboundSequence);
     writer.writeVarLong(highestFillEpoch);
+    writer.writeVarLong(historyId);
     writer.writeVarInt(reportSequences.length);
     Arrays.stream(reportSequences).forEach(writer::writeSignedVarLong);
     writer.writeBoolean(unconfirmedReports != null);
@@ -82,14 +87,14 @@ record SessionState(
   ReportCursor getCursor() {
     return reportSequences.length == 0
         ? ReportCursor.NOW
-        : ReportCursor.ofReports(reportSequences, highestFillEpoch);
+        : ReportCursor.ofReports(reportSequences, highestFillEpoch, historyId);
   }
 
   /** After a reset, the initiator cannot say which of the unconfirmed reports it has received. */
   SessionState withSequencesReset() {
     boolean allConfirmed = unconfirmedReports != null && unconfirmedReports.isEmpty();
     return new SessionState(
-        1, 0, 1, highestFillEpoch, reportSequences, allConfirmed ? List.of() : null);
+        1, 0, 1, highestFillEpoch, historyId, reportSequences, allConfirmed ? List.of() : null);
   }
 
   SessionState withoutUnconfirmedReports() {
@@ -98,6 +103,7 @@ record SessionState(
         inboundDay,
         nextOutboundSequence,
         highestFillEpoch,
+        historyId,
         reportSequences,
         null);
   }

@@ -86,6 +86,10 @@ final class VenueSession implements StateStore.Listener {
     return store;
   }
 
+  long getHistoryId() {
+    return reports.getLogon().historyId();
+  }
+
   FirmSet getFirms() {
     return firms;
   }
@@ -124,6 +128,14 @@ final class VenueSession implements StateStore.Listener {
       listener.onFailure(problem);
       return;
     }
+    // A session that continues its numbers without a stored state began in the abandoned history.
+    if (state.reportSequences().length == 0
+        && !options.resetsSequences()
+        && options.reportStart() == SessionOptions.ReportStart.RESUME
+        && getHistoryId() != state.historyId()) {
+      reportFailure(SessionError.forChangedHistory(state.historyId(), getHistoryId()));
+      return;
+    }
     ReportCursor cursor =
         switch (options.reportStart()) {
           case RESUME -> state.getCursor();
@@ -148,6 +160,15 @@ final class VenueSession implements StateStore.Listener {
   @Override
   public void onStoreFailure(String cause) {
     listener.onFailure(cause);
+  }
+
+  private void reportFailure(SessionError error) {
+    boolean invalidCursor =
+        error.code() == SessionError.Code.INVALID_CURSOR
+            || error.code() == SessionError.Code.HISTORY_CHANGED;
+    listener.onFailure(
+        error.message()
+            + (invalidCursor ? "; log on with " + CustomTags.REPORT_START + "=OLDEST" : ""));
   }
 
   private final class GatewayEvents implements SessionListener {
@@ -175,6 +196,7 @@ final class VenueSession implements StateStore.Listener {
               loadedState.resolveInboundDay(requests.getLogon().tradingDay()),
               loadedState.nextOutboundSequence() + ActiveSession.RESERVED_SEQUENCES,
               loadedState.highestFillEpoch(),
+              getHistoryId(),
               getRelay().getRelayedSequences(),
               null));
     }
@@ -202,10 +224,7 @@ final class VenueSession implements StateStore.Listener {
 
     @Override
     public void onFailure(SessionError error) {
-      boolean invalidCursor = error.code() == SessionError.Code.INVALID_CURSOR;
-      listener.onFailure(
-          error.message()
-              + (invalidCursor ? "; log on with " + CustomTags.REPORT_START + "=OLDEST" : ""));
+      reportFailure(error);
     }
   }
 }

@@ -45,12 +45,19 @@ public final class CredentialPoller {
           var poller =
               new CredentialPoller(
                   host.getEventLoops(), new LedgerPoller(loop, cluster), authenticator);
-          loop.scheduleRepeating(LoopContext.TICK_NS, poller.ledger::onTick);
+          loop.scheduleRepeating(LoopContext.TICK_NS, poller::onTick);
           loop.scheduleRepeating(POLL_INTERVAL_NS, poller::startReadIfIdle);
           host.listen(0, ServiceId.CREDENTIAL_REFRESH, _ -> poller.new RefreshHandler());
           poller.startRead();
         });
     return authenticator;
+  }
+
+  private void onTick() {
+    ledger.onTick();
+    if (!authenticator.isReady()) {
+      startReadIfIdle();
+    }
   }
 
   private void startReadIfIdle() {
@@ -60,14 +67,22 @@ public final class CredentialPoller {
   }
 
   private void startRead() {
-    ledger.requestCredentials(copy, this::onResponse);
+    long roundCount = authenticator.getSeenRoundCount();
+    ledger.requestCredentials(copy, response -> onResponse(response, roundCount));
   }
 
-  private void onResponse(CredentialsResponse response) {
+  private void onResponse(CredentialsResponse response, long roundCount) {
     copy.applyResponse(response);
+    // Other threads log clients on meanwhile, so a closure precedes its credentials, and a
+    // reopening follows them.
+    if (response.access().closed() || !authenticator.isReady()) {
+      authenticator.replaceAccess(response.access());
+    }
     if (response.firstIndex() == 0 || !response.changes().isEmpty()) {
       authenticator.replaceCredentials(copy.getTable().getValidCredentials());
     }
+    authenticator.replaceAccess(response.access());
+    authenticator.markRoundsCovered(roundCount);
     if (!waitingOperators.isEmpty()) {
       List<Connection> operators = List.copyOf(waitingOperators);
       waitingOperators.clear();

@@ -118,14 +118,15 @@ public final class Gateway {
   private Acceptor startLoop(
       int loopIndex, ClusterView view, LoopContext context, SessionBalancer balancer) {
     activities[loopIndex] = context.activity();
-    ShardRouter router = new ShardRouter(context, view);
-    routers[loopIndex] = router;
     SessionRegistry registry = new SessionRegistry(context);
+    ShardRouter router = new ShardRouter(context, view, registry);
+    routers[loopIndex] = router;
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
     balancer.addMover(new SessionMover(context.loop(), registry, protocol, router));
     context.loop().scheduleRepeating(LoopContext.TICK_NS, router::onTick);
     context.loop().scheduleRepeating(SessionRegistry.SWEEP_INTERVAL_NS, registry::sweepSessions);
-    authenticator.addChangeListener(() -> context.loop().execute(registry::closeRevokedSessions));
+    authenticator.addChangeListener(
+        () -> context.loop().execute(registry::closeUnauthorizedSessions));
     var _ =
         drainRequest.thenRun(
             () ->

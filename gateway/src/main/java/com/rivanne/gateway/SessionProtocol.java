@@ -70,7 +70,8 @@ final class SessionProtocol {
     return new LogonAccepted(
         context.listing().getTradingDay(),
         permittedFirms.limitTo(context.listing().getFirmCount()),
-        context.referenceData());
+        context.referenceData(),
+        context.authenticator().getAccess().historyId());
   }
 
   private void announceTradingDay() {
@@ -144,7 +145,12 @@ final class SessionProtocol {
             session.chargeWork(1);
             session.sendHeartbeat();
           }
-          case SUBSCRIBE -> handleSubscribe(decoder.readSubscribe());
+          case SUBSCRIBE -> {
+            Subscribe subscribe = decoder.readSubscribe();
+            if (!subscribe.hasCursor() || !closeIfHistoryChanged(session.getLogon())) {
+              handleSubscribe(subscribe);
+            }
+          }
           case SUBSCRIBE_MARKET_DATA ->
               handleSubscribeMarketData(decoder.readSubscribeMarketData());
           case QUERY -> handleQuery(decoder.readQuery());
@@ -168,17 +174,33 @@ final class SessionProtocol {
     }
 
     private void handleLogon(Logon logon) {
-      if (!context.authenticator().isReady()) {
-        session.closeWithError(SessionError.Code.UNAVAILABLE, Authenticator.NOT_READY_MESSAGE);
+      if (registry.closeIfRefused(session)) {
         return;
       }
       Credential credential = context.authenticator().findCredential(logon.token());
       if (credential == null) {
         session.closeWithError(
             SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
-      } else {
+      } else if (!logon.hasHistory() || !closeIfHistoryChanged(logon)) {
         completeLogon(logon, credential, 0);
       }
+    }
+
+    /**
+     * Refuses the positions in the frame being decoded, unless {@code logon} named the current
+     * history.
+     */
+    private boolean closeIfHistoryChanged(Logon logon) {
+      long historyId = context.authenticator().getAccess().historyId();
+      if (logon.historyId() == historyId) {
+        return false;
+      }
+      SessionError error = SessionError.forChangedHistory(logon.historyId(), historyId);
+      // Schema version 0 lacks the code, and its clients would reconnect forever.
+      session.closeWithError(
+          decoder.getSchemaVersion() == 0 ? SessionError.Code.INVALID_CURSOR : error.code(),
+          error.message());
+      return true;
     }
 
     /**
@@ -279,6 +301,12 @@ final class SessionProtocol {
         if (!referenceData.hasInstrument(id) || referenceData.getShard(id) != shard) {
           throw new MalformedDataException("instrumentId " + id + " is not on shard " + shard);
         }
+      }
+      // A later selection continues from a position that this connection has supplied.
+      if (subscribe.reportSequence() > 0
+          && !marketDataShards.get(shard)
+          && closeIfHistoryChanged(session.getLogon())) {
+        return;
       }
       session.chargeWork(1 + subscribe.instrumentIds().cardinality());
       router.getMarketFeed(shard).setSubscription(session, subscribe);

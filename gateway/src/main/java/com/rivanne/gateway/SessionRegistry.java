@@ -29,10 +29,12 @@ final class SessionRegistry {
   private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
 
   private boolean draining;
+  private long historyId;
 
   SessionRegistry(LoopContext context) {
     limits = context.limits();
     this.context = context;
+    historyId = context.authenticator().getAccess().historyId();
   }
 
   /** Returns the sessions that have logged on. */
@@ -61,7 +63,7 @@ final class SessionRegistry {
       return null;
     }
     // A logon can wait for an epoch after its token was checked.
-    if (closeIfRevoked(session, credential)) {
+    if (closeIfRefused(session) || closeIfRevoked(session, credential)) {
       return null;
     }
     CredentialUsage usage =
@@ -96,8 +98,30 @@ final class SessionRegistry {
     new SessionDrain(context.loop(), sessions, onDrained).runStep();
   }
 
-  void closeRevokedSessions() {
-    sessions.forEach(session -> closeIfRevoked(session, session.getUsage().getCredential()));
+  /** Ends the sessions that a change of the {@link Authenticator} no longer allows. */
+  void closeUnauthorizedSessions() {
+    long previousHistoryId = historyId;
+    historyId = context.authenticator().getAccess().historyId();
+    for (Session session : sessions) {
+      if (session.isClosed()
+          || closeIfRefused(session)
+          || closeIfRevoked(session, session.getUsage().getCredential())) {
+        continue;
+      }
+      if (historyId != previousHistoryId) {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE, "log on again to get the current history ID");
+      }
+    }
+  }
+
+  /** Returns whether the gateway serves no client now, in which case {@code session} is closed. */
+  boolean closeIfRefused(Session session) {
+    String refusal = context.authenticator().findRefusal();
+    if (refusal != null) {
+      session.closeWithError(SessionError.Code.UNAVAILABLE, refusal);
+    }
+    return refusal != null;
   }
 
   void sweepSessions() {

@@ -21,6 +21,7 @@ record SessionTransfer(
 
   boolean hasSameVenue(LogonAccepted other) {
     return venue.tradingDay() == other.tradingDay()
+        && venue.historyId() == other.historyId()
         && venue.permittedFirms().equals(other.permittedFirms())
         && venue.referenceData().getDigest() == other.referenceData().getDigest();
   }

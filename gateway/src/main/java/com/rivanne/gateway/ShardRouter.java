@@ -5,6 +5,7 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Links;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.recovery.RecoveryRequest;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
@@ -43,10 +44,14 @@ final class ShardRouter implements MatchingLink.Listener {
   private final ReportReader reports = new ReportReader();
   private final VenueListing listing;
   private final FirmThrottle throttle;
+  private final Authenticator authenticator;
+  private final SessionRegistry registry;
 
   private int linkedRevision = -1;
 
-  ShardRouter(LoopContext context, ClusterView view) {
+  ShardRouter(LoopContext context, ClusterView view, SessionRegistry registry) {
+    this.registry = registry;
+    authenticator = context.authenticator();
     this.loop = context.loop();
     this.view = view;
     listing = context.listing();
@@ -198,6 +203,11 @@ final class ShardRouter implements MatchingLink.Listener {
     listing.markConfirmed();
     Shard shard = getShard(notice.shard());
     if (shard.leader().applyNotice(source, notice)) {
+      authenticator.recordShardRound(notice.shard(), RecoveryRequest.getRound(notice.getTerm()));
+      if (authenticator.findRefusal() != null) {
+        // At once, because the queued task would let this iteration's requests reach the shard.
+        registry.closeUnauthorizedSessions();
+      }
       shard.requests().onNewLeader();
       shard.feed().onNewLeader();
       shard.market().restartFeed();

@@ -5,6 +5,7 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.Authenticator;
 import com.rivanne.gateway.CredentialPoller;
@@ -21,6 +22,7 @@ import com.rivanne.replication.DataDirectory;
 import com.rivanne.replication.RecoveredNode;
 import com.rivanne.replication.ReplicaHost;
 import com.rivanne.replication.RestoredGroups;
+import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
@@ -51,12 +53,15 @@ public final class Node {
       NodeSettings settings,
       BiFunction<Integer, SnapshotStore, Snapshot> groupRestorer) {
     formatDataDirectory(dataDirectory, cluster, nodeId, settings);
-    // The lost cluster has given later order IDs and report sequences to its clients.
+    // The lost cluster has given later order IDs and report sequences to its clients, and may have
+    // revoked credentials, blocked firms or halted instruments.
     LongFunction<List<byte[]>> firstEntries =
         round ->
             cluster.getNode(nodeId).role() == Role.MATCHING
                 ? List.of(ShardEntries.encodeSkipSequences(round))
-                : List.of();
+                : List.of(
+                    new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round))
+                        .toPayload());
     RestoredGroups.installGroups(
         dataDirectory, cluster, nodeId, settings.replication().wal(), groupRestorer, firstEntries);
   }
@@ -121,6 +126,11 @@ public final class Node {
               @Override
               public List<Integer> getUnreachableShards() {
                 return gateway.getUnreachableShards(loopIndex);
+              }
+
+              @Override
+              public boolean isClosedToClients() {
+                return authenticator.getAccess().closed();
               }
 
               @Override

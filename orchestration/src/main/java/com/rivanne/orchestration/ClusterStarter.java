@@ -1,6 +1,7 @@
 package com.rivanne.orchestration;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.console.CommandException;
 import com.rivanne.deployment.ClusterDirectory;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ public final class ClusterStarter {
   private final StatusCollector collector;
   private final Map<NodeConfig, StartedNode> startedNodes = new HashMap<>();
   private long firstSettledEpoch = Long.MAX_VALUE;
+  private boolean closedToClients;
 
   public ClusterStarter(
       ClusterDirectory directory,
@@ -68,6 +71,11 @@ public final class ClusterStarter {
     waitUntilResolved(this::findClusterProblems, timeout);
   }
 
+  /** Returns whether {@link #startUntilReady} found the venue closed to clients. */
+  public boolean isClosedToClients() {
+    return closedToClients;
+  }
+
   private List<String> findUnresponsiveNodes() {
     return collector.sendRequests(nodes, StatusRequest.GET_STATUS).join().stream()
         .filter(report -> report.getState() == NodeReport.State.DOWN)
@@ -77,7 +85,10 @@ public final class ClusterStarter {
 
   private List<String> findClusterProblems() {
     ClusterStatus status = collector.collectStatus().join();
-    List<String> problems = status.describeProblems();
+    closedToClients = status.isClosedToClients();
+    List<String> problems = new ArrayList<>(status.describeProblems());
+    // Only the operator can resolve this one, and needs the running cluster to do so.
+    problems.remove(ClientAccess.CLOSED_MESSAGE);
     if (!problems.isEmpty()) {
       return problems;
     }

@@ -7,6 +7,7 @@ import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.ledger.EpochSummary;
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -36,6 +37,7 @@ public final class Ledger {
   private final LedgerCalendar calendar = new LedgerCalendar();
   private final CredentialTable credentials = new CredentialTable();
   private int clusterVersion = ClusterVersions.V1;
+  private ClientAccess access = ClientAccess.INITIAL;
   private long settledEpoch;
   private EpochHash hash = EpochHash.INITIAL;
   private StagedEpoch staged = new StagedEpoch(0, 0);
@@ -62,6 +64,10 @@ public final class Ledger {
   /** Returns the live table, which the caller must not change. */
   public CredentialTable getCredentials() {
     return credentials;
+  }
+
+  public ClientAccess getAccess() {
+    return access;
   }
 
   public TradingCalendar getCalendar() {
@@ -106,6 +112,10 @@ public final class Ledger {
         clusterVersion = Math.max(clusterVersion, raise.clusterVersion());
         yield null;
       }
+      case LedgerEntry.ChangeAccess change -> {
+        access = access.applyChange(change.change());
+        yield null;
+      }
       case LedgerEntry.ChangeDay change -> {
         calendar.applyCommand(change.command(), settledEpoch);
         yield null;
@@ -118,6 +128,7 @@ public final class Ledger {
     ByteWriter header = new ByteWriter();
     header.writeByte(SNAPSHOT_VERSION);
     header.writeVarInt(clusterVersion);
+    access.writeTo(header);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
     header.writeVarInt(totalsByShard.size());
@@ -145,6 +156,7 @@ public final class Ledger {
     Ledger ledger = new Ledger(epochConsumer);
     if (snapshotVersion >= 4) {
       ledger.clusterVersion = reader.readVarInt();
+      ledger.access = ClientAccess.readFrom(reader);
     }
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);

@@ -3,6 +3,7 @@ package com.rivanne.settlement;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -39,6 +40,7 @@ public sealed interface LedgerEntry {
       case ChangeDay.TYPE -> new ChangeDay(DayCommand.readFrom(reader));
       case ChangeCredentials.TYPE ->
           new ChangeCredentials(ListCodec.readList(reader, CredentialChange::readFrom));
+      case ChangeAccess.TYPE -> new ChangeAccess(ClientAccess.readFrom(reader));
       case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
@@ -95,6 +97,17 @@ public sealed interface LedgerEntry {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarInt(clusterVersion);
+    }
+  }
+
+  /** Closes the venue to clients, or reopens it. */
+  record ChangeAccess(ClientAccess change) implements LedgerEntry {
+    private static final int TYPE = 6;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      change.writeTo(writer);
     }
   }
 

@@ -2,6 +2,7 @@ package com.rivanne.simulation;
 
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ReportCursor;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.protocol.FirmSet;
@@ -63,6 +64,7 @@ record BackOfficeChecks(
       return false;
     }
     run.coverage().countEvent("backups restored");
+    ReportCursor lostCursor = workload.findCursor();
     cluster.getClientHosts().stream()
         .filter(SimulatedHost::isAlive)
         .forEach(SimulatedHost::killProcess);
@@ -75,6 +77,13 @@ record BackOfficeChecks(
         () ->
             cluster.getNodes().stream()
                 .allMatch(node -> node.hasPassedEpoch(backup.settledEpoch() + 5)));
+    var recovery = new RecoveryChecks(run, cluster, waiter);
+    recovery.checkClosed();
+    waiter.accept(
+        "every restored node is up",
+        () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    recovery.reopenVenue();
+    recovery.checkCursor(lostCursor, /* historyChanged= */ true);
     long archivedEpoch = readCalendar().getLastArchivedDay().closeEpoch();
     DayChecker.checkRetainedStream(
         readRetainedStream(backup.settledEpoch()), reference, archivedEpoch, backup.settledEpoch());

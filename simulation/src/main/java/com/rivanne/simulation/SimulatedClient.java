@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
 /** A client process that records its report stream, and can resume it from a stored cursor. */
@@ -42,6 +43,13 @@ final class SimulatedClient implements SessionListener {
   private long settledEpoch;
   private long seenFillEpoch;
 
+  private boolean expectsHistoryChange;
+
+  // After a change of history the client reads everything again. These say what it had before.
+  private final long[] replayedSequenceByShard;
+  private Set<Report> reportsBeforeReplay = Set.of();
+  private int receivedNetCount;
+
   SimulatedClient(
       SimulatedCluster cluster, History history, Subscription subscription, ClientOptions options) {
     this.cluster = cluster;
@@ -50,6 +58,7 @@ final class SimulatedClient implements SessionListener {
     this.options = options;
     history.addSubscription(subscription);
     openEpochByShard = new long[cluster.getConfig().getShardCount()];
+    replayedSequenceByShard = new long[openEpochByShard.length];
     sessions = new SessionGroup(cluster.startClientHost().getEventLoop(0));
     session = openSession();
   }
@@ -96,7 +105,20 @@ final class SimulatedClient implements SessionListener {
 
   /** Replaces the session, as a restart of the application would. */
   void restartSession() {
-    storedCursor = ReportCursor.parse(session.getCursor().toString());
+    reopenSession(ReportCursor.parse(session.getCursor().toString()));
+  }
+
+  /** Makes the client reconcile when it is next told that the history has changed. */
+  void expectHistoryChange() {
+    expectsHistoryChange = true;
+  }
+
+  boolean isExpectingHistoryChange() {
+    return expectsHistoryChange;
+  }
+
+  private void reopenSession(ReportCursor cursor) {
+    storedCursor = cursor;
     subscribed = false;
     restartCount++;
     session.close();
@@ -112,13 +134,24 @@ final class SimulatedClient implements SessionListener {
   public void onListingChange(LogonAccepted logon) {
     if (!subscribed && logon.permittedFirms().containsAll(subscription.firms())) {
       subscribed = true;
+
       session.subscribe(subscription.firms(), subscription.topicMask(), storedCursor);
     }
   }
 
   @Override
   public void onFailure(SessionError error) {
-    throw new AssertionError("a gateway refused a valid session: " + error);
+    checkRule(
+        expectsHistoryChange && error.code() == SessionError.Code.HISTORY_CHANGED,
+        "a valid session is not refused",
+        error);
+    expectsHistoryChange = false;
+    Arrays.setAll(
+        replayedSequenceByShard,
+        shard -> Math.max(replayedSequenceByShard[shard], session.getReportSequence(shard)));
+    reportsBeforeReplay = Set.copyOf(subscription.reports());
+    receivedNetCount = 0;
+    reopenSession(ReportCursor.OLDEST);
   }
 
   @Override
@@ -132,6 +165,11 @@ final class SimulatedClient implements SessionListener {
   public void onReport(ExecutionReport received) {
     Report report = Report.copyOf(received);
     int shard = OrderIds.getShard(report.orderId());
+    if (report.sequence() <= replayedSequenceByShard[shard]) {
+      checkRule(
+          reportsBeforeReplay.contains(report), "a recovery reuses no report sequence", report);
+      return;
+    }
     checkRule(report.epoch() >= openEpochByShard[shard], "a sealed epoch gains no report", report);
     onProgress(shard, report.epoch());
     subscription.reports().add(report);
@@ -149,6 +187,13 @@ final class SimulatedClient implements SessionListener {
   @Override
   public void onNet(NetChange received) {
     Net net = Net.copyOf(received);
+    if (receivedNetCount++ < subscription.nets().size()) {
+      checkRule(
+          net.equals(subscription.nets().get(receivedNetCount - 1)),
+          "a recovery changes no net",
+          net);
+      return;
+    }
     checkRule(net.epoch() > settledEpoch, "P3: a settled epoch gains no net", net);
     subscription.nets().add(net);
   }

@@ -2,6 +2,7 @@ package com.rivanne.simulation;
 
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ReportCursor;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.simulation.history.Subscription;
@@ -30,6 +31,17 @@ final class Workload {
 
   List<Trader> getTraders() {
     return traders;
+  }
+
+  /** Returns the cursor of the first trader that has subscribed. */
+  ReportCursor findCursor() {
+    return traders.stream()
+        .map(Trader::getClient)
+        .filter(SimulatedClient::isUsable)
+        .findFirst()
+        .orElseThrow()
+        .getSession()
+        .getCursor();
   }
 
   void start() {

@@ -280,6 +280,7 @@ class LostMajorityTest {
     }
     recovery.executePlan(plan);
     scenario.run.simulator().getNetwork().healPartitions();
+    scenario.reopenAfterRecovery(plan.survivors().getFirst().groupId() != LEDGER);
     Set<Report> history = new HashSet<>(scenario.finishRun().reports());
     assertThat(unchangedReports).allMatch(history::contains);
     // A reused sequence would have hidden a new report behind the live client's cursor.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.Archiver;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ReportCursor;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.audit.Audit;
@@ -78,6 +79,28 @@ final class Scenario {
       second.forEach(
           other -> run.simulator().getNetwork().partitionHosts(node.getId(), other.getId()));
     }
+  }
+
+  /** Checks that clients are locked out, reopens the venue, and checks their old cursors. */
+  void reopenAfterRecovery(boolean historyChanged) {
+    ReportCursor cursor = workload.findCursor();
+    List<SimulatedClient> clients = workload.getTraders().stream().map(Trader::getClient).toList();
+    RecoveryChecks checks = createRecoveryChecks();
+    checks.checkClosed();
+    assertThat(clients).noneMatch(client -> client.getSession().isLoggedOn());
+    if (historyChanged) {
+      clients.forEach(SimulatedClient::expectHistoryChange);
+    }
+    waitUntil(
+        () ->
+            collectStatus().getShards().stream().allMatch(shard -> shard.findLeader().isPresent()));
+    checks.reopenVenue();
+    checks.checkCursor(cursor, historyChanged);
+    waitUntil(() -> clients.stream().noneMatch(SimulatedClient::isExpectingHistoryChange));
+  }
+
+  RecoveryChecks createRecoveryChecks() {
+    return new RecoveryChecks(run, cluster, (_, condition) -> waitUntil(condition));
   }
 
   void stopWorkload() {

@@ -153,7 +153,11 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("restore", backup).assertExitCode(2);
     commands = new Commands(directory.resolve("restored"));
     commands.runInProcess("restore --loopback", backup).assertSuccess();
-    commands.runInProcess("up").assertSuccess();
+    assertThat(commands.runInProcess("up").assertSuccess().stderr()).contains("rivanne reopen");
+    assertThat(commands.runInProcess("status").stdout()).contains("closed to clients");
+    assertThat(commands.runInProcess("reopen").assertExitCode(1).stdout()).contains("acme");
+    assertThat(commands.runInProcess("reopen --confirm").assertSuccess().stderr())
+        .contains("earlier cursors are refused");
 
     Path credentials = commands.clusterDirectory().resolve("credentials");
     assertThat(ClientCredential.load(credentials.resolve("acme.properties")).gateways())

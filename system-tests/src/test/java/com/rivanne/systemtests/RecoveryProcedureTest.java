@@ -101,6 +101,8 @@ class RecoveryProcedureTest extends UpFixture {
                   .stderr()
                   .contains("--accept-data-loss"));
       commands.runInProcess("recover --accept-data-loss").assertSuccess();
+      waitForProblem("rivanne reopen");
+      commands.runInProcess("reopen --confirm").assertSuccess();
 
       submitTrades();
       waitUntilHealthy();

@@ -96,7 +96,7 @@ public final class RestoreCommand extends ClusterCommand {
                 + backup.settledEpoch()
                 + " in "
                 + target.root()
-                + ".");
+                + ". Run 'rivanne up', and then 'rivanne reopen' to admit clients.");
     return ExitCode.SUCCESS;
   }
 

@@ -13,13 +13,16 @@ import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.read.FillStream;
 import com.rivanne.operator.read.HistorySource;
+import com.rivanne.operator.recovery.AccessClient;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +32,8 @@ import picocli.CommandLine.Option;
 /** {@code rivanne fills}. */
 @Command(name = "fills", description = "List every fill acknowledged before the call.")
 public final class FillsCommand extends ClusterCommand {
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
+
   @Option(names = "--instrument", paramLabel = "SYMBOL", description = "Only this instrument.")
   @Nullable String symbol;
 
@@ -88,7 +93,10 @@ public final class FillsCommand extends ClusterCommand {
       stream.readAcknowledgedFills().join();
     }
     if (follows && source instanceof ClusterHistory cluster) {
-      stream.followFills(cluster.getSession().getEventLoop()).join();
+      CompletableFuture.anyOf(
+              stream.followFills(cluster.getSession().getEventLoop()),
+              new AccessClient(cluster.getSession(), LEDGER_TIMEOUT).watchForClosure())
+          .join();
     }
     // Not closed after a failure, so that partial JSON does not parse as a complete list.
     rows.close();

@@ -5,6 +5,7 @@ import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cli.status.DashboardCommand;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.console.ExitCode;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
@@ -60,6 +61,10 @@ public final class UpCommand extends ClusterCommand {
           ClusterStarter.createDetached(directory, connection, nodes, getErr());
       if (nodeNames.isEmpty()) {
         starter.startUntilReady(timeout);
+        if (starter.isClosedToClients()) {
+          getErr().println("Started, but " + ClientAccess.CLOSED_MESSAGE + ".");
+          return ExitCode.SUCCESS;
+        }
         printSummary(deployment.config());
         String fixAddresses = deployment.formatAddresses(Listener.FIX);
         if (!fixAddresses.isEmpty()) {

@@ -48,7 +48,9 @@ public final class RecoverCommand extends ClusterCommand {
       }
       recovery.executePlan(plan);
     }
-    getErr().println("Recovered. Run 'rivanne audit' once 'rivanne status' shows every node up.");
+    getErr()
+        .println(
+            "Recovered, and closed to clients. Once 'rivanne status' shows every node up, run 'rivanne audit' and 'rivanne reopen'.");
     return ExitCode.SUCCESS;
   }
 
@@ -86,6 +88,9 @@ public final class RecoverCommand extends ClusterCommand {
    """,
               plan.settledEpoch());
     }
+    getOut()
+        .println(
+            "Revocations, blocks and halts may be lost, so clients wait for 'rivanne reopen'.");
     getOut().println("The lost disks and their backups must never be used again.");
     getOut().flush();
   }

@@ -8,8 +8,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
-/** The mixin of the commands that change credentials. */
-final class CredentialOptions {
+/** The mixin of the commands that change which clients the gateways admit. */
+public final class CredentialOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
@@ -17,14 +17,18 @@ final class CredentialOptions {
       description = "How long to wait for the ledger, and then for the gateways (default: 10).")
   Duration timeout = Duration.ofSeconds(10);
 
-  CredentialClient createClient(OperatorConnection connection) {
+  public Duration getTimeout() {
+    return timeout;
+  }
+
+  public CredentialClient createClient(OperatorConnection connection) {
     return new CredentialClient(connection.getSession(), timeout);
   }
 
   /**
    * Waits until the gateways have applied the committed changes, and warns of each that has not.
    */
-  static void refreshGateways(CredentialClient client, PrintWriter err) {
+  public static void refreshGateways(CredentialClient client, PrintWriter err) {
     for (NodeConfig gateway : client.refreshGateways().join()) {
       err.println(
           "warning: "

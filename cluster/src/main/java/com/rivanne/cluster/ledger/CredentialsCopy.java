@@ -16,7 +16,7 @@ public final class CredentialsCopy {
   }
 
   public CredentialsRequest createRequest(long requestId, @Nullable CredentialChange change) {
-    return new CredentialsRequest(requestId, term, table.getChangeCount(), change);
+    return new CredentialsRequest(requestId, term, table.getChangeCount(), change, null);
   }
 
   /** Applies the confirmed response to the latest request. */

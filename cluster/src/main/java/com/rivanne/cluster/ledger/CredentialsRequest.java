@@ -1,6 +1,7 @@
 package com.rivanne.cluster.ledger;
 
 import com.rivanne.cluster.credential.CredentialChange;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param knownTerm the term of the leader that sent the caller its {@code knownChangeCount} changes
  * @param change the leader proposes it if it applies; the response does not wait for its effect
+ * @param accessChange treated as {@code change} is
  */
 public record CredentialsRequest(
-    long requestId, long knownTerm, int knownChangeCount, @Nullable CredentialChange change)
+    long requestId,
+    long knownTerm,
+    int knownChangeCount,
+    @Nullable CredentialChange change,
+    @Nullable ClientAccess accessChange)
     implements LedgerMessage {
   static final int TYPE = 10;
 
@@ -26,6 +32,10 @@ public record CredentialsRequest(
     if (change != null) {
       change.writeTo(writer);
     }
+    writer.writeBoolean(accessChange != null);
+    if (accessChange != null) {
+      accessChange.writeTo(writer);
+    }
   }
 
   static CredentialsRequest readFields(ByteReader reader) {
@@ -33,6 +43,7 @@ public record CredentialsRequest(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
-        reader.readBoolean() ? CredentialChange.readFrom(reader) : null);
+        reader.readBoolean() ? CredentialChange.readFrom(reader) : null,
+        reader.readBoolean() ? ClientAccess.readFrom(reader) : null);
   }
 }

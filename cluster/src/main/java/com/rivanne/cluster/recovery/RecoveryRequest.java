@@ -51,8 +51,13 @@ public record RecoveryRequest(
     this(step, groupId, round, 0, 0, 0, 0, 0);
   }
 
+  /** Returns the last round of recovery, or 0, of a group that is in {@code term}. */
+  public static long getRound(long term) {
+    return term / TERMS_PER_ROUND;
+  }
+
   public static long computeNextRound(long highestTerm) {
-    return highestTerm / TERMS_PER_ROUND + 1;
+    return getRound(highestTerm) + 1;
   }
 
   public long getFenceTerm() {

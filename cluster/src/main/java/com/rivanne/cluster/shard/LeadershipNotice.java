@@ -22,6 +22,10 @@ public record LeadershipNotice(int shard, long tenure, boolean leading) {
     return new LeadershipNotice(frame.readVarInt(), frame.readVarLong(), frame.readBoolean());
   }
 
+  public long getTerm() {
+    return tenure >>> MOVE_COUNT_BITS;
+  }
+
   /** Returns whether this tenure follows {@code earlierTenure} by a move between event loops. */
   public boolean isMoveFrom(long earlierTenure) {
     return leading && tenure == earlierTenure + 1;

@@ -9,12 +9,14 @@ import java.util.List;
  * What a node reports about itself.
  *
  * @param started false while the node is still reading its disk or, on a gateway, the credentials
+ * @param closedToClients whether a gateway waits for {@code rivanne reopen}
  * @param storedGroupIds also has the groups whose stopped replicas have not been deleted yet
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
  */
 public record NodeStatus(
     long processId,
     boolean started,
+    boolean closedToClients,
     List<GroupStatus> groups,
     List<Integer> storedGroupIds,
     List<Integer> unreachableShards,
@@ -23,6 +25,7 @@ public record NodeStatus(
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         ListCodec.readList(reader, GroupStatus::readFrom),
         ListCodec.readList(reader, ByteReader::readVarInt),
@@ -33,6 +36,7 @@ public record NodeStatus(
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(processId);
     writer.writeBoolean(started);
+    writer.writeBoolean(closedToClients);
     ListCodec.writeList(writer, groups, GroupStatus::writeTo);
     ListCodec.writeList(writer, storedGroupIds, (groupId, target) -> target.writeVarInt(groupId));
     ListCodec.writeList(writer, unreachableShards, (shard, target) -> target.writeVarInt(shard));

@@ -3,6 +3,7 @@ package com.rivanne.cluster.credential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ledger.CredentialsResponse;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.transport.Connection;
@@ -46,7 +47,8 @@ class CredentialTableTest {
         .forEach(valid -> table.applyChange(new CredentialChange(valid, true)));
 
     ByteWriter frame = new ByteWriter();
-    new CredentialsResponse(1, true, 1, 0, table.getChangesFrom(0)).writeTo(frame);
+    new CredentialsResponse(1, true, 1, 0, table.getChangesFrom(0), ClientAccess.INITIAL)
+        .writeTo(frame);
     assertThat(table.getValidCredentials()).isEmpty();
     assertThat(frame.toByteArray().length).isLessThan(Connection.MAX_FRAME_BYTES);
   }

@@ -6,7 +6,9 @@ import com.rivanne.cluster.credential.CredentialTable;
 import com.rivanne.cluster.ledger.CredentialsRequest;
 import com.rivanne.cluster.ledger.CredentialsResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.replication.Replica;
+import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.LedgerEntry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,17 +16,30 @@ import java.util.function.Consumer;
 /** Answers {@link CredentialsRequest}s from a ledger replica. Owned by the ledger's event loop. */
 final class CredentialService {
   private final Replica replica;
+  private final Ledger ledger;
   private final CredentialTable table;
   private final List<CredentialChange> initialChanges;
+  private long minAccessRevision;
 
   /** The first request to a new cluster's leader puts {@code initialCredentials} into the log. */
-  CredentialService(Replica replica, CredentialTable table, List<Credential> initialCredentials) {
+  CredentialService(Replica replica, Ledger ledger, List<Credential> initialCredentials) {
     this.replica = replica;
-    this.table = table;
+    this.ledger = ledger;
+    table = ledger.getCredentials();
     initialChanges =
         initialCredentials.stream()
             .map(credential -> new CredentialChange(credential, false))
             .toList();
+  }
+
+  /**
+   * Returns the entry that closes the venue after a forced recovery of the ledger. No read is
+   * confirmed before it applies, because the table may lack revocations.
+   */
+  byte[] createClosureEntry(long recoveryRound) {
+    ClientAccess closure = ClientAccess.createForcedClosure(recoveryRound);
+    minAccessRevision = closure.revision();
+    return new LedgerEntry.ChangeAccess(closure).toPayload();
   }
 
   void handleRequest(CredentialsRequest request, Consumer<LedgerMessage> callback) {
@@ -33,6 +48,10 @@ final class CredentialService {
         proposeChanges(initialChanges);
       } else if (request.change() != null && table.isApplicable(request.change())) {
         proposeChanges(List.of(request.change()));
+      }
+      ClientAccess accessChange = request.accessChange();
+      if (accessChange != null && ledger.getAccess().isApplicable(accessChange)) {
+        replica.proposeEntry(new LedgerEntry.ChangeAccess(accessChange).toPayload());
       }
     }
     replica.confirmRead(confirmed -> callback.accept(createResponse(request, confirmed)));
@@ -47,8 +66,9 @@ final class CredentialService {
   }
 
   private CredentialsResponse createResponse(CredentialsRequest request, boolean confirmed) {
-    if (!confirmed || !isInitialized()) {
-      return new CredentialsResponse(request.requestId(), false, 0, 0, List.of());
+    ClientAccess access = ledger.getAccess();
+    if (!confirmed || !isInitialized() || access.revision() < minAccessRevision) {
+      return new CredentialsResponse(request.requestId(), false, 0, 0, List.of(), access);
     }
     // A copy from another term is no prefix of the table if a forced recovery has lost entries.
     boolean isPrefix =
@@ -56,6 +76,11 @@ final class CredentialService {
             && request.knownChangeCount() <= table.getChangeCount();
     int firstIndex = isPrefix ? request.knownChangeCount() : 0;
     return new CredentialsResponse(
-        request.requestId(), true, replica.getTerm(), firstIndex, table.getChangesFrom(firstIndex));
+        request.requestId(),
+        true,
+        replica.getTerm(),
+        firstIndex,
+        table.getChangesFrom(firstIndex),
+        access);
   }
 }

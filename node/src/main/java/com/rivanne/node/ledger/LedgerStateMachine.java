@@ -19,6 +19,7 @@ import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.settlement.LedgerStore;
 import com.rivanne.settlement.SettledEpoch;
 import com.rivanne.storage.Directory;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,8 +57,7 @@ final class LedgerStateMachine implements StateMachine {
       ledger = Ledger.readFrom(state, this::storeEpoch);
       store.restoreSnapshot(state);
     }
-    credentials =
-        new CredentialService(replica, ledger.getCredentials(), context.initialCredentials());
+    credentials = new CredentialService(replica, ledger, context.initialCredentials());
   }
 
   CredentialService getCredentials() {
@@ -166,6 +166,11 @@ final class LedgerStateMachine implements StateMachine {
   @Override
   public SettlementPosition getSettlementPosition() {
     return ledger.getPosition();
+  }
+
+  @Override
+  public List<byte[]> createDataLossEntries(long settledEpoch, long recoveryRound) {
+    return List.of(credentials.createClosureEntry(recoveryRound));
   }
 
   @Override

@@ -100,6 +100,9 @@ final class NetsService implements Acceptor {
           if (request.change() != null) {
             OperatorAccess.requireOperator(connection, "a credential change");
           }
+          if (request.accessChange() != null) {
+            OperatorAccess.requireOperator(connection, "closing or reopening the venue");
+          }
           pendingConfirmationCount++;
           stateMachine.getCredentials().handleRequest(request, this::onReadConfirmed);
         }

@@ -67,6 +67,7 @@ public final class StatusService {
     private final Set<Integer> unreachableShards = new TreeSet<>();
     private Activity activity = new Activity(0);
     private boolean started;
+    private boolean closedToClients;
     private boolean collecting;
 
     @Override
@@ -98,6 +99,7 @@ public final class StatusService {
         unreachableShards.addAll(source.getUnreachableShards());
         source.collectActivity(activity);
         started &= source.isStarted();
+        closedToClients = source.isClosedToClients();
       }
       if (loopIndex + 1 < loops.size()) {
         loops.get(loopIndex + 1).execute(() -> visitLoop(loopIndex + 1, request, connection));
@@ -119,6 +121,7 @@ public final class StatusService {
       new NodeStatus(
               processId,
               started,
+              closedToClients,
               List.copyOf(groups.values()),
               hosted == null ? List.of() : hosted.getStoredGroupIds(),
               List.copyOf(unreachableShards),

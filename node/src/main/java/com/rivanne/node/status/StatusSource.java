@@ -18,6 +18,10 @@ public interface StatusSource {
     return true;
   }
 
+  default boolean isClosedToClients() {
+    return false;
+  }
+
   /** Adds the loop's counters to {@code total}. */
   void collectActivity(Activity total);
 

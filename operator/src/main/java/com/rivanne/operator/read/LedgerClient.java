@@ -9,6 +9,7 @@ import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.cluster.ledger.CredentialsCopy;
+import com.rivanne.cluster.ledger.CredentialsRequest;
 import com.rivanne.cluster.ledger.CredentialsResponse;
 import com.rivanne.cluster.ledger.EpochsArchived;
 import com.rivanne.cluster.ledger.LedgerMessage;
@@ -17,6 +18,7 @@ import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.GroupCaller;
@@ -102,6 +104,16 @@ public final class LedgerClient implements LedgerReader {
             CredentialsResponse::confirmed,
             "not the leader")
         .thenAccept(copy::applyResponse);
+  }
+
+  /** Reads the state linearizably. The leader proposes {@code change}, but does not wait for it. */
+  public CompletableFuture<ClientAccess> updateAccess(@Nullable ClientAccess change) {
+    return sendRequest(
+            new CredentialsRequest(REQUEST_ID, 0, 0, null, change),
+            CredentialsResponse.class,
+            CredentialsResponse::confirmed,
+            "not the leader")
+        .thenApply(CredentialsResponse::access);
   }
 
   @Override

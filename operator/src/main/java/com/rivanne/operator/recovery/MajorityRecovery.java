@@ -53,10 +53,17 @@ public final class MajorityRecovery {
                 + " have lost a majority, so nothing shows which epochs were settled"));
   }
 
-  /** Makes each survivor the leader of its group. After a failure, create a new plan. */
+  /**
+   * Makes each survivor the leader of its group, and leaves the venue closed to clients. After a
+   * failure, create a new plan.
+   */
   public void executePlan(RecoveryPlan plan) {
     if (!plan.refusals().isEmpty()) {
       throw new IllegalArgumentException("the plan has refusals: " + plan.refusals());
+    }
+    // A shard may lose blocks and halts. The ledger closes the venue in its own first entry.
+    if (plan.survivors().stream().anyMatch(survivor -> survivor.groupId() != LEDGER)) {
+      client.closeVenue();
     }
     for (Survivor survivor : plan.survivors()) {
       int groupId = survivor.groupId();

@@ -35,6 +35,10 @@ final class RecoveryClient {
     return waiter.awaitResult(new StatusCollector(session, STATUS_TIMEOUT).collectStatus());
   }
 
+  void closeVenue() {
+    waiter.awaitResult(new AccessClient(session, stepTimeout).closeVenue());
+  }
+
   /** Repeats {@code request} until {@code node} reports it as done. */
   RecoveryResponse runStep(NodeConfig node, RecoveryRequest request) {
     return pollUntilDone(request, () -> Optional.of(sendRequest(node, request)));

@@ -96,6 +96,12 @@ public final class ClusterStatus {
         .toList();
   }
 
+  /** Returns whether a gateway refuses clients until the operator reopens the venue. */
+  public boolean isClosedToClients() {
+    return nodes.stream()
+        .anyMatch(report -> report.status() != null && report.status().closedToClients());
+  }
+
   /** Returns one sentence for each problem, with its remedy where the operator has one. */
   public List<String> describeProblems() {
     return new Diagnosis(this).describeProblems();

@@ -1,6 +1,7 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
@@ -31,6 +32,9 @@ final class Diagnosis {
     checkSpace();
     checkSettlement();
     checkMoves();
+    if (status.isClosedToClients()) {
+      problems.add(ClientAccess.CLOSED_MESSAGE);
+    }
     return problems;
   }
 

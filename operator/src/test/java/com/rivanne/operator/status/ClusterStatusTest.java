@@ -132,7 +132,7 @@ class ClusterStatusTest {
       }
     }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(1, true, List.of(groups), List.of(), List.of(), activity).writeTo(frame);
+    new NodeStatus(1, true, false, List.of(groups), List.of(), List.of(), activity).writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
 

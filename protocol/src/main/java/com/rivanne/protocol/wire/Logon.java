@@ -8,6 +8,7 @@ package com.rivanne.protocol.wire;
  * @param referenceDigest the digest of the reference data that the client has cached, or 0
  * @param sessionId identifies, within the credential, the owner of cancel-on-disconnect orders
  * @param gracePeriodMs how long the session's orders outlive its last connection, or 0 for always
+ * @param historyId the history from which the client has its cursors and its fill epoch, or 0
  */
 public record Logon(
     String token,
@@ -15,7 +16,8 @@ public record Logon(
     long highestFillEpoch,
     long referenceDigest,
     long sessionId,
-    int gracePeriodMs) {
+    int gracePeriodMs,
+    long historyId) {
   public static final int MAX_GRACE_PERIOD_MS = 60_000;
 
   public Logon {
@@ -25,13 +27,24 @@ public record Logon(
     }
   }
 
-  /** Creates a logon without cancel-on-disconnect. */
+  /** Creates a logon without cancel-on-disconnect, for the initial history. */
   public Logon(String token, long streamId, long highestFillEpoch, long referenceDigest) {
-    this(token, streamId, highestFillEpoch, referenceDigest, 0, 0);
+    this(token, streamId, highestFillEpoch, referenceDigest, 0, 0, 0);
+  }
+
+  public Logon withHistoryId(long id) {
+    return new Logon(
+        token, streamId, highestFillEpoch, referenceDigest, sessionId, gracePeriodMs, id);
+  }
+
+  /** Returns whether the logon shows that the client has received data of some history. */
+  public boolean hasHistory() {
+    return historyId != 0 || highestFillEpoch > 0;
   }
 
   public Logon withoutToken() {
-    return new Logon("", streamId, highestFillEpoch, referenceDigest, sessionId, gracePeriodMs);
+    return new Logon(
+        "", streamId, highestFillEpoch, referenceDigest, sessionId, gracePeriodMs, historyId);
   }
 
   /** Omits the token, which is a secret. */

@@ -95,6 +95,11 @@ public final class MessageDecoder {
     return type;
   }
 
+  /** Returns the schema version of the wrapped frame. */
+  public int getSchemaVersion() {
+    return version;
+  }
+
   public Logon readLogon() {
     return readRecord(this::decodeLogon);
   }
@@ -261,7 +266,8 @@ public final class MessageDecoder {
         fillEpoch,
         decoder.referenceDigest(),
         decoder.sessionId(),
-        decoder.gracePeriodMs());
+        decoder.gracePeriodMs(),
+        version == 0 ? 0 : decoder.historyId());
   }
 
   private LogonAccepted decodeLogonAccepted(ReferenceDataCache cache, List<Instrument> known) {
@@ -282,7 +288,8 @@ public final class MessageDecoder {
     ReferenceData referenceData =
         cached != null ? cached : new ReferenceData(decoder.shardCount(), instruments);
     FirmSet firms = FirmSet.ofRanges(firmBounds.build().toArray());
-    return new LogonAccepted(decoder.tradingDay(), firms, referenceData);
+    return new LogonAccepted(
+        decoder.tradingDay(), firms, referenceData, version == 0 ? 0 : decoder.historyId());
   }
 
   private SessionError decodeSessionError() {

@@ -63,6 +63,7 @@ public final class MessageEncoder {
             .referenceDigest(logon.referenceDigest())
             .sessionId(logon.sessionId())
             .gracePeriodMs(logon.gracePeriodMs())
+            .historyId(logon.historyId())
             .token(logon.token());
     appendMessage(writer, encoder.limit());
   }
@@ -90,7 +91,8 @@ public final class MessageEncoder {
             .wrapAndApplyHeader(buffer, 0, header)
             .referenceDigest(referenceData.getDigest())
             .tradingDay(accepted.tradingDay())
-            .shardCount(referenceData.getShardCount());
+            .shardCount(referenceData.getShardCount())
+            .historyId(accepted.historyId());
     var firmGroup = encoder.permittedFirmsCount(firms.getRangeCount());
     for (int index = 0; index < firms.getRangeCount(); index++) {
       firmGroup.next().firstFirm(firms.getFirstFirm(index)).lastFirm(firms.getLastFirm(index));

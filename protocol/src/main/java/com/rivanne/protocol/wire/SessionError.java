@@ -2,6 +2,14 @@ package com.rivanne.protocol.wire;
 
 /** Why the gateway closes a connection. It is the last message, unless its code says otherwise. */
 public record SessionError(Code code, String message) {
+  /** Describes the refusal of a position that belongs to the history {@code clientHistoryId}. */
+  public static SessionError forChangedHistory(long clientHistoryId, long historyId) {
+    return new SessionError(
+        Code.HISTORY_CHANGED,
+        "the history changed from ID %d to %d in a restore or recovery, so acknowledged orders and fills may be lost; discard the cursor and reconcile"
+            .formatted(clientHistoryId, historyId));
+  }
+
   /** The cause. The ordinal is the code on the wire, so only append constants. */
   public enum Code {
     /** A message was malformed, of another schema, or not allowed in the session's state. */
@@ -19,7 +27,12 @@ public record SessionError(Code code, String message) {
      * The gateway serves the session for two more seconds. The client should send no further
      * request, await the outstanding results, and then connect to another gateway.
      */
-    GATEWAY_STOPPING;
+    GATEWAY_STOPPING,
+    /**
+     * A restore or recovery may have lost results, reports and nets that the client has received.
+     * It must reconcile, and start again without its cursor.
+     */
+    HISTORY_CHANGED;
 
     /** Returns whether the same client can succeed by connecting again. */
     public boolean isRetryable() {

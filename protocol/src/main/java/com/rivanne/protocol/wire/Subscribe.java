@@ -1,6 +1,7 @@
 package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.FirmSet;
+import java.util.Arrays;
 
 /**
  * Starts a connection's report stream. The gateway resolves each {@link #FROM_NOW} position by
@@ -25,5 +26,10 @@ public record Subscribe(
   /** Creates a subscription whose reports and nets come as plain SBE messages. */
   public Subscribe(FirmSet firms, int topicMask, long[] reportSequences, long settledEpoch) {
     this(firms, topicMask, reportSequences, settledEpoch, false);
+  }
+
+  /** Returns whether the subscription continues after some report or epoch. */
+  public boolean hasCursor() {
+    return settledEpoch > 0 || Arrays.stream(reportSequences).anyMatch(sequence -> sequence > 0);
   }
 }

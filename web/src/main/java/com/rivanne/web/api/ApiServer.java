@@ -77,6 +77,7 @@ public final class ApiServer {
     addOperation("GET", "/v1/statement", history::readStatement);
     addOperation("GET", "/v1/instruments", ApiServer::listInstruments);
     addOperation("GET", "/v1/trading-day", ApiServer::describeTradingDay);
+    addOperation("GET", "/v1/history", this::describeHistory);
     addOperation("GET", "/v1/credential", ApiServer::describeCredential);
     addOperation("GET", "/v1/status", this::readStatus);
   }
@@ -108,9 +109,9 @@ public final class ApiServer {
   }
 
   private CompletableFuture<WebResponse> callOperation(Operation operation, WebRequest request) {
-    if (!authenticator.isReady()) {
-      throw new WebException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE, Authenticator.NOT_READY_MESSAGE);
+    String refusal = authenticator.findRefusal();
+    if (refusal != null) {
+      throw new WebException(HttpResponseStatus.SERVICE_UNAVAILABLE, refusal);
     }
     if (gateway.isDraining()) {
       throw new WebException(HttpResponseStatus.SERVICE_UNAVAILABLE, "this gateway is stopping");
@@ -139,6 +140,12 @@ public final class ApiServer {
       throw caller.createRefusal("was not issued with '--firms all'");
     }
     return status.getResult();
+  }
+
+  private CompletableFuture<WebResponse> describeHistory(Caller caller, Fields fields) {
+    fields.allowFields(List.of());
+    String historyId = Long.toString(authenticator.getAccess().historyId());
+    return CompletableFuture.completedFuture(WebResponse.ofJson(Map.of("history_id", historyId)));
   }
 
   private static CompletableFuture<WebResponse> listInstruments(Caller caller, Fields fields) {

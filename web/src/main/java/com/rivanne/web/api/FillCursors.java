@@ -7,7 +7,9 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.web.server.WebException;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.zip.CRC32C;
@@ -15,12 +17,19 @@ import java.util.zip.CRC32C;
 /**
  * The text form of a {@link FillPager}'s position. Its checksum covers the cluster and the firm.
  */
-record FillCursors(ClusterConfig cluster, int firm) {
-  private static final int VERSION = 1;
+record FillCursors(ClusterConfig cluster, int firm, long historyId) {
+  private static final int VERSION = 2;
 
   String formatCursor(long[] position) {
+    return encodeCursor(VERSION, historyId, position);
+  }
+
+  private String encodeCursor(int version, long cursorHistoryId, long[] position) {
     ByteWriter writer = new ByteWriter();
-    writer.writeByte(VERSION);
+    writer.writeByte(version);
+    if (version >= 2) {
+      writer.writeVarLong(cursorHistoryId);
+    }
     Arrays.stream(position).forEach(writer::writeVarLong);
     CRC32C checksum = new CRC32C();
     checksum.update((cluster.clusterId() + "/" + firm).getBytes(UTF_8));
@@ -32,12 +41,18 @@ record FillCursors(ClusterConfig cluster, int firm) {
   long[] parseCursor(String cursor) {
     try {
       ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(cursor));
-      FormatVersions.checkVersion(reader, VERSION, "fill cursor");
+      int version = FormatVersions.readVersion(reader, 1, VERSION, "fill cursor");
+      long cursorHistoryId = version >= 2 ? reader.readVarLong() : 0;
       long[] position = new long[cluster.getShardCount()];
       Arrays.setAll(position, _ -> reader.readVarLong());
       if (Arrays.stream(position).anyMatch(sequence -> sequence < 0)
-          || !formatCursor(position).equals(cursor)) {
+          || !encodeCursor(version, cursorHistoryId, position).equals(cursor)) {
         throw new MalformedDataException("invalid position or checksum");
+      }
+      if (cursorHistoryId != historyId) {
+        throw new WebException(
+            HttpResponseStatus.CONFLICT,
+            SessionError.forChangedHistory(cursorHistoryId, historyId).message());
       }
       return position;
     } catch (MalformedDataException | IllegalArgumentException exception) {

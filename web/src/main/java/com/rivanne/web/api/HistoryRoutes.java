@@ -53,7 +53,11 @@ final class HistoryRoutes {
     int firm = caller.getPermittedFirm(fields);
     int instrumentId = caller.findInstrument(fields).map(Instrument::id).orElse(FillSelection.ANY);
     FillPager pager = new FillPager(history, new FillSelection(instrumentId, firm, true));
-    FillCursors cursors = new FillCursors(history.getSession().getConfig(), firm);
+    FillCursors cursors =
+        new FillCursors(
+            history.getSession().getConfig(),
+            firm,
+            gateway.getAuthenticator().getAccess().historyId());
     List<FillLeg> legs = new ArrayList<>();
     return reads
         .submitRead(

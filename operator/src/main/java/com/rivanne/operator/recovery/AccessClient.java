@@ -1,0 +1,117 @@
+package com.rivanne.operator.recovery;
+
+import com.rivanne.cluster.GroupNames;
+import com.rivanne.cluster.recovery.ClientAccess;
+import com.rivanne.cluster.recovery.RecoveryRequest;
+import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.OperatorException;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.read.LedgerClient;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
+import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Closes the venue to clients and reopens it. A failure is an {@link OperatorException}. */
+public final class AccessClient {
+  private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  private final OperatorSession session;
+  private final EventLoop loop;
+  private final LedgerClient ledger;
+
+  public AccessClient(OperatorSession session, Duration timeout) {
+    this.session = session;
+    loop = session.getEventLoop();
+    ledger = new LedgerClient(session, timeout);
+  }
+
+  public CompletableFuture<ClientAccess> readAccess() {
+    return ledger.updateAccess(null);
+  }
+
+  /** Completes once the closure is committed. */
+  CompletableFuture<ClientAccess> closeVenue() {
+    return readAccess().thenCompose(access -> submitChange(access.createClosure()));
+  }
+
+  /**
+   * Ends the closure {@code examined}, and returns the new state. The history ID is drawn only now,
+   * because the machines of a restore share nothing that differs between two restores.
+   */
+  public CompletableFuture<ClientAccess> reopenVenue(ClientAccess examined) {
+    return new StatusCollector(session, STATUS_TIMEOUT)
+        .collectStatus()
+        .thenApplyAsync(
+            status ->
+                examined.createReopening(
+                    sumShardRounds(status), loop.getRandom().nextLong(1, Long.MAX_VALUE)),
+            loop)
+        .thenCompose(this::submitChange);
+  }
+
+  /** Never completes normally, and fails once a restore or recovery has closed the venue. */
+  public CompletableFuture<Void> watchForClosure() {
+    AtomicReference<ClientAccess> openAccess = new AtomicReference<>();
+    return AsyncLoop.repeatStep(
+        loop,
+        () ->
+            readAccess()
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .thenAccept(
+                    result -> result.ifPresent(access -> checkUnchanged(openAccess, access)))
+                .thenCompose(_ -> AsyncLoop.waitFor(loop, WATCH_INTERVAL))
+                .thenApply(_ -> true));
+  }
+
+  private static void checkUnchanged(
+      AtomicReference<ClientAccess> openAccess, ClientAccess access) {
+    ClientAccess earlier = openAccess.get();
+    if (earlier != null && !earlier.equals(access)) {
+      throw new OperatorException(
+          "the cluster was restored or recovered, so fills that were listed may be lost; list them again");
+    }
+    if (!access.closed()) {
+      openAccess.set(access);
+    }
+  }
+
+  private static long sumShardRounds(ClusterStatus status) {
+    long roundSum = 0;
+    for (GroupView shard : status.getShards()) {
+      if (shard.findLeader().isEmpty()) {
+        throw new OperatorException(
+            GroupNames.getDisplayName(shard.groupId())
+                + " has no leader, so its controls cannot be checked; see 'rivanne status'");
+      }
+      roundSum += RecoveryRequest.getRound(shard.getTerm());
+    }
+    return roundSum;
+  }
+
+  private CompletableFuture<ClientAccess> submitChange(ClientAccess change) {
+    return ledger
+        .updateAccess(change)
+        .thenCompose(
+            access -> {
+              if (access.isApplicable(change)) {
+                return AsyncLoop.waitFor(loop, COMMIT_POLL_INTERVAL)
+                    .thenCompose(_ -> submitChange(change));
+              }
+              if (access.closed() != change.closed()) {
+                throw new OperatorException(
+                    "another command has "
+                        + (access.closed() ? "closed" : "reopened")
+                        + " the venue meanwhile; repeat this one");
+              }
+              return CompletableFuture.completedFuture(access);
+            });
+  }
+}
