@@ -79,9 +79,7 @@ record BackOfficeChecks(
                 .allMatch(node -> node.hasPassedEpoch(backup.settledEpoch() + 5)));
     var recovery = new RecoveryChecks(run, cluster, waiter);
     recovery.checkClosed();
-    waiter.accept(
-        "every restored node is up",
-        () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+
     recovery.reopenVenue();
     recovery.checkCursor(lostCursor, /* historyChanged= */ true);
     long archivedEpoch = readCalendar().getLastArchivedDay().closeEpoch();

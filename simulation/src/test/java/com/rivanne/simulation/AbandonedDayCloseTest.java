@@ -52,6 +52,7 @@ class AbandonedDayCloseTest {
     recovery.executePlan(plan);
     // This also delivers the delayed cuts of the lost leader.
     scenario.run.simulator().getNetwork().healPartitions();
+    scenario.reopenAfterRecovery(/* historyChanged= */ false);
     scenario.runFor(Duration.ofSeconds(25));
 
     var ledger = new ClusterHistory(openSession(scenario), TIMEOUT).getLedger();

@@ -87,9 +87,9 @@ class LostMajorityTest {
   @Test
   void shouldNotForceASurvivorThatLostItsDiskAfterThePlan() {
     Scenario scenario = new Scenario(1);
-    wipeNodes(scenario, partitionPreferredLeader(scenario));
+    scenario.wipeNodes(partitionPreferredLeader(scenario));
     RecoveryPlan plan = createRecovery(scenario).createPlan();
-    wipeNodes(scenario, scenario.getMembers(0).subList(0, 1));
+    scenario.wipeNodes(scenario.getMembers(0).subList(0, 1));
 
     assertThatThrownBy(() -> createRecovery(scenario).executePlan(plan))
         .hasMessageContaining("shard 0 did not complete step FORCE_LEADERSHIP");
@@ -98,7 +98,7 @@ class LostMajorityTest {
   @Test
   void shouldWaitForAPausedSurvivorWithinTheStepTimeout() {
     Scenario scenario = new Scenario(1);
-    wipeNodes(scenario, partitionPreferredLeader(scenario));
+    scenario.wipeNodes(partitionPreferredLeader(scenario));
     MajorityRecovery recovery = createRecovery(scenario);
     RecoveryPlan plan = recovery.createPlan();
     var survivor = scenario.getMembers(0).getFirst().getHost();
@@ -113,8 +113,8 @@ class LostMajorityTest {
   @Test
   void shouldRefuseIfAShardAndTheLedgerHaveBothLostAMajority() {
     Scenario scenario = new Scenario(1);
-    wipeNodes(scenario, scenario.getMembers(0).subList(1, 3));
-    wipeNodes(scenario, scenario.getMembers(LEDGER).subList(2, 5));
+    scenario.wipeNodes(scenario.getMembers(0).subList(1, 3));
+    scenario.wipeNodes(scenario.getMembers(LEDGER).subList(2, 5));
 
     assertThat(createRecovery(scenario).createPlan().refusals())
         .singleElement()
@@ -125,7 +125,7 @@ class LostMajorityTest {
   @Test
   void shouldRefuseWhileAReplicaThatMayHoldNewerDataIsDown() {
     Scenario scenario = new Scenario(1);
-    wipeNodes(scenario, scenario.getMembers(LEDGER).subList(2, 5));
+    scenario.wipeNodes(scenario.getMembers(LEDGER).subList(2, 5));
     scenario.getMembers(LEDGER).getFirst().killProcess();
 
     assertThat(createRecovery(scenario).createPlan().refusals())
@@ -138,7 +138,7 @@ class LostMajorityTest {
   void shouldLeaveAGroupWithAnIntactMajorityAlone() {
     Scenario scenario = new Scenario(1);
     scenario.getMembers(0).getFirst().killProcess();
-    wipeNodes(scenario, scenario.getMembers(0).subList(1, 2));
+    scenario.wipeNodes(scenario.getMembers(0).subList(1, 2));
 
     assertThat(createRecovery(scenario).createPlan().survivors()).isEmpty();
   }
@@ -173,7 +173,7 @@ class LostMajorityTest {
     if (scenario.choices.drawPercent(50)) {
       survivors.forEach(SimulatedNode::losePower);
     }
-    wipeNodes(scenario, lost);
+    scenario.wipeNodes(lost);
     return recoverAndCheck(scenario);
   }
 
@@ -200,7 +200,7 @@ class LostMajorityTest {
   }
 
   private static Outcome loseUnsettledOrders(Scenario scenario) {
-    wipeNodes(scenario, partitionPreferredLeader(scenario));
+    scenario.wipeNodes(partitionPreferredLeader(scenario));
     return recoverAndCheck(scenario);
   }
 
@@ -209,7 +209,7 @@ class LostMajorityTest {
     List<Report> earlyReports = List.copyOf(scenario.liveStream.reports());
     List<SimulatedNode> lost = partitionPreferredLeader(scenario);
     scenario.getMembers(0).getFirst().losePower();
-    wipeNodes(scenario, lost);
+    scenario.wipeNodes(lost);
     return recoverAndCheck(scenario, earlyReports);
   }
 
@@ -228,14 +228,14 @@ class LostMajorityTest {
         .filter(path -> path.endsWith(".wal"))
         .forEach(path -> FileDamage.DELETE.applyTo(third.getDisk(), path));
     scenario.run.schedule(Duration.ZERO, stopSettlement);
-    wipeNodes(scenario, members.subList(1, 2));
+    scenario.wipeNodes(members.subList(1, 2));
     RecoveryPlan plan = createRecovery(scenario).createPlan();
     partitionNodes(scenario, List.of(third), members.subList(0, 2));
     createRecovery(scenario)
         .executePlan(
             new RecoveryPlan(plan.survivors().subList(0, 1), plan.settledEpoch(), plan.refusals()));
     scenario.runFor(Duration.ofSeconds(6));
-    wipeNodes(scenario, members.subList(0, 2));
+    scenario.wipeNodes(members.subList(0, 2));
     return recoverAndCheck(scenario);
   }
 
@@ -260,7 +260,7 @@ class LostMajorityTest {
     scenario.run.schedule(
         Duration.ZERO,
         () -> partitionNodes(scenario, others.subList(0, 1), others.subList(1, others.size())));
-    wipeNodes(scenario, lost);
+    scenario.wipeNodes(lost);
     return recoverAndCheck(scenario);
   }
 
@@ -300,17 +300,6 @@ class LostMajorityTest {
           other ->
               scenario.run.simulator().getNetwork().partitionHosts(node.getId(), other.getId()));
     }
-  }
-
-  /** Also heals the network and starts every stopped node. */
-  private static void wipeNodes(Scenario scenario, List<SimulatedNode> nodes) {
-    nodes.forEach(SimulatedNode::losePower);
-    nodes.forEach(SimulatedNode::wipeDisk);
-    scenario.run.simulator().getNetwork().healPartitions();
-    scenario.cluster.getNodes().stream()
-        .filter(node -> !node.isRunning())
-        .forEach(SimulatedNode::restartProcess);
-    scenario.runFor(Duration.ofSeconds(4));
   }
 
   private static MajorityRecovery createRecovery(Scenario scenario) {

@@ -91,9 +91,7 @@ final class Scenario {
     if (historyChanged) {
       clients.forEach(SimulatedClient::expectHistoryChange);
     }
-    waitUntil(
-        () ->
-            collectStatus().getShards().stream().allMatch(shard -> shard.findLeader().isPresent()));
+
     checks.reopenVenue();
     checks.checkCursor(cursor, historyChanged);
     waitUntil(() -> clients.stream().noneMatch(SimulatedClient::isExpectingHistoryChange));
@@ -101,6 +99,17 @@ final class Scenario {
 
   RecoveryChecks createRecoveryChecks() {
     return new RecoveryChecks(run, cluster, (_, condition) -> waitUntil(condition));
+  }
+
+  /** Also heals the network and starts every stopped node. */
+  void wipeNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::wipeDisk);
+    run.simulator().getNetwork().healPartitions();
+    cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::restartProcess);
+    runFor(Duration.ofSeconds(4));
   }
 
   void stopWorkload() {

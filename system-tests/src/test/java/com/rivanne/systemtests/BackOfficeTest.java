@@ -33,6 +33,8 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("up --shards 2 --gateways 1 --firms 10").assertSuccess();
     Path orders = writeOrderFile(ORDERS);
     commands.runInProcess("replay", orders).assertSuccess();
+    String fillCursor =
+        connectApi().sendGet("/v1/fills?firm=7").assertStatus(200).get("next_cursor").asText();
     Path backup = directory.resolve("backup");
     changeCredentialsFromBundle(backup);
     commands.runInProcess("backup", backup).assertSuccess();
@@ -45,6 +47,7 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("down").assertSuccess();
     readArchiveOffline(archives);
     restoreBackup(backup, orders);
+    checkCursorsAfterRestore(fillCursor);
   }
 
   private void changeCredentialsFromBundle(Path backup) throws IOException {
@@ -154,6 +157,8 @@ class BackOfficeTest extends UpFixture {
     commands = new Commands(directory.resolve("restored"));
     commands.runInProcess("restore --loopback", backup).assertSuccess();
     assertThat(commands.runInProcess("up").assertSuccess().stderr()).contains("rivanne reopen");
+    assertThat(connectApi().sendGet("/v1/fills?firm=7").assertError(503))
+        .contains("rivanne reopen");
     assertThat(commands.runInProcess("status").stdout()).contains("closed to clients");
     assertThat(commands.runInProcess("reopen").assertExitCode(1).stdout()).contains("acme");
     assertThat(commands.runInProcess("reopen --confirm").assertSuccess().stderr())
@@ -171,6 +176,15 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("audit").assertSuccess();
     assertThat(commands.runInProcess("backup", backup).assertExitCode(1).stderr())
         .contains("does not continue the backup");
+  }
+
+  private void checkCursorsAfterRestore(String oldCursor) throws IOException {
+    ApiClient api = connectApi();
+    String historyId = api.sendGet("/v1/history").assertStatus(200).get("history_id").asText();
+    assertThat(api.sendGet("/v1/fills?firm=7&cursor=" + oldCursor).assertError(409))
+        .contains("from ID 0 to " + historyId);
+    String cursor = api.sendGet("/v1/fills?firm=7").assertStatus(200).get("next_cursor").asText();
+    api.sendGet("/v1/fills?firm=7&cursor=" + cursor).assertStatus(200);
   }
 
   private ApiClient connectApi() throws IOException {

@@ -7,27 +7,29 @@ import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
-import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Closes the venue to clients and reopens it. A failure is an {@link OperatorException}. */
 public final class AccessClient {
-  private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   private final OperatorSession session;
+  private final Duration timeout;
   private final EventLoop loop;
   private final LedgerClient ledger;
 
   public AccessClient(OperatorSession session, Duration timeout) {
     this.session = session;
+    this.timeout = timeout;
     loop = session.getEventLoop();
     ledger = new LedgerClient(session, timeout);
   }
@@ -46,12 +48,11 @@ public final class AccessClient {
    * because the machines of a restore share nothing that differs between two restores.
    */
   public CompletableFuture<ClientAccess> reopenVenue(ClientAccess examined) {
-    return new StatusCollector(session, STATUS_TIMEOUT)
-        .collectStatus()
+    return CompletableFuture.supplyAsync(() -> loop.getTimeNs() + timeout.toNanos(), loop)
+        .thenCompose(this::readShardRoundSum)
         .thenApplyAsync(
-            status ->
-                examined.createReopening(
-                    sumShardRounds(status), loop.getRandom().nextLong(1, Long.MAX_VALUE)),
+            roundSum ->
+                examined.createReopening(roundSum, loop.getRandom().nextLong(1, Long.MAX_VALUE)),
             loop)
         .thenCompose(this::submitChange);
   }
@@ -83,17 +84,30 @@ public final class AccessClient {
     }
   }
 
-  private static long sumShardRounds(ClusterStatus status) {
-    long roundSum = 0;
-    for (GroupView shard : status.getShards()) {
-      if (shard.findLeader().isEmpty()) {
-        throw new OperatorException(
-            GroupNames.getDisplayName(shard.groupId())
-                + " has no leader, so its controls cannot be checked; see 'rivanne status'");
-      }
-      roundSum += RecoveryRequest.getRound(shard.getTerm());
-    }
-    return roundSum;
+  /** Waits until every shard has a leader, so that no recovery is in progress. */
+  private CompletableFuture<Long> readShardRoundSum(long deadlineNs) {
+    return new StatusCollector(session, STATUS_TIMEOUT)
+        .collectStatus()
+        .thenComposeAsync(
+            status -> {
+              List<GroupView> shards = status.getShards();
+              Optional<GroupView> leaderless =
+                  shards.stream().filter(shard -> shard.findLeader().isEmpty()).findFirst();
+              if (leaderless.isEmpty()) {
+                return CompletableFuture.completedFuture(
+                    shards.stream()
+                        .mapToLong(shard -> RecoveryRequest.getRound(shard.getTerm()))
+                        .sum());
+              }
+              if (loop.getTimeNs() >= deadlineNs) {
+                throw new OperatorException(
+                    GroupNames.getDisplayName(leaderless.get().groupId())
+                        + " has no leader, so the venue stays closed; see 'rivanne status'");
+              }
+              return AsyncLoop.waitFor(loop, POLL_INTERVAL)
+                  .thenCompose(_ -> readShardRoundSum(deadlineNs));
+            },
+            loop);
   }
 
   private CompletableFuture<ClientAccess> submitChange(ClientAccess change) {
@@ -102,7 +116,7 @@ public final class AccessClient {
         .thenCompose(
             access -> {
               if (access.isApplicable(change)) {
-                return AsyncLoop.waitFor(loop, COMMIT_POLL_INTERVAL)
+                return AsyncLoop.waitFor(loop, POLL_INTERVAL)
                     .thenCompose(_ -> submitChange(change));
               }
               if (access.closed() != change.closed()) {
