@@ -37,7 +37,9 @@ class BackOfficeTest extends UpFixture {
         connectApi().sendGet("/v1/fills?firm=7").assertStatus(200).get("next_cursor").asText();
     Path backup = directory.resolve("backup");
     changeCredentialsFromBundle(backup);
+    commands.runInProcess("credential leaked --firms 7").assertSuccess();
     commands.runInProcess("backup", backup).assertSuccess();
+    commands.runInProcess("revoke leaked").assertSuccess();
 
     closeFirstDay();
     exportStatement();
@@ -160,14 +162,19 @@ class BackOfficeTest extends UpFixture {
     assertThat(connectApi().sendGet("/v1/fills?firm=7").assertError(503))
         .contains("rivanne reopen");
     assertThat(commands.runInProcess("status").stdout()).contains("closed to clients");
-    assertThat(commands.runInProcess("reopen").assertExitCode(1).stdout()).contains("acme");
+    assertThat(commands.runInProcess("reopen").assertExitCode(1).stdout())
+        .contains("leaked")
+        .doesNotContain("acme");
+    commands.runInProcess("revoke leaked").assertSuccess();
+    commands.runInProcess("controls").assertSuccess();
     assertThat(commands.runInProcess("reopen --confirm").assertSuccess().stderr())
         .contains("earlier cursors are refused");
 
     Path credentials = commands.clusterDirectory().resolve("credentials");
     assertThat(ClientCredential.load(credentials.resolve("acme.properties")).gateways())
         .isEqualTo(ClientCredential.load(credentials.resolve("operator.properties")).gateways());
-    assertThat(readLines("credential")).contains("acme,7,false,true", "added,11,false,false");
+    assertThat(readLines("credential"))
+        .contains("acme,7,false,true", "added,11,false,false", "leaked,7,false,true");
 
     commands.runInProcess("replay", orders).assertSuccess();
     assertThat(readOrderStatus()).isEqualTo("live");
