@@ -52,6 +52,7 @@ Start with the [baseline](baseline.md).
 - [Running the peers under our method](peer-benchmarks.md)
 - [Shape of the Raft core](raft-core.md)
 - [Replacing a node, and recovering from a lost majority](replacement-and-lost-majority.md)
+- [Closing the venue and changing the history after a restore](history-changes.md)
 - [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)
 - [Balancing sessions, and the edge under overload](session-balancing.md)
 - [From gateway batches to log entries](shard-entries.md)
