@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "rivanne",
     description = "Matching and settlement backend of an exchange.",
+    versionProvider = VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:success", "1:failure", "2:bad usage or input"})
@@ -26,6 +27,12 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Show this help and exit.")
   boolean helpRequested;
+
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Show the release and the cluster versions that it can run, and exit.")
+  boolean versionRequested;
 
   private Main() {}
 

@@ -31,6 +31,12 @@ class ClusterConfigurationTest {
   }
 
   @Test
+  void shouldPrintTheReleaseAndItsClusterVersions() {
+    assertThat(runCommand("--version").assertSuccess())
+        .matches("Rivanne \\d+\\.\\d+\\.\\d+\\S*\\RCluster versions: 1 to 2\\R");
+  }
+
+  @Test
   void shouldCreateDefaultVenueWithPrivateCredentials() throws IOException {
     runCommand("init").assertSuccess();
 

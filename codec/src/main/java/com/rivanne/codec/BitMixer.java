@@ -4,6 +4,11 @@ package com.rivanne.codec;
 public final class BitMixer {
   private BitMixer() {}
 
+  /** Extends a rolling digest. For a given {@code value}, different digests stay different. */
+  public static long extendDigest(long digest, long value) {
+    return mixBits(digest ^ value) + 1;
+  }
+
   /** The finalizer of SplitMix64, a bijection. */
   public static long mixBits(long value) {
     long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;

@@ -6,10 +6,13 @@ package com.rivanne.codec;
  * under the rules that its leader acknowledged it under. See docs/upgrade.md.
  */
 public final class ClusterVersions {
-  /** The version of a log before its first version entry, and all that release 0.1.0 runs. */
+  /** The version of a log before its first version entry, and all that release 6b81d4e runs. */
   public static final int V1 = 1;
 
   public static final int V2 = 2;
+
+  /** The lowest version under which this build leads a group. It only replays earlier ones. */
+  public static final int MIN_WRITABLE = V2;
 
   /** The highest version that this build can run. */
   public static final int LATEST = V2;

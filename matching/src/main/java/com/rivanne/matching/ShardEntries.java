@@ -104,6 +104,11 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
+  /** Accepts any entry, also one of a cluster version that this build cannot run. */
+  static boolean hasRequests(ByteReader entry) {
+    return entry.readByte() == Type.REQUESTS.ordinal();
+  }
+
   static Type readType(ByteReader entry) {
     return entry.readEnum(TYPES);
   }

@@ -41,6 +41,7 @@ public final class ShardState {
   private final TradingDays days;
   private final BookPreloader bookPreloader;
   private final ByteReader entry = new ByteReader();
+  private final ShardDigest digest = new ShardDigest();
   private RecordWindow window;
   private int clusterVersion = ClusterVersions.V1;
   // The offset of the request at which the current entry is suspended, or 0.
@@ -70,6 +71,7 @@ public final class ShardState {
     } else {
       if (snapshotVersion >= 2) {
         clusterVersion = snapshot.readVarInt();
+        digest.setValue(snapshot.readLong());
       }
       epochs = ShardEpochs.readFrom(snapshot);
       markets.restoreState(snapshot);
@@ -98,6 +100,11 @@ public final class ShardState {
   /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */
   public int getClusterVersion() {
     return clusterVersion;
+  }
+
+  /** Returns the rolling digest by which replicas compare their states between two entries. */
+  public long getDigest() {
+    return digest.getValue();
   }
 
   public boolean isConfigured() {
@@ -135,7 +142,7 @@ public final class ShardState {
 
   /** Starts the disk reads that applying {@code payload} will probably need. */
   public void prefetchEntry(long index, byte[] payload) {
-    if (ShardEntries.readType(entry.wrap(payload)) != ShardEntries.Type.REQUESTS) {
+    if (!ShardEntries.hasRequests(entry.wrap(payload))) {
       return;
     }
     entry.readBoolean();
@@ -178,13 +185,14 @@ public final class ShardState {
         }
       }
       case REQUESTS -> {
-        if (!applyRequests(results)) {
+        if (!applyRequests(digest.wrapListener(results))) {
           suspendedIndex = index;
           return false;
         }
       }
     }
     history.releaseLookups(index);
+    extendDigest();
     return true;
   }
 
@@ -201,10 +209,12 @@ public final class ShardState {
     Consumer<ByteWriter> capturedCheckpoints = checkpoints.captureState();
     Consumer<ByteWriter> capturedDays = days.captureState();
     int capturedClusterVersion = clusterVersion;
+    long capturedDigest = digest.getValue();
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
       writer.writeByte(SNAPSHOT_VERSION);
       writer.writeVarInt(capturedClusterVersion);
+      writer.writeLong(capturedDigest);
       capturedEpochs.writeTo(writer);
       capturedMarkets.accept(writer);
       capturedStreams.accept(writer);
@@ -213,6 +223,19 @@ public final class ShardState {
       capturedDays.accept(writer);
       return files;
     };
+  }
+
+  private void extendDigest() {
+    if (clusterVersion == ClusterVersions.V1) {
+      // A snapshot of that version has no digest, and each replica starts from another one.
+      digest.setValue(0);
+      return;
+    }
+    digest.addTotal(history.getLastSequence());
+    digest.addTotal(markets.getOrders().getOrderCount());
+    digest.addTotal(epochs.getFillDigest());
+    digest.addTotal(epochs.getOpenEpoch());
+    digest.addTotal(commands.getControls().revision());
   }
 
   private void prefetchRequest(long index, OrderRequest request) {

@@ -11,6 +11,7 @@ import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
 import com.rivanne.storage.wal.RecoveredWal;
 import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WalConfig;
@@ -31,7 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 1);
+  // The versions have one layout. Release 6b81d4e refuses a directory that has version 2.
+  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 2);
+  private static final FileFormat IDENTITY_FORMAT_V1 = new FileFormat("RVID", 1);
   private static final String IDENTITY_FILE_NAME = "identity";
   static final String WAL_DIRECTORY_NAME = "wal";
 
@@ -51,6 +54,8 @@ public final class DataDirectory {
       long commitIndex,
       StorageLoss loss,
       boolean markedDamaged) {}
+
+  private record Identity(FileFormat format, String description) {}
 
   private DataDirectory(Directory root, RecoveredWal recoveredWal) {
     this.root = root;
@@ -87,12 +92,16 @@ public final class DataDirectory {
   static DataDirectory open(
       Directory root, ClusterConfig cluster, int nodeId, WalConfig config, Host host) {
     String expectedIdentity = describeIdentity(cluster, nodeId);
-    String identity = readIdentity(root);
-    if (identity == null) {
-      writeIdentity(root, expectedIdentity);
-    } else if (!identity.equals(expectedIdentity)) {
+    Identity identity = readIdentity(root);
+    if (identity != null && !identity.description().equals(expectedIdentity)) {
       throw new StorageException(
-          "the data directory belongs to " + identity + ", not to " + expectedIdentity);
+          "the data directory belongs to "
+              + identity.description()
+              + ", not to "
+              + expectedIdentity);
+    }
+    if (identity == null || !identity.format().equals(IDENTITY_FORMAT)) {
+      writeIdentity(root, expectedIdentity);
     }
     RecoveredWal recoveredWal =
         WriteAheadLog.open(
@@ -180,9 +189,11 @@ public final class DataDirectory {
   }
 
   /** Returns null if the file is missing or corrupt. */
-  private static @Nullable String readIdentity(Directory root) {
-    try {
-      return IDENTITY_FORMAT.readFile(root, IDENTITY_FILE_NAME).readString();
+  private static @Nullable Identity readIdentity(Directory root) {
+    try (StorageFile file = root.openFile(IDENTITY_FILE_NAME)) {
+      boolean isV1 = IDENTITY_FORMAT.readVersion(file) == IDENTITY_FORMAT_V1.version();
+      FileFormat format = isV1 ? IDENTITY_FORMAT_V1 : IDENTITY_FORMAT;
+      return new Identity(format, format.readFile(root, IDENTITY_FILE_NAME).readString());
     } catch (CorruptDataException e) {
       return null;
     }

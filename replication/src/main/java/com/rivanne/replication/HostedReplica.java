@@ -38,6 +38,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private final StateMachineLifecycle lifecycle;
   private final LeadershipPolicy leadership;
   private final SnapshotRequests snapshotRequests;
+  private final CompatibilityMonitor compatibility;
   private boolean flushRequested;
   private boolean stopped;
   private boolean workerStalled;
@@ -69,6 +70,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             createRaftConfig(context), stored.raftState(), context.loop().getRandom(), effects);
     lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
+    compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
     leadership =
         new LeadershipPolicy(raft, context.getElectionTimeoutNs(), context.loop().getTimeNs());
   }
@@ -99,6 +101,10 @@ final class HostedReplica implements ApplyScheduler.Applier {
     return snapshotRequests;
   }
 
+  CompatibilityMonitor getCompatibility() {
+    return compatibility;
+  }
+
   ReplicaStatus getStatus() {
     return new ReplicaStatus(
         groupId,
@@ -106,7 +112,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
         lifecycle.getAppliedIndex(),
         isCaughtUp(),
         raft.isLeader() && !isNewLeader(),
-        getDiskCondition());
+        getDiskCondition(),
+        compatibility.getStatus());
   }
 
   /**
@@ -159,6 +166,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
       raft.onPeerConnected(peerId);
     } else {
       raft.onPeerDisconnected(peerId);
+      compatibility.onPeerDisconnected(peerId);
     }
     requestFlush();
   }
@@ -176,13 +184,14 @@ final class HostedReplica implements ApplyScheduler.Applier {
    */
   void checkHealth(long loopBacklogBytes) {
     followPlacement();
+    compatibility.checkPeers();
     lifecycle.pollTransitions();
     lifecycle.getBackupPin().checkLease();
     snapshotRequests.pollStateMachine();
     StateMachineDriver driver = lifecycle.getDriver();
     workerStalled = driver != null && driver.getHandle().detectStall();
     boolean healthy =
-        !binding.getContext().nodeReplicas().isShuttingDown()
+        !binding.getContext().nodeReplicas().isAvoidingLeadership()
             && isCaughtUp()
             && getDiskCondition() == DiskCondition.HEALTHY;
     boolean loopCaughtUp = loopBacklogBytes <= MAX_CAUGHT_UP_BACKLOG_BYTES;

@@ -66,6 +66,6 @@ sealed interface LifecycleState {
   /** Peers supply a snapshot, or the corrupt extents of the stored one. */
   record Downloading(Reason reason, SnapshotDownload download) implements Replacing {}
 
-  /** The replica has left its group. */
+  /** The replica has left its group, or {@link CompatibilityMonitor} has halted it. */
   record Stopped() implements LifecycleState {}
 }

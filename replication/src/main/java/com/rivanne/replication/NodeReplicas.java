@@ -12,7 +12,7 @@ public final class NodeReplicas {
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
   private volatile boolean leadersBalanced;
-  private volatile boolean shuttingDown;
+  private volatile boolean avoidingLeadership;
 
   NodeReplicas(ReplicaProvisioner provisioner) {
     this.provisioner = provisioner;
@@ -51,11 +51,16 @@ public final class NodeReplicas {
 
   /** Makes every replica hand over its leadership, and campaign only if no other replica can. */
   public void prepareShutdown() {
-    shuttingDown = true;
+    avoidingLeadership = true;
   }
 
-  boolean isShuttingDown() {
-    return shuttingDown;
+  /** The cause lies in the build or the machine, so the node's other replicas should not lead. */
+  void reportHaltedReplica() {
+    avoidingLeadership = true;
+  }
+
+  boolean isAvoidingLeadership() {
+    return avoidingLeadership;
   }
 
   boolean areLeadersBalanced() {
@@ -79,6 +84,10 @@ public final class NodeReplicas {
     HostedReplica replica = replicaByGroupId.get(groupId);
     if (replica == null) {
       throw new MalformedDataException("group " + groupId + " has no replica on this node");
+    }
+    // Its files may be wrong, so they must reach neither a peer nor a backup.
+    if (replica.getCompatibility().isHalted()) {
+      throw new MalformedDataException("the replica of group " + groupId + " has halted");
     }
     return replica;
   }

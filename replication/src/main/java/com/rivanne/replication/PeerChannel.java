@@ -14,17 +14,30 @@ import org.jspecify.annotations.Nullable;
  * Carries the Raft messages of all groups, in both directions, between this event loop and one loop
  * of a peer. It outlives its connections and drops messages while it has none, or a congested one.
  *
- * <p>A frame is a group ID and a message, or a keepalive of one byte: the sender's {@link
- * DiskCondition}. The side that connects first sends a handshake with the protocol version and its
- * loop index.
+ * <p>A frame starts with its {@link FrameType}. The side that connects first sends a handshake with
+ * the protocol version and its loop index.
  */
 final class PeerChannel implements ConnectionHandler {
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final int MAX_SILENT_INTERVALS = 4;
 
+  private static final FrameType[] FRAME_TYPES = FrameType.values();
+
+  /** The ordinal is the code on the wire. */
+  private enum FrameType {
+    /** The sender's {@link DiskCondition}. */
+    KEEPALIVE,
+    /** A group ID and a Raft message. */
+    MESSAGE,
+    /** A group ID and a {@link ReplicaReport}. */
+    REPORT
+  }
+
   /** Receives the events of all channels. */
   interface Listener {
     void onMessage(int peerId, int groupId, Message message);
+
+    void onReport(int peerId, int groupId, ReplicaReport report);
 
     void onConnectionChange(int peerId, int peerLoopIndex, boolean connected);
   }
@@ -63,9 +76,19 @@ final class PeerChannel implements ConnectionHandler {
   void sendMessage(int groupId, Message message) {
     Connection current = connection;
     if (current != null && current.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      ByteWriter frame = current.beginFrame();
+      ByteWriter frame = beginFrame(current, FrameType.MESSAGE);
       frame.writeVarInt(groupId);
       MessageCodec.writeMessage(message, frame);
+      current.endFrame();
+    }
+  }
+
+  void sendReport(int groupId, ReplicaReport report) {
+    Connection current = connection;
+    if (current != null && current.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      ByteWriter frame = beginFrame(current, FrameType.REPORT);
+      frame.writeVarInt(groupId);
+      report.writeTo(frame);
       current.endFrame();
     }
   }
@@ -109,10 +132,11 @@ final class PeerChannel implements ConnectionHandler {
   @Override
   public void onFrame(Connection source, ByteReader frame) {
     silentIntervalCount = 0;
-    if (frame.getRemaining() == 1) {
-      peerDisk = frame.readEnum(DiskCondition.values());
-    } else {
-      listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
+    switch (frame.readEnum(FRAME_TYPES)) {
+      case KEEPALIVE -> peerDisk = frame.readEnum(DiskCondition.values());
+      case MESSAGE ->
+          listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
+      case REPORT -> listener.onReport(peerId, frame.readVarInt(), ReplicaReport.readFrom(frame));
     }
   }
 
@@ -125,10 +149,16 @@ final class PeerChannel implements ConnectionHandler {
     }
   }
 
+  private static ByteWriter beginFrame(Connection target, FrameType type) {
+    ByteWriter frame = target.beginFrame();
+    frame.writeByte(type.ordinal());
+    return frame;
+  }
+
   private void sendKeepalive() {
     Connection current = connection;
     if (current != null) {
-      current.beginFrame().writeByte(localDisk.ordinal());
+      beginFrame(current, FrameType.KEEPALIVE).writeByte(localDisk.ordinal());
       current.endFrame();
     }
   }

@@ -12,7 +12,10 @@ public interface Replica {
   /** Thread-safe. */
   int getGroupId();
 
-  /** Returns whether this replica leads and has applied every entry of earlier terms. */
+  /**
+   * Returns whether this replica leads, has applied every entry of earlier terms, and can run the
+   * group's cluster version, which is then at least {@code ClusterVersions.MIN_WRITABLE}.
+   */
   boolean isLeader();
 
   /** Returns the node ID of the presumed leader, or {@link #NO_LEADER}. */

@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.status.DiskCondition;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.replication.Replica.ReadCallback;
 import com.rivanne.transport.WorkerKind;
@@ -25,6 +26,7 @@ final class ReplicaHandle implements Replica {
   private final Executor writer;
   private boolean proposalsPaused;
   private long appliedIndex;
+  private int clusterVersion;
   private boolean suspended;
   private boolean stopped;
 
@@ -68,6 +70,14 @@ final class ReplicaHandle implements Replica {
     this.appliedIndex = appliedIndex;
   }
 
+  void setClusterVersion(int clusterVersion) {
+    this.clusterVersion = clusterVersion;
+  }
+
+  boolean isVersionSupported() {
+    return clusterVersion <= binding.getContext().config().maxClusterVersion();
+  }
+
   boolean isSuspended() {
     return suspended;
   }
@@ -91,7 +101,10 @@ final class ReplicaHandle implements Replica {
 
   @Override
   public boolean isLeader() {
-    return !stopped && appliedIndex >= raft.getTermStartIndex();
+    return !stopped
+        && appliedIndex >= raft.getTermStartIndex()
+        && clusterVersion >= ClusterVersions.MIN_WRITABLE
+        && isVersionSupported();
   }
 
   @Override

@@ -195,6 +195,11 @@ public final class ReplicaHost {
     }
 
     @Override
+    public void onReport(int peerId, int groupId, ReplicaReport report) {
+      nodeReplicas.runOnOwner(groupId, owned -> owned.getCompatibility().onReport(peerId, report));
+    }
+
+    @Override
     public void onConnectionChange(int peerId, int peerLoopIndex, boolean connected) {
       if (!context.network().isRoute(peerId, peerLoopIndex)) {
         return;

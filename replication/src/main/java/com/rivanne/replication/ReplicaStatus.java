@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.status.Compatibility;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.RaftStatus;
 
@@ -15,4 +16,5 @@ public record ReplicaStatus(
     long appliedIndex,
     boolean caughtUp,
     boolean leading,
-    DiskCondition disk) {}
+    DiskCondition disk,
+    Compatibility compatibility) {}

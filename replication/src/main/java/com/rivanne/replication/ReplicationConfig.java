@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.storage.wal.WalConfig;
 
 /**
@@ -13,13 +14,36 @@ import com.rivanne.storage.wal.WalConfig;
  *     it, a group recovers when one replica is dead and another restarts. It is off by default,
  *     because a disk restored from a backup could then lose acknowledged orders. Turn it on only
  *     where disks are never rolled back; see journal/replica-hosting.md.
+ * @param maxClusterVersion the highest cluster version that the node runs. Only tests that stand in
+ *     for another release change it.
  */
 public record ReplicationConfig(
     WalConfig wal,
     long snapshotLogBytes,
     int transferChunkBytes,
     long minFreeDiskBytes,
-    boolean trustRestartedDisk) {
+    boolean trustRestartedDisk,
+    int maxClusterVersion) {
   public static final ReplicationConfig DEFAULT =
       new ReplicationConfig(WalConfig.DEFAULT, 64L << 20, 256 << 10, 1L << 30, false);
+
+  public ReplicationConfig(
+      WalConfig wal,
+      long snapshotLogBytes,
+      int transferChunkBytes,
+      long minFreeDiskBytes,
+      boolean trustRestartedDisk) {
+    this(
+        wal,
+        snapshotLogBytes,
+        transferChunkBytes,
+        minFreeDiskBytes,
+        trustRestartedDisk,
+        ClusterVersions.LATEST);
+  }
+
+  public ReplicationConfig withMaxClusterVersion(int version) {
+    return new ReplicationConfig(
+        wal, snapshotLogBytes, transferChunkBytes, minFreeDiskBytes, trustRestartedDisk, version);
+  }
 }

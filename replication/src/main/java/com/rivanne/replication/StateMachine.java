@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.codec.ClusterVersions;
 import java.util.List;
 
 /**
@@ -39,6 +40,19 @@ public interface StateMachine {
    * Replica#getTerm}. Proposals that are not applied yet may or may not commit.
    */
   void onLeadershipChange();
+
+  /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */
+  int getClusterVersion();
+
+  /** Returns the entry after which {@link #getClusterVersion} is at least {@code version}. */
+  byte[] createVersionEntry(int version);
+
+  /**
+   * Returns a digest that is equal on all replicas after the same entry, and that keeps a
+   * difference once it has one. Called after every entry from cluster version 2, so it must be
+   * cheap.
+   */
+  long getStateDigest();
 
   /** Copies the live state as of the last applied entry. Must not stall the event loop. */
   CapturedSnapshot captureSnapshot();

@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.RaftReplica;
@@ -16,6 +17,7 @@ final class StateMachineDriver {
   private final boolean dryRun;
   private final BackupPin backupPin;
   private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
+  private final DigestComparator digests = new DigestComparator();
   private long appliedIndex;
   private long announcedIndex;
   private boolean entryPartlyApplied;
@@ -36,6 +38,7 @@ final class StateMachineDriver {
     this.handle = handle;
     this.raft = raft;
     this.appliedIndex = appliedIndex;
+    handle.setClusterVersion(machine.getClusterVersion());
     recordFillCount();
   }
 
@@ -50,6 +53,10 @@ final class StateMachineDriver {
 
   ReplicaHandle getHandle() {
     return handle;
+  }
+
+  DigestComparator getDigests() {
+    return digests;
   }
 
   long getAppliedIndex() {
@@ -91,7 +98,8 @@ final class StateMachineDriver {
 
   boolean canApply() {
     return appliedIndex < (dryRun ? raft.getLastIndex() : raft.getCommitIndex())
-        && !handle.isSuspended();
+        && !handle.isSuspended()
+        && handle.isVersionSupported();
   }
 
   private void announceEntries() {
@@ -123,6 +131,10 @@ final class StateMachineDriver {
         }
       }
       appliedIndex++;
+      handle.setClusterVersion(machine.getClusterVersion());
+      if (machine.getClusterVersion() >= ClusterVersions.V2) {
+        digests.recordDigest(appliedIndex, entry.term(), machine.getStateDigest());
+      }
       recordFillCount();
       appliedBytes += entry.payload().length;
       handle.getReads().serveReads(appliedIndex);

@@ -2,6 +2,7 @@ package com.rivanne.replication;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
@@ -18,6 +19,8 @@ final class ListMachine implements StateMachine {
   final Replica replica;
   final List<Integer> values = new ArrayList<>();
   boolean suspended;
+  // Stands for a changed rule: it is added to every value that is applied.
+  int addend;
   private final StorageFile file;
 
   ListMachine(Replica replica, Directory files, ByteReader state) {
@@ -47,10 +50,25 @@ final class ListMachine implements StateMachine {
     }
     long position = (long) values.size() * RECORD_BYTES;
     for (int offset = 0; offset < payload.length; offset += RECORD_BYTES) {
-      values.add(new ByteReader(payload, offset, RECORD_BYTES).readInt());
+      values.add(new ByteReader(payload, offset, RECORD_BYTES).readInt() + addend);
     }
     replica.getWriter().execute(() -> file.write(position, payload, 0, payload.length));
     return true;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return ClusterVersions.LATEST;
+  }
+
+  @Override
+  public byte[] createVersionEntry(int version) {
+    throw new UnsupportedOperationException("the cluster version is fixed");
+  }
+
+  @Override
+  public long getStateDigest() {
+    return values.hashCode();
   }
 
   @Override

@@ -4,11 +4,13 @@ import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.credential.CredentialTable;
 import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.ledger.EpochSummary;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
@@ -37,6 +39,8 @@ public final class Ledger {
   private final LedgerCalendar calendar = new LedgerCalendar();
   private final CredentialTable credentials = new CredentialTable();
   private int clusterVersion = ClusterVersions.V1;
+  // Covers the state after each entry since the start of cluster version 2.
+  private long digest;
   private ClientAccess access = ClientAccess.INITIAL;
   private long settledEpoch;
   private EpochHash hash = EpochHash.INITIAL;
@@ -50,6 +54,11 @@ public final class Ledger {
   /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */
   public int getClusterVersion() {
     return clusterVersion;
+  }
+
+  /** Returns the rolling digest by which replicas compare their states. */
+  public long getDigest() {
+    return digest;
   }
 
   public long getSettledEpoch() {
@@ -97,6 +106,24 @@ public final class Ledger {
    * @return null, or the check that a closing record failed; its chunks are then discarded
    */
   public @Nullable String applyEntry(long term, LedgerEntry entry) {
+    String violation = changeState(term, entry);
+    if (clusterVersion >= ClusterVersions.V2) {
+      extendDigest();
+    }
+    return violation;
+  }
+
+  private void extendDigest() {
+    DaySchedule schedule = getCalendar().schedule();
+    digest = BitMixer.extendDigest(digest, settledEpoch);
+    digest = BitMixer.extendDigest(digest, hash.word0());
+    digest = BitMixer.extendDigest(digest, credentials.getChangeCount());
+    digest = BitMixer.extendDigest(digest, getCalendar().getOpenDay());
+    digest = BitMixer.extendDigest(digest, schedule.closeEpoch());
+    digest = BitMixer.extendDigest(digest, schedule.archivedDay());
+  }
+
+  private @Nullable String changeState(long term, LedgerEntry entry) {
     return switch (entry) {
       case LedgerEntry.Chunk chunk -> {
         staged = getStagedEpoch(term, chunk.epoch());
@@ -128,6 +155,7 @@ public final class Ledger {
     ByteWriter header = new ByteWriter();
     header.writeByte(SNAPSHOT_VERSION);
     header.writeVarInt(clusterVersion);
+    header.writeLong(digest);
     access.writeTo(header);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
@@ -156,6 +184,7 @@ public final class Ledger {
     Ledger ledger = new Ledger(epochConsumer);
     if (snapshotVersion >= 4) {
       ledger.clusterVersion = reader.readVarInt();
+      ledger.digest = reader.readLong();
       ledger.access = ClientAccess.readFrom(reader);
     }
     ledger.settledEpoch = reader.readVarLong();

@@ -59,6 +59,11 @@ public final class ShardEpochs {
     return sealedTotals.fillCount() + openFillCount;
   }
 
+  /** Returns the summed digests of all fills since the shard was created. */
+  public long getFillDigest() {
+    return sealedTotals.digest() + openDigest;
+  }
+
   /** Sets the Raft term of the log entry that is about to be applied. */
   public void setEntryTerm(long term) {
     entryTerm = term;

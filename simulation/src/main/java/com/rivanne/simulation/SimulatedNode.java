@@ -5,6 +5,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, its backups, and the node process that runs on it at the moment. */
@@ -40,6 +42,8 @@ final class SimulatedNode {
   private boolean ioErrorInjected;
   private boolean dataLost;
   private boolean balancingLoad;
+  private IntSupplier maxVersionSource = () -> ClusterVersions.LATEST;
+  private int maxClusterVersion;
   private long lastDamagedTimeNs = Long.MIN_VALUE;
   private long highestEpoch;
 
@@ -150,6 +154,9 @@ final class SimulatedNode {
       gateway = Node.startGateway(host, () -> cluster, NodeSettings.SMALL);
     } else {
       NodeSettings settings = SettingsGenerator.drawSettings(choices, !dataLost, balancingLoad);
+      maxClusterVersion = maxVersionSource.getAsInt();
+      settings =
+          settings.withReplication(settings.replication().withMaxClusterVersion(maxClusterVersion));
       status =
           Node.startReplicas(
               host,
@@ -181,6 +188,16 @@ final class SimulatedNode {
   /** Applies from the next start. Otherwise leaders stay on their preferred replicas. */
   void enableLoadBalancing() {
     balancingLoad = true;
+  }
+
+  /** Each later start takes from {@code source} the highest cluster version of its release. */
+  void setMaxVersionSource(IntSupplier source) {
+    maxVersionSource = source;
+  }
+
+  /** Returns the highest cluster version of the latest process, or 0 for a gateway. */
+  int getMaxClusterVersion() {
+    return maxClusterVersion;
   }
 
   /** Moves a random shard, if this node has it, to a random event loop. */

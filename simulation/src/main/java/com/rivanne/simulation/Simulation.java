@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a whole cluster's production code under a workload and faults. The seed decides the
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
 public final class Simulation {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
   private static final int BACK_OFFICE_PERCENT = 35;
+  private static final int MIXED_RELEASES_PERCENT = 20;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -66,6 +68,10 @@ public final class Simulation {
     if (run.createChoices().drawPercent(50)) {
       cluster.getNodes().forEach(SimulatedNode::enableLoadBalancing);
     }
+    MixedReleases releases =
+        run.createChoices().drawPercent(MIXED_RELEASES_PERCENT)
+            ? new MixedReleases(run, cluster)
+            : null;
     cluster.getNodes().forEach(SimulatedNode::restartProcess);
     waitUntil(
         "a new cluster starts", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
@@ -85,10 +91,7 @@ public final class Simulation {
     BackOfficeChecks days = earlyProber == null ? null : startBackOffice(marketReaders, reference);
     new FaultInjector(run, cluster).runFaults(FAULT_DURATION);
     mover.stop();
-    restoreLostBytes();
-    waitUntil(
-        "every node recovers under load",
-        () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    recoverNodes(releases);
     TradingCalendar calendar = days == null ? TradingCalendar.INITIAL : days.awaitFinalCalendar();
     operator.stop();
     credentials.stop();
@@ -128,6 +131,19 @@ public final class Simulation {
       }
     }
     return createOutcome(reference);
+  }
+
+  private void recoverNodes(@Nullable MixedReleases releases) {
+    if (releases != null) {
+      releases.finishUpgrade();
+    }
+    restoreLostBytes();
+    waitUntil(
+        "every node recovers under load",
+        () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    if (releases != null) {
+      waitUntil("the next cluster version starts", releases::hasNextVersionStarted);
+    }
   }
 
   private Outcome createOutcome(Subscription reference) {

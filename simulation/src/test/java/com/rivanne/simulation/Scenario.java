@@ -15,6 +15,7 @@ import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
@@ -110,6 +111,17 @@ final class Scenario {
         .filter(node -> !node.isRunning())
         .forEach(SimulatedNode::restartProcess);
     runFor(Duration.ofSeconds(4));
+  }
+
+  /** Has a new client send {@code request}, and awaits its result. */
+  void submitRequest(Request request) {
+    Trader trader =
+        workload.addTrader(
+            new Subscription(FirmSet.ofRange(1, 1), ReportTopic.ALL_MASK),
+            ClientOptions.DEFAULT.withRetryRefusals(true));
+    waitUntil(trader.getClient()::isUsable);
+    trader.submitRequest(request);
+    waitUntil(trader::isIdle);
   }
 
   void stopWorkload() {

@@ -38,6 +38,7 @@ class SimulationTest {
             "loop move requested",
             "replica move requested",
             "node added",
+            "node refused a cluster version",
             "session resumed from a cursor",
             "node lost power during a write",
             "node stopped after an I/O error",

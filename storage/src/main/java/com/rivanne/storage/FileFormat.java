@@ -57,12 +57,17 @@ public record FileFormat(String magic, int version) {
    * @throws StorageException if the file has another version
    */
   public void verifyHeader(StorageFile file) {
+    verifyVersion(file.getName(), readVersion(file), version);
+  }
+
+  /** Returns the version in the header of {@code file}, or throws {@link CorruptDataException}. */
+  public int readVersion(StorageFile file) {
     byte[] header = file.readBytes(0, HEADER_BYTES);
     if (!Checksums.endsWithChecksum(header, 0, HEADER_BYTES)
         || !magic.equals(new String(header, 0, MAGIC_BYTES, StandardCharsets.US_ASCII))) {
       throw new CorruptDataException(file.getName(), "no valid " + magic + " header");
     }
-    verifyVersion(file.getName(), LittleEndian.getInt(header, MAGIC_BYTES), version);
+    return LittleEndian.getInt(header, MAGIC_BYTES);
   }
 
   /** Throws {@link StorageException} unless {@code actualVersion} is {@code supportedVersion}. */

@@ -50,19 +50,38 @@ public final class StatusCommand extends ClusterCommand {
 
   private void printRows(StatusDocument document) {
     if (listsShards) {
-      try (RowWriter rows = openRows("shard", "leader", "replicas", "open_epoch", "term")) {
+      try (RowWriter rows =
+          openRows("shard", "leader", "replicas", "open_epoch", "term", "cluster_version")) {
         for (StatusDocument.Shard shard : document.shards()) {
           rows.writeRow(
-              shard.shard(), shard.leader(), shard.replicas(), shard.openEpoch(), shard.term());
+              shard.shard(),
+              shard.leader(),
+              shard.replicas(),
+              shard.openEpoch(),
+              shard.term(),
+              shard.clusterVersion());
         }
       }
     } else {
       try (RowWriter rows =
-          openRows("name", "role", "state", "pid", "led_groups", "data_directory")) {
+          openRows(
+              "name",
+              "role",
+              "state",
+              "pid",
+              "led_groups",
+              "data_directory",
+              "max_cluster_version")) {
         for (StatusDocument.Node node : document.nodes()) {
           long ledCount = document.countLedGroups(node);
           rows.writeRow(
-              node.name(), node.role(), node.state(), node.pid(), ledCount, node.dataDirectory());
+              node.name(),
+              node.role(),
+              node.state(),
+              node.pid(),
+              ledCount,
+              node.dataDirectory(),
+              node.maxClusterVersion());
         }
       }
     }
@@ -80,6 +99,9 @@ public final class StatusCommand extends ClusterCommand {
             document.shards().size(),
             document.settledEpoch(),
             document.lagEpochs() == null ? "stalled" : document.lagEpochs() + " behind matching");
+    if (document.clusterVersion() > 0) {
+      getOut().println("Cluster version: " + document.clusterVersion());
+    }
     document.problems().forEach(problem -> getOut().println("Problem: " + problem));
   }
 }

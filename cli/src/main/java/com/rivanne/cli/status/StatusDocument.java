@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The output of {@code rivanne status}. The JSON keys are the component names in snake case. */
 record StatusDocument(
+    int clusterVersion,
     long settledEpoch,
     @Nullable Long lagEpochs,
     boolean settlementStalled,
@@ -23,16 +24,27 @@ record StatusDocument(
     Ledger ledger) {
 
   record Node(
-      String name, String role, String state, @Nullable Long pid, @Nullable String dataDirectory) {}
+      String name,
+      String role,
+      String state,
+      @Nullable Long pid,
+      @Nullable String dataDirectory,
+      @Nullable Integer maxClusterVersion) {}
 
   record Shard(
-      int shard, @Nullable String leader, List<String> replicas, long openEpoch, long term) {}
+      int shard,
+      @Nullable String leader,
+      List<String> replicas,
+      long openEpoch,
+      long term,
+      int clusterVersion) {}
 
-  record Ledger(@Nullable String leader, List<String> replicas, long term) {}
+  record Ledger(@Nullable String leader, List<String> replicas, long term, int clusterVersion) {}
 
   static StatusDocument fromStatus(ClusterStatus status, ClusterDirectory directory) {
     GroupView ledger = status.getLedger();
     return new StatusDocument(
+        status.getClusterVersion(),
         status.getSettledEpoch(),
         status.findLagEpochs(),
         status.isSettlementStalled(),
@@ -40,7 +52,11 @@ record StatusDocument(
         status.describeProblems(),
         status.getNodes().stream().map(report -> describeNode(report, directory)).toList(),
         status.getShards().stream().map(StatusDocument::describeShard).toList(),
-        new Ledger(ledger.findLeaderName(), ledger.getMemberNames(), ledger.getTerm()));
+        new Ledger(
+            ledger.findLeaderName(),
+            ledger.getMemberNames(),
+            ledger.getTerm(),
+            ledger.getClusterVersion()));
   }
 
   /** Returns the number of Raft groups that {@code node} leads. */
@@ -63,7 +79,8 @@ record StatusDocument(
         report.node().role().getLabel(),
         report.getState().getLabel(),
         processId.isPresent() ? Long.valueOf(processId.getAsLong()) : null,
-        isLocal ? dataDirectory.toString() : null);
+        isLocal ? dataDirectory.toString() : null,
+        report.status() == null ? null : Integer.valueOf(report.status().maxClusterVersion()));
   }
 
   private static Shard describeShard(GroupView shard) {
@@ -72,6 +89,7 @@ record StatusDocument(
         shard.findLeaderName(),
         shard.getMemberNames(),
         shard.getEpoch(),
-        shard.getTerm());
+        shard.getTerm(),
+        shard.getClusterVersion());
   }
 }

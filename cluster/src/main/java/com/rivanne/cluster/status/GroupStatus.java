@@ -27,7 +27,8 @@ public record GroupStatus(
     DiskCondition disk,
     List<Integer> awaitedNodeIds,
     List<Integer> voterIds,
-    List<Integer> learnerIds) {
+    List<Integer> learnerIds,
+    Compatibility compatibility) {
 
   /** What a replica is doing. The ordinal is the code on the wire. */
   public enum Phase {
@@ -53,7 +54,8 @@ public record GroupStatus(
         reader.readEnum(DiskCondition.values()),
         ListCodec.readList(reader, ByteReader::readVarInt),
         ListCodec.readList(reader, ByteReader::readVarInt),
-        ListCodec.readList(reader, ByteReader::readVarInt));
+        ListCodec.readList(reader, ByteReader::readVarInt),
+        Compatibility.readFrom(reader));
   }
 
   void writeTo(ByteWriter writer) {
@@ -69,5 +71,6 @@ public record GroupStatus(
     for (List<Integer> nodeIds : List.of(awaitedNodeIds, voterIds, learnerIds)) {
       ListCodec.writeList(writer, nodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
     }
+    compatibility.writeTo(writer);
   }
 }

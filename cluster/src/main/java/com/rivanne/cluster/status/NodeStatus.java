@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * What a node reports about itself.
  *
+ * @param maxClusterVersion the highest cluster version that its release can run
  * @param started false while the node is still reading its disk or, on a gateway, the credentials
  * @param closedToClients whether a gateway waits for {@code rivanne reopen}
  * @param storedGroupIds also has the groups whose stopped replicas have not been deleted yet
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record NodeStatus(
     long processId,
+    int maxClusterVersion,
     boolean started,
     boolean closedToClients,
     List<GroupStatus> groups,
@@ -25,6 +27,7 @@ public record NodeStatus(
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
         reader.readVarLong(),
+        reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean(),
         ListCodec.readList(reader, GroupStatus::readFrom),
@@ -35,6 +38,7 @@ public record NodeStatus(
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(processId);
+    writer.writeVarInt(maxClusterVersion);
     writer.writeBoolean(started);
     writer.writeBoolean(closedToClients);
     ListCodec.writeList(writer, groups, GroupStatus::writeTo);

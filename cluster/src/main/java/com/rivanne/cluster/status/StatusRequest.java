@@ -10,7 +10,7 @@ public enum StatusRequest {
   /** First asserts that the node's disk holds everything that was ever synced to it. */
   TRUST_DISK;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   public static StatusRequest readFrom(ByteReader reader) {
     FormatVersions.checkVersion(reader, VERSION, "status protocol");

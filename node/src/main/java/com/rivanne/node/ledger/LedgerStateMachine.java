@@ -148,6 +148,21 @@ final class LedgerStateMachine implements StateMachine {
   }
 
   @Override
+  public int getClusterVersion() {
+    return ledger.getClusterVersion();
+  }
+
+  @Override
+  public byte[] createVersionEntry(int version) {
+    return new LedgerEntry.RaiseVersion(version).toPayload();
+  }
+
+  @Override
+  public long getStateDigest() {
+    return ledger.getDigest();
+  }
+
+  @Override
   public CapturedSnapshot captureSnapshot() {
     Consumer<ByteWriter> ledgerSnapshot = ledger.captureSnapshot();
     LedgerStore.Capture storeSnapshot = store.captureSnapshot();

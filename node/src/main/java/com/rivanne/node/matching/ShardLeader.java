@@ -1,7 +1,6 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.LeadershipNotice;
-import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
@@ -65,9 +64,6 @@ final class ShardLeader {
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
     this.dayPublisher = new DayPublisher(shard, state);
     state.getHistory().setLiveSink(feeds);
-    if (state.getClusterVersion() < ClusterVersions.LATEST) {
-      pipeline.addEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
-    }
     if (!state.isConfigured()) {
       pipeline.addEntry(ShardEntries.encodeConfigure(shardConfig));
     }

@@ -111,6 +111,21 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  public int getClusterVersion() {
+    return state.getClusterVersion();
+  }
+
+  @Override
+  public byte[] createVersionEntry(int version) {
+    return ShardEntries.encodeRaiseVersion(version);
+  }
+
+  @Override
+  public long getStateDigest() {
+    return state.getDigest();
+  }
+
+  @Override
   public CapturedSnapshot captureSnapshot() {
     return state.captureSnapshot();
   }

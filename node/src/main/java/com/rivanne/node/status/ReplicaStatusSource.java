@@ -64,6 +64,7 @@ public final class ReplicaStatusSource implements StatusSource {
         replica.disk(),
         raft.awaitedIds(),
         raft.membership().voterIds(),
-        raft.membership().learnerIds());
+        raft.membership().learnerIds(),
+        replica.compatibility());
   }
 }

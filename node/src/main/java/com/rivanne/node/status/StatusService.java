@@ -7,6 +7,7 @@ import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.replication.NodeReplicas;
 import com.rivanne.transport.Connection;
@@ -120,6 +121,7 @@ public final class StatusService {
       NodeReplicas hosted = replicas;
       new NodeStatus(
               processId,
+              ClusterVersions.LATEST,
               started,
               closedToClients,
               List.copyOf(groups.values()),

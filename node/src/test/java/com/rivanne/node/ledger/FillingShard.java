@@ -3,6 +3,7 @@ package com.rivanne.node.ledger;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.replication.CapturedSnapshot;
@@ -95,6 +96,21 @@ final class FillingShard implements StateMachine, SealableShard {
   @Override
   public void onLeadershipChange() {
     sealer.onShardChange(this);
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return ClusterVersions.LATEST;
+  }
+
+  @Override
+  public byte[] createVersionEntry(int version) {
+    throw new UnsupportedOperationException("the cluster version is fixed");
+  }
+
+  @Override
+  public long getStateDigest() {
+    return getEpochs().getFillDigest();
   }
 
   @Override

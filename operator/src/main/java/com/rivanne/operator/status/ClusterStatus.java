@@ -55,6 +55,15 @@ public final class ClusterStatus {
     return getGroup(ClusterConfig.LEDGER_GROUP_ID);
   }
 
+  /** Returns the lowest cluster version among the groups that report one, or 0 if none does. */
+  public int getClusterVersion() {
+    return Stream.concat(getShards().stream(), Stream.of(getLedger()))
+        .mapToInt(GroupView::getClusterVersion)
+        .filter(version -> version > 0)
+        .min()
+        .orElse(0);
+  }
+
   public long getSettledEpoch() {
     return getLedger().getEpoch();
   }

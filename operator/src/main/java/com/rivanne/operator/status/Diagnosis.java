@@ -27,6 +27,9 @@ final class Diagnosis {
   List<String> describeProblems() {
     // A missing leader stops trading, so its remedy comes first.
     checkLeaders();
+    status.getNodes().stream()
+        .map(CompatibilityDiagnosis::describeProblems)
+        .forEach(problems::addAll);
     status.getNodes().forEach(this::checkDisk);
     status.getNodes().forEach(this::checkNode);
     checkSpace();
@@ -132,6 +135,11 @@ final class Diagnosis {
       return "a majority has lost its data (%s); reattach the original disks, or run 'rivanne recover'"
           .formatted(formatNodes(group.findMembers(GroupStatus::damaged)));
     }
+    List<NodeConfig> haltedMembers =
+        group.findMembers(replica -> replica.compatibility().isHalted());
+    if (group.members().size() - haltedMembers.size() < majority) {
+      return "a majority has halted (" + formatNodes(haltedMembers) + ")";
+    }
     if (unresponsiveNames.isEmpty() || group.findMembers(GroupStatus::current).size() >= majority) {
       return "an election is in progress; if this lasts, check the network between the replicas";
     }
@@ -173,7 +181,7 @@ final class Diagnosis {
   }
 
   /** Formats ascending {@code numbers} as in {@code shards 0-3, 7}. */
-  private static String formatShards(List<Integer> numbers) {
+  static String formatShards(List<Integer> numbers) {
     StringJoiner text = new StringJoiner(", ", numbers.size() == 1 ? "shard " : "shards ", "");
     int firstIndex = 0;
     for (int index = 0; index < numbers.size(); index++) {

@@ -37,6 +37,14 @@ public record GroupView(
     return answers.values().stream().mapToLong(GroupStatus::term).max().orElse(0);
   }
 
+  /** Returns the cluster version that the group runs, or 0 if no replica that answered knows it. */
+  public int getClusterVersion() {
+    return answers.values().stream()
+        .mapToInt(status -> status.compatibility().clusterVersion())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns a shard's open epoch or the ledger's settled epoch, or 0 if no replica answered. */
   public long getEpoch() {
     return answers.values().stream().mapToLong(GroupStatus::epoch).max().orElse(0);

@@ -6,6 +6,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.Compatibility;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class ClusterStatusTest {
   private static final long SETTLED_EPOCH = 50;
   private static final long OPEN_EPOCH = 51;
+  private static final Compatibility COMPATIBLE = new Compatibility(2, 2, 0, List.of());
   private static final ClusterConfig CONFIG =
       new ClusterConfig(
           new UUID(0, 0),
@@ -132,7 +134,8 @@ class ClusterStatusTest {
       }
     }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(1, true, false, List.of(groups), List.of(), List.of(), activity).writeTo(frame);
+    new NodeStatus(1, 2, true, false, List.of(groups), List.of(), List.of(), activity)
+        .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
 
@@ -164,7 +167,8 @@ class ClusterStatusTest {
         DiskCondition.HEALTHY,
         awaitedIds,
         CONFIG.getReplicaNodeIds(groupId),
-        List.of());
+        List.of(),
+        COMPATIBLE);
   }
 
   private static GroupStatus createRestarted(boolean damaged) {
@@ -180,6 +184,7 @@ class ClusterStatusTest {
         DiskCondition.HEALTHY,
         List.of(0),
         CONFIG.getReplicaNodeIds(0),
-        List.of());
+        List.of(),
+        COMPATIBLE);
   }
 }

@@ -23,7 +23,8 @@ record Preamble(
     Endpoint.Service target,
     int sourceIncarnation,
     int targetIncarnation) {
-  static final int VERSION = 2;
+  // Release 6b81d4e has 2. Raise it only for a release that cannot run beside its predecessor.
+  static final int VERSION = 3;
   static final int BYTES = 7 * Integer.BYTES;
 
   static Preamble fromBytes(byte[] bytes) {
@@ -69,7 +70,9 @@ record Preamble(
   /** The listener's answer. The ordinal is the code on the wire. */
   enum Reply {
     ACCEPTED("accepted"),
-    UNSUPPORTED_VERSION("the nodes use different transport protocol versions"),
+    UNSUPPORTED_VERSION(
+        "the two processes are of releases that cannot run together; stop every node of the older"
+            + " release and start it with the newer one"),
     WRONG_IDENTITY("the node IDs do not match the certificates; the node lists may differ"),
     NO_SERVICE("the service is not listening"),
     WRONG_INCARNATION("one of the nodes was replaced, and their copies of cluster.toml differ");

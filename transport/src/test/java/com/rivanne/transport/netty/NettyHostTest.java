@@ -174,6 +174,20 @@ class NettyHostTest implements NodeResolver {
   }
 
   @Test
+  void shouldRefuseNodeWithThePreviousTransportVersion() throws Exception {
+    NodeCredential credential = certificates.issueCredential("dialer");
+    var builder =
+        SslContextBuilder.forClient().keyManager(credential.privateKey(), credential.certificate());
+
+    try (Socket socket = openTlsSocket(server.getNodeAddress(), builder)) {
+      socket.getOutputStream().write(new Preamble(2, 1, ECHO_SERVICE, 0, 0).toBytes());
+
+      assertThat(socket.getInputStream().read())
+          .isEqualTo(Preamble.Reply.UNSUPPORTED_VERSION.ordinal());
+    }
+  }
+
+  @Test
   void shouldRefuseServiceWithoutAcceptor() throws Exception {
     assertRefused(connectAndSend(dialerLoop, OTHER_SERVICE), "not listening");
   }
@@ -402,9 +416,14 @@ class NettyHostTest implements NodeResolver {
 
   /** Connects with what a client credential holds for TLS: only the authority's certificate. */
   private Socket openTlsSocket(InetSocketAddress address) throws Exception {
+    return openTlsSocket(address, SslContextBuilder.forClient());
+  }
+
+  private Socket openTlsSocket(InetSocketAddress address, SslContextBuilder builder)
+      throws Exception {
     var context =
         (JdkSslContext)
-            SslContextBuilder.forClient()
+            builder
                 .sslProvider(SslProvider.JDK)
                 .trustManager(certificates.issueCredential("other").authority())
                 .build();
