@@ -256,6 +256,8 @@ final class SimulatedNode {
   void emptySnapshots() {
     killProcess();
     recordDataLoss();
+    // Cancels a pending crash or sync failure, which is meant for the node's own operations.
+    disk.restartProcess();
     disk.listPaths().stream()
         .filter(path -> path.endsWith("/snapshot"))
         .forEach(path -> FileDamage.EMPTY.applyTo(disk, path));
