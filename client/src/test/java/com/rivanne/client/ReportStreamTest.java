@@ -152,6 +152,12 @@ class ReportStreamTest {
     }
   }
 
+  @Test
+  void shouldReadACursorOfFormatOneAsOneOfTheInitialHistory() {
+    assertThat(ReportCursor.parse("AQLoB7AJAQAJXE6fqw"))
+        .isEqualTo(ReportCursor.ofReports(new long[] {500, 600}, 9, 0));
+  }
+
   /** Makes {@code eventCount} fills of each shard and as many nets available. */
   private static void publishEvents(ClientFixture fixture, int eventCount) {
     fixture.venue.lastReportSequence = eventCount;
