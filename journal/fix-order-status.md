@@ -59,7 +59,11 @@ applied sequence, not the delivered one, and a possibly repeated report releases
 |---|---|
 | Check in the shard | A new rule and new fields in the log and history, for FIX alone. The other interfaces document that a cancel ignores its side. Not built. |
 | Query before every cancel | Queries ran at 900 to 1,700 a second in [an earlier measurement](fix-order-totals.md). Not built. |
-| **Check against the connection's reports and pending requests; otherwise query** | One query for an order from before the Logon, during which that shard's later requests wait. Not timed. |
+| **Check against the connection's reports and pending requests; otherwise query** | One query for an order from before the Logon, during which that shard's later requests wait. |
+
+Three alternating runs of 2,000 cancels in batches of 200, from a Python initiator on 4 shards at a load
+average near 40, took 0.60, 0.50 and 0.46 s for known orders, and 0.81, 0.66 and 0.96 s after a new Logon.
+The second figures include the query for each report's totals, which was needed before too.
 
 An order's side and ID never change, so the check cannot go stale. Two cases escape it, and only a check
 in the shard would close them: an order that another connection enters between the query and the cancel,

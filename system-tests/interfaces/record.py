@@ -145,6 +145,8 @@ class Recorder:
                 "instrument": order["instrument"],
             }
             request["original_client_order_id"] = order["client_order_id"]
+            if interface == "fix":
+                request["side"] = order["side"]
         else:
             request |= {
                 "action": "new",
@@ -240,7 +242,7 @@ class Recorder:
                     55: request["instrument"],
                     60: format_time(),
                 }
-                body[54] = 2 if request.get("side") == "sell" else 1
+                body[54] = 2 if request["side"] == "sell" else 1
                 if request["action"] == "new":
                     session.outbox.put(
                         ("D", body | {40: 2, 44: request["price"], 38: request["quantity"]})
