@@ -4,6 +4,7 @@
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
                    id="21078" version="1" byteOrder="littleEndian">
   <types>
+    <type name="optionalDay" primitiveType="uint16" presence="optional" nullValue="0"/>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
       <type name="templateId" primitiveType="uint16"/>
@@ -70,7 +71,7 @@
     <field name="firm" id="6" type="int32"/>
     <field name="instrumentId" id="7" type="uint16" description="A shard if shardWide is 1"/>
     <field name="shardWide" id="12" type="uint8" description="1 in a mass cancel for every instrument of a shard, otherwise 0"/>
-    <field name="options" id="13" type="uint8" description="Bits 0-1 self-trade prevention, 2 mass cancel of one side"/>
+    <field name="options" id="13" type="uint8" description="Bits 0-1 self-trade prevention, 2 mass cancel of one side, 6-7 source of tradingDay"/>
     <field name="tradingDay" id="8" type="uint16"/>
     <field name="attributes" id="9" type="uint8"
            description="Bits 0-1 action, 2 side, 3 type, 4-5 time in force, 6 post-only, 7 requires predecessor"/>
@@ -83,6 +84,7 @@
     <field name="orderId" id="2" type="int64" description="For a mass cancel, the number of cancelled orders. 0 unless accepted"/>
     <field name="shard" id="3" type="uint16"/>
     <field name="reason" id="4" type="uint8"/>
+    <field name="tradingDay" id="5" type="optionalDay" sinceVersion="1" description="The day that recorded the result, or 0 if none did"/>
   </sbe:message>
 
   <sbe:message name="Subscribe" id="7" description="Client: starts the report stream, once per connection">
@@ -143,12 +145,14 @@
   <sbe:message name="QueryResult" id="13" description="Gateway: the answer to one Query">
     <field name="queryId" id="1" type="int64"/>
     <field name="reason" id="2" type="uint8" description="0, or why the query has no answer"/>
+    <field name="archivedDay" id="4" type="optionalDay" sinceVersion="1" description="The days through it were not searched; 0 if all were"/>
     <group name="matches" id="3">
       <field name="orderId" id="1" type="int64"/>
       <field name="filledQuantity" id="2" type="int64"/>
       <field name="instrumentId" id="3" type="int32"/>
       <field name="status" id="4" type="uint8"/>
       <field name="reason" id="5" type="uint8" description="Why the request was rejected, or 0"/>
+      <field name="tradingDay" id="7" type="optionalDay" sinceVersion="1" description="The day that recorded the order or the rejection"/>
       <group name="details" id="6" description="At most one: the order after its latest new or replace">
         <field name="price" id="1" type="int64"/>
         <field name="quantity" id="2" type="int64"/>

@@ -301,8 +301,15 @@ components:
       type: integer
       minimum: 1
       description: |
-        The day on which a request was first sent; by default, today. A retry that gives it is rejected,
-        and not executed again, after that day has been archived.
+        The day on which a request was first sent. With it, an ID of an earlier day may be used again.
+        Without it, an ID of any day is a repeat, and one that an archived day may have used is rejected
+        as trading_day_required.
+    ResultDay:
+      type: [integer, "null"]
+      minimum: 1
+      description: |
+        The day that recorded the result, which for a repeat is that of the first result. If none did,
+        the day on which the request was sent; null with trading_day_required, or if it was not sent.
     Side: { type: string, enum: [buy, sell] }
     ResultStatus: { type: string, enum: [accepted, rejected, busy, unavailable, unknown] }
     Reason: { type: [string, "null"], examples: [price_off_tick, settlement_lag, no_leader] }
@@ -354,7 +361,7 @@ components:
         result: { $ref: "#/components/schemas/ResultStatus" }
         reason: { $ref: "#/components/schemas/Reason" }
         order_id: { $ref: "#/components/schemas/OrderId" }
-        trading_day: { $ref: "#/components/schemas/TradingDay" }
+        trading_day: { $ref: "#/components/schemas/ResultDay" }
 
     Batch:
       type: object
@@ -387,23 +394,27 @@ components:
         result: { $ref: "#/components/schemas/ResultStatus" }
         reason: { $ref: "#/components/schemas/Reason" }
         cancelled_count: { $ref: "#/components/schemas/Count" }
-        trading_day: { $ref: "#/components/schemas/TradingDay" }
+        trading_day: { $ref: "#/components/schemas/ResultDay" }
 
     Orders:
       type: object
-      required: [orders]
+      required: [orders, archived_through_day]
       properties:
+        archived_through_day:
+          type: [integer, "null"]
+          description: The days through this one are archived, and were not searched.
         orders:
           type: array
           items:
             type: object
-            required: [instrument, order_id, status, reason, filled_quantity]
+            required: [instrument, order_id, status, reason, filled_quantity, trading_day]
             properties:
               instrument: { type: string }
               order_id: { $ref: "#/components/schemas/OrderId" }
               status: { type: string, enum: [live, filled, cancelled, rejected] }
               reason: { $ref: "#/components/schemas/Reason" }
               filled_quantity: { $ref: "#/components/schemas/Count" }
+              trading_day: { type: integer, minimum: 1 }
 
     Fills:
       type: object

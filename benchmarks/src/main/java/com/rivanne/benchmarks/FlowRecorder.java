@@ -158,7 +158,7 @@ final class FlowRecorder implements AutoCloseable {
     }
 
     @Override
-    public void onResult(Reason reason, long orderId) {
+    public void onResult(Reason reason, long orderId, int tradingDay) {
       tracker.recordResult(correlationIds.removeLong(), reason, orderId);
     }
 

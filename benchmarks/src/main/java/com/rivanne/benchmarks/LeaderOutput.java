@@ -43,8 +43,8 @@ final class LeaderOutput implements ResultListener, ReportSink {
   }
 
   @Override
-  public void onResult(Reason reason, long orderId) {
-    BatchReply.writeResult(results, reason, orderId);
+  public void onResult(Reason reason, long orderId, int tradingDay) {
+    BatchReply.writeResult(results, reason, orderId, tradingDay);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
@@ -47,7 +48,7 @@ final class FutureAdapter implements SessionListener {
   /** Receives the one result of a request. */
   @FunctionalInterface
   private interface Submission {
-    void onResult(Reason reason, long orderId);
+    void onResult(Reason reason, long orderId, int tradingDay);
   }
 
   void openSession(
@@ -62,8 +63,9 @@ final class FutureAdapter implements SessionListener {
       future.complete(new Result(request, Reason.UNKNOWN_INSTRUMENT, OrderIds.NONE));
     } else {
       sendRequest(
-          request.copyTo(reusedRequest, instrument.id()).setTradingDay(tradingDay),
-          (reason, orderId) -> future.complete(new Result(request, reason, orderId)));
+          request.copyTo(reusedRequest, instrument.id()),
+          tradingDay,
+          (reason, orderId, day) -> future.complete(new Result(request, reason, orderId, day)));
     }
   }
 
@@ -73,8 +75,10 @@ final class FutureAdapter implements SessionListener {
       CompletableFuture<MassCancelResult> shardResult = new CompletableFuture<>();
       shardResults.add(shardResult);
       sendRequest(
-          shardRequest.setTradingDay(tradingDay),
-          (reason, count) -> shardResult.complete(new MassCancelResult(request, reason, count)));
+          shardRequest,
+          tradingDay,
+          (reason, count, day) ->
+              shardResult.complete(new MassCancelResult(request, reason, count, day)));
     }
     return shardResults.stream()
         .reduce((left, right) -> left.thenCombine(right, MassCancelResult::mergeWith))
@@ -83,7 +87,7 @@ final class FutureAdapter implements SessionListener {
                 new MassCancelResult(request, Reason.UNKNOWN_INSTRUMENT, 0)));
   }
 
-  void queryOrders(OrderQuery query, CompletableFuture<List<OrderState>> future) {
+  void searchOrders(OrderQuery query, CompletableFuture<OrderMatches> future) {
     int instrumentId =
         query.instrument() == null ? Query.ANY_INSTRUMENT : getInstrument(query.instrument()).id();
     String idText = query.clientOrderId();
@@ -150,8 +154,9 @@ final class FutureAdapter implements SessionListener {
   }
 
   @Override
-  public void onResult(long correlationId, Reason reason, long orderId) {
-    Objects.requireNonNull(submissionsById.remove(correlationId)).onResult(reason, orderId);
+  public void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
+    Objects.requireNonNull(submissionsById.remove(correlationId))
+        .onResult(reason, orderId, tradingDay);
   }
 
   @Override
@@ -193,19 +198,27 @@ final class FutureAdapter implements SessionListener {
     return instrument;
   }
 
-  private void sendRequest(OrderRequest request, Submission submission) {
+  private void sendRequest(OrderRequest request, int tradingDay, Submission submission) {
+    if (tradingDay == RivanneClient.UNKNOWN_DAY) {
+      request.setTradingDay(0, DaySource.UNKNOWN);
+    } else {
+      request.setTradingDay(tradingDay);
+    }
     long correlationId = nextCorrelationId++;
     Reason immediateReason = getSession().submitRequest(request, correlationId);
     if (immediateReason == null) {
       submissionsById.put(correlationId, submission);
     } else {
-      submission.onResult(immediateReason, OrderIds.NONE);
+      submission.onResult(immediateReason, OrderIds.NONE, 0);
     }
   }
 
-  private void completeQuery(QueryResult result, CompletableFuture<List<OrderState>> future) {
+  private void completeQuery(QueryResult result, CompletableFuture<OrderMatches> future) {
     if (result.reason() == Reason.NONE) {
-      future.complete(result.matches().stream().map(this::createOrderState).toList());
+      future.complete(
+          new OrderMatches(
+              result.matches().stream().map(this::createOrderState).toList(),
+              result.archivedDay()));
     } else {
       future.completeExceptionally(new ClientException(result.reason()));
     }
@@ -214,7 +227,12 @@ final class FutureAdapter implements SessionListener {
   private OrderState createOrderState(QueryResult.Match match) {
     String symbol = getReferenceData().getSymbol(match.instrumentId());
     return new OrderState(
-        symbol, match.orderId(), match.status(), match.reason(), match.filledQuantity());
+        symbol,
+        match.orderId(),
+        match.status(),
+        match.reason(),
+        match.filledQuantity(),
+        match.tradingDay());
   }
 
   private void callListener(Consumer<ReportCursor> call) {

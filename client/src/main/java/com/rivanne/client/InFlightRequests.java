@@ -99,7 +99,7 @@ final class InFlightRequests {
         .request
         .setFirm((int) (terms[offset + FIRM_AND_INSTRUMENT] >> Integer.SIZE))
         .setInstrumentId((int) terms[offset + FIRM_AND_INSTRUMENT])
-        .setTradingDay((int) (terms[offset + DAY_AND_ATTRIBUTES] >> Integer.SIZE))
+        .setDayStamp((int) (terms[offset + DAY_AND_ATTRIBUTES] >> Integer.SIZE))
         .setAttributes(attributes)
         .setOptions(attributes >> Byte.SIZE)
         .setPrice(terms[offset + PRICE])
@@ -114,7 +114,7 @@ final class InFlightRequests {
     int attributes = request.getAttributes() | (request.getOptions() << Byte.SIZE);
     terms[offset + DEADLINE_NS] = deadlineNs;
     terms[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
-    terms[offset + DAY_AND_ATTRIBUTES] = packInts(request.getTradingDay(), attributes);
+    terms[offset + DAY_AND_ATTRIBUTES] = packInts(request.getDayStamp(), attributes);
     terms[offset + PRICE] = request.getPrice();
     terms[offset + QUANTITY] = request.getQuantity();
     storeId(slot, 0, request.getClientOrderId());

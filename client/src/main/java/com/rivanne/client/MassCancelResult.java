@@ -8,8 +8,15 @@ import com.rivanne.protocol.ResultStatus;
  * if only some may have.
  *
  * @param cancelledOrderCount the total of the shards that accepted it, now or in an earlier attempt
+ * @param tradingDay the earliest of the shards' days, each as in {@link Result#tradingDay}
  */
-public record MassCancelResult(MassCancel request, Reason reason, long cancelledOrderCount) {
+public record MassCancelResult(
+    MassCancel request, Reason reason, long cancelledOrderCount, int tradingDay) {
+  /** Creates a result without a day. */
+  public MassCancelResult(MassCancel request, Reason reason, long cancelledOrderCount) {
+    this(request, reason, cancelledOrderCount, 0);
+  }
+
   public ResultStatus getStatus() {
     return reason.getStatus();
   }
@@ -32,6 +39,9 @@ public record MassCancelResult(MassCancel request, Reason reason, long cancelled
         !worst.getStatus().isFinal()
             && (isAccepted() || other.isAccepted() || cancelledOrderCount > 0);
     return new MassCancelResult(
-        request, partial ? Reason.TIMEOUT : worst, cancelledOrderCount + other.cancelledOrderCount);
+        request,
+        partial ? Reason.TIMEOUT : worst,
+        cancelledOrderCount + other.cancelledOrderCount,
+        Math.min(tradingDay, other.tradingDay));
   }
 }

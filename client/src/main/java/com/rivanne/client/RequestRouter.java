@@ -85,7 +85,8 @@ final class RequestRouter {
         && findSender(shard) == null
         && InFlightRequests.getSize(queue) < maxInFlightCount
         && inFlight.hasSpaceFor(1)) {
-      OrderRequest dated = resources.request.copyFrom(request).setTradingDay(tradingDay);
+      OrderRequest dated =
+          resources.request.copyFrom(request).setTradingDay(tradingDay, request.getDaySource());
       setQueue(shard, inFlight.addLast(queue, dated, correlationId, deadlineNs));
       pendingCount++;
       writeRequest(
@@ -95,7 +96,7 @@ final class RequestRouter {
       return null;
     }
     PendingRequest pending = new PendingRequest(correlationId, deadlineNs);
-    pending.request.copyFrom(request).setTradingDay(tradingDay);
+    pending.request.copyFrom(request).setTradingDay(tradingDay, request.getDaySource());
     return submitToSender(getSender(shard), pending);
   }
 
@@ -111,17 +112,21 @@ final class RequestRouter {
         || result.sequence() != getFirstSequence(shard)
         || !reason.getStatus().isFinal()) {
       ShardSender sender = getSender(shard);
-      sender.onAnswer(result.sequence(), reason, result.orderId());
+      sender.onAnswer(result.sequence(), reason, result.orderId(), result.tradingDay());
       removeSenderIfSteady(shard, sender);
       return;
     }
     if (!unknownRequests.isEmpty()) {
       unknownRequests.recordResult(inFlight.copyFirst(queue).request, reason);
     }
+    int tradingDay =
+        result.tradingDay() != 0
+            ? result.tradingDay()
+            : getUnrecordedDay(inFlight.copyFirst(queue).request, reason);
     long correlationId = inFlight.getFirstCorrelationId(queue);
     setQueue(shard, inFlight.removeFirst(queue));
     pendingCount--;
-    listener.onResult(correlationId, reason, result.orderId());
+    listener.onResult(correlationId, reason, result.orderId(), tradingDay);
   }
 
   void checkTimeouts(long nowNs) {
@@ -193,10 +198,18 @@ final class RequestRouter {
     listener.onRetry(pending.correlationId, reason);
   }
 
-  void deliverResult(PendingRequest pending, Reason reason, long orderId) {
+  void deliverResult(PendingRequest pending, Reason reason, long orderId, int recordedDay) {
     pendingCount--;
     Reason reportedReason = unknownRequests.recordResult(pending.request, reason);
-    listener.onResult(pending.correlationId, reportedReason, orderId);
+    int tradingDay = recordedDay != 0 ? recordedDay : getUnrecordedDay(pending.request, reason);
+    listener.onResult(pending.correlationId, reportedReason, orderId, tradingDay);
+  }
+
+  /** Returns the day of a result that no day recorded. */
+  private static int getUnrecordedDay(OrderRequest request, Reason reason) {
+    // A caller that copied the session's day into a retry would execute the repeat that was
+    // refused.
+    return reason == Reason.TRADING_DAY_REQUIRED ? 0 : request.getTradingDay();
   }
 
   private @Nullable Reason submitToSender(ShardSender sender, PendingRequest pending) {

@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The actions attached to futures here cannot fail.
 public final class RivanneClient implements AutoCloseable {
+  /**
+   * The {@code tradingDay} of a request that may have been sent on any earlier day. It is executed
+   * only if its ID is provably new, and may be refused with {@code TRADING_DAY_REQUIRED}.
+   */
+  public static final int UNKNOWN_DAY = -1;
+
   /** The most calls that may wait for the client's thread. */
   static final int MAX_QUEUED_CALLS = 1 << 18;
 
@@ -103,10 +109,12 @@ public final class RivanneClient implements AutoCloseable {
   }
 
   /**
-   * Sends a request that may first have been sent on {@code tradingDay}. Once that day is archived,
-   * the venue has forgotten the request, and refuses it instead of executing it again.
+   * Sends a request of {@code tradingDay}, which may use an ID of an earlier day again. Once the
+   * day is archived, the venue has forgotten the request, and refuses it instead of executing it
+   * again.
    *
-   * @param tradingDay a value of {@link #getTradingDay} from before the first send, or 0 for today
+   * @param tradingDay a value of {@link #getTradingDay} from before the first send, {@link
+   *     #UNKNOWN_DAY}, or 0 to send as {@link #submitRequest(Request)} does
    */
   public CompletableFuture<Result> submitRequest(Request request, int tradingDay) {
     checkTradingDay(tradingDay);
@@ -135,7 +143,12 @@ public final class RivanneClient implements AutoCloseable {
    * ClientException} if a shard that could hold a match does not answer.
    */
   public CompletableFuture<List<OrderState>> queryOrders(OrderQuery query) {
-    return runOnLoop(future -> adapter.queryOrders(query, future));
+    return searchOrders(query).thenApply(OrderMatches::orders);
+  }
+
+  /** As {@link #queryOrders}, and also returns which days are archived and were not searched. */
+  public CompletableFuture<OrderMatches> searchOrders(OrderQuery query) {
+    return runOnLoop(future -> adapter.searchOrders(query, future));
   }
 
   /**
@@ -219,9 +232,12 @@ public final class RivanneClient implements AutoCloseable {
   }
 
   private static void checkTradingDay(int tradingDay) {
-    if (tradingDay < 0 || tradingDay > Limits.MAX_TRADING_DAY) {
+    if (tradingDay < UNKNOWN_DAY || tradingDay > Limits.MAX_TRADING_DAY) {
       throw new IllegalArgumentException(
-          "tradingDay " + tradingDay + " is outside 0.." + Limits.MAX_TRADING_DAY);
+          "tradingDay "
+              + tradingDay
+              + " is neither UNKNOWN_DAY nor in 0.."
+              + Limits.MAX_TRADING_DAY);
     }
   }
 }

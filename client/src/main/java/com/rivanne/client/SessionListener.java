@@ -30,6 +30,11 @@ public interface SessionListener {
   /** Delivers the one result of a submitted request. {@code reason} implies the status. */
   default void onResult(long correlationId, Reason reason, long orderId) {}
 
+  /** Delivers a result with its day, as in {@link Result#tradingDay}. Override either method. */
+  default void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
+    onResult(correlationId, reason, orderId);
+  }
+
   /** An attempt was refused or lost its connection, and the request is still pending. */
   default void onRetry(long correlationId, Reason reason) {}
 

@@ -89,7 +89,7 @@ final class ShardSender {
   }
 
   /** Handles the gateway's answer to an attempt. */
-  void onAnswer(long sequence, Reason reason, long orderId) {
+  void onAnswer(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.findRequest(sequence);
     if (pending == null || !pending.inFlight) {
       return;
@@ -102,7 +102,7 @@ final class ShardSender {
       if (suspended) {
         resultCountWhileSuspended++;
       }
-      completeRequest(sequence, reason, orderId);
+      completeRequest(sequence, reason, orderId, recordedDay);
     } else if (isRetryable(pending, reason)) {
       suspended = true;
       if (reason != Reason.OUT_OF_ORDER && reason.getStatus() != ResultStatus.UNKNOWN) {
@@ -110,7 +110,7 @@ final class ShardSender {
       }
       router.reportRetry(pending, reason);
     } else {
-      completeRequest(sequence, reason, OrderIds.NONE);
+      completeRequest(sequence, reason, OrderIds.NONE, 0);
     }
     sendWaitingRequests();
   }
@@ -242,12 +242,12 @@ final class ShardSender {
     if (pending != null && pending.inFlight) {
       endAttempt(pending, Reason.TIMEOUT);
     }
-    completeRequest(sequence, reason, OrderIds.NONE);
+    completeRequest(sequence, reason, OrderIds.NONE, 0);
   }
 
-  private void completeRequest(long sequence, Reason reason, long orderId) {
+  private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
     boolean unknown = pending.possiblyApplied && !reason.getStatus().isFinal();
-    router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId);
+    router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);
   }
 }

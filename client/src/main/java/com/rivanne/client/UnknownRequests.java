@@ -42,7 +42,9 @@ final class UnknownRequests {
   /** Records a result of {@code request}, and returns the reason to report for it. */
   Reason recordResult(OrderRequest request, Reason reason) {
     ResultStatus status = reason.getStatus();
-    if ((status != ResultStatus.UNKNOWN && empty) || reason == Reason.TRADING_DAY_ARCHIVED) {
+    if ((status != ResultStatus.UNKNOWN && empty)
+        || reason == Reason.TRADING_DAY_ARCHIVED
+        || reason == Reason.TRADING_DAY_REQUIRED) {
       return reason;
     }
     long hash = hashRequest(request);

@@ -151,7 +151,8 @@ final class FakeVenue {
       if (!resultsDropped) {
         sendMessage(
             writer ->
-                encoder.writeResult(writer, request.getInstrumentId(), sequence, reason, orderId));
+                encoder.writeResult(
+                    writer, request.getInstrumentId(), sequence, reason, orderId, 0));
       }
     }
 
@@ -177,7 +178,7 @@ final class FakeVenue {
               ? List.of()
               : List.of(
                   new QueryResult.Match(
-                      OrderIds.getShard(orderId), orderId, OrderStatus.LIVE, Reason.NONE, 0));
+                      OrderIds.getShard(orderId), orderId, OrderStatus.LIVE, Reason.NONE, 0, 1));
       sendMessage(
           writer ->
               encoder.writeQueryResult(

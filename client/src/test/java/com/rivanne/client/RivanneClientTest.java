@@ -89,7 +89,7 @@ class RivanneClientTest {
     venue.queryReason = Reason.NONE;
 
     assertThat(fixture.awaitValue(matches))
-        .containsExactly(new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0));
+        .containsExactly(new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1));
   }
 
   @Test

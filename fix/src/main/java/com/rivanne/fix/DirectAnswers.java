@@ -120,12 +120,20 @@ final class DirectAnswers {
 
   void sendStatus(OpenRequest open, OrderLookup.Result result) {
     if (result.found() == null) {
-      sendRejection(open, result.reason(), result.reason().getLabel(), result);
+      sendRejection(
+          open,
+          result.reason(),
+          DayNotes.appendNote(result.reason().getLabel(), result.dayNote()),
+          result);
     } else {
       sequencer.sendAfterReports(
           open.position(),
           result.found(),
-          order -> sendNow(open.request(), ExecutionReports.describeStatus(open.request(), order)));
+          order ->
+              sendNow(
+                  open.request(),
+                  DayNotes.appendNote(
+                      ExecutionReports.describeStatus(open.request(), order), result.dayNote())));
     }
   }
 

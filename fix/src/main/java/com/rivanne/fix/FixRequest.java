@@ -1,6 +1,9 @@
 package com.rivanne.fix;
 
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderRequest;
 import quickfix.Message;
+import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 
 /**
@@ -18,5 +21,17 @@ record FixRequest(Message message, int sequence, boolean resent, int tradingDay)
   /** Returns whether the engine or the application says that it may have sent this before. */
   boolean isPossibleDuplicate() {
     return resent || Fields.getFlag(message.getHeader(), PossResend.FIELD);
+  }
+
+  /**
+   * Gives {@code order} this message's day. Only a resend flag makes it a repeat of an earlier
+   * day's request, and PossDupFlag does not if the MsgSeqNum tells the day.
+   */
+  OrderRequest stampDay(OrderRequest order, int currentDay) {
+    boolean dayKnown =
+        !Fields.getFlag(message.getHeader(), PossResend.FIELD)
+            && (resent || !Fields.getFlag(message.getHeader(), PossDupFlag.FIELD));
+    return order.setTradingDay(
+        resent ? tradingDay : currentDay, dayKnown ? DaySource.CALLER : DaySource.SESSION);
   }
 }

@@ -137,7 +137,7 @@ final class OrderEntry implements ReportRelay.Gate {
       rejectInvalidRequest(answers.openRequest(request, named), e);
       return;
     }
-    order.setTradingDay(request.tradingDay());
+    request.stampDay(order, client.getLogon().tradingDay());
     OpenRequest open = answers.openRequest(request, named);
     UnreportedRequest tracked = new UnreportedRequest(open);
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
@@ -255,16 +255,16 @@ final class OrderEntry implements ReportRelay.Gate {
     ReferenceData referenceData = client.getLogon().referenceData();
     List<OrderRequest> shardRequests = massCancel.toShardRequests(referenceData);
     List<MassCancelResult> results = new ArrayList<>();
-    ObjLongConsumer<Reason> callback =
-        (reason, cancelledCount) -> {
-          results.add(new MassCancelResult(massCancel, reason, cancelledCount));
+    OrderSubmitter.ResultCallback callback =
+        (reason, cancelledCount, day) -> {
+          results.add(new MassCancelResult(massCancel, reason, cancelledCount, day));
           if (results.size() == shardRequests.size()) {
             finishMassCancel(
                 request, results.stream().reduce(MassCancelResult::mergeWith).orElseThrow());
           }
         };
     for (OrderRequest shardRequest : shardRequests) {
-      shardRequest.setTradingDay(request.tradingDay());
+      request.stampDay(shardRequest, client.getLogon().tradingDay());
       submissions
           .addEntry(referenceData.findShard(shardRequest))
           .runInOrder(() -> submitter.attemptRequest(shardRequest, callback));
@@ -277,7 +277,9 @@ final class OrderEntry implements ReportRelay.Gate {
         request,
         switch (reason.getStatus()) {
           case ACCEPTED ->
-              Answers.createMassCancelReport(request, reason, result.cancelledOrderCount());
+              DayNotes.appendNote(
+                  Answers.createMassCancelReport(request, reason, result.cancelledOrderCount()),
+                  DayNotes.describeResultDay(result.tradingDay(), client.getLogon().tradingDay()));
           case REJECTED -> Answers.createRejection(request, reason, reason.getLabel(), null);
           default -> Answers.createBusinessRefusal(request, reason);
         });

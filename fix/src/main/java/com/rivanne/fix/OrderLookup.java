@@ -27,9 +27,14 @@ final class OrderLookup {
    *
    * @param reason {@link Reason#NONE} if there is an order; otherwise why the named request was
    *     rejected, {@link Reason#UNKNOWN_ORDER}, or a non-final reason if the shard did not answer
+   * @param dayNote see {@link DayNotes}
    */
-  record Result(Reason reason, @Nullable FoundOrder found) {
+  record Result(Reason reason, @Nullable FoundOrder found, String dayNote) {
     static final Result NOT_FOUND = new Result(Reason.UNKNOWN_ORDER, null);
+
+    Result(Reason reason, @Nullable FoundOrder found) {
+      this(reason, found, "");
+    }
 
     boolean isAnswered() {
       return reason.getStatus().isFinal();
@@ -59,16 +64,19 @@ final class OrderLookup {
         createQuery(reference, reference.key()),
         result ->
             callback.accept(
-                result.matches().stream()
-                    .filter(match -> match.status() == OrderStatus.REJECTED)
-                    .map(match -> new Result(match.reason(), null))
-                    .findFirst()
-                    .orElseGet(() -> selectOrder(reference, result))));
+                addDayNote(
+                    result,
+                    result.matches().stream()
+                        .filter(match -> match.status() == OrderStatus.REJECTED)
+                        .map(match -> new Result(match.reason(), null))
+                        .findFirst()
+                        .orElseGet(() -> selectOrder(reference, result)))));
   }
 
   void findOrderById(OrderReference reference, long orderId, Consumer<Result> callback) {
     client.submitQuery(
-        createQuery(reference, orderId), result -> callback.accept(selectOrder(reference, result)));
+        createQuery(reference, orderId),
+        result -> callback.accept(addDayNote(result, selectOrder(reference, result))));
   }
 
   /**
@@ -109,6 +117,13 @@ final class OrderLookup {
             callback.accept(result);
           }
         });
+  }
+
+  private Result addDayNote(QueryResult queryResult, Result result) {
+    return new Result(
+        result.reason(),
+        result.found(),
+        DayNotes.describeQueryDays(queryResult, client.getLogon().tradingDay()));
   }
 
   private static Result selectOrder(OrderReference reference, QueryResult result) {

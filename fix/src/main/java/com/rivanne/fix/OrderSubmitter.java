@@ -2,6 +2,7 @@ package com.rivanne.fix;
 
 import com.rivanne.client.ClientSession;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -17,21 +18,27 @@ final class OrderSubmitter {
 
   private final Venue venue;
   private final ClientSession client;
-  private final Long2ObjectHashMap<ObjLongConsumer<Reason>> callbacks = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<ResultCallback> callbacks = new Long2ObjectHashMap<>();
   private long lastCorrelationId;
+
+  /** Receives the arguments of {@code SessionListener.onResult}. */
+  @FunctionalInterface
+  interface ResultCallback {
+    void onResult(Reason reason, long orderId, int tradingDay);
+  }
 
   OrderSubmitter(Venue venue, ClientSession client) {
     this.venue = venue;
     this.client = client;
   }
 
-  /** Makes one attempt. {@code callback} gets its reason and order ID. */
-  void attemptRequest(OrderRequest request, ObjLongConsumer<Reason> callback) {
+  /** Makes one attempt. */
+  void attemptRequest(OrderRequest request, ResultCallback callback) {
     Reason refusal = client.submitRequest(request, ++lastCorrelationId);
     if (refusal == null) {
       callbacks.put(lastCorrelationId, callback);
     } else {
-      callback.accept(refusal, OrderIds.NONE);
+      callback.onResult(refusal, OrderIds.NONE, 0);
     }
   }
 
@@ -39,7 +46,7 @@ final class OrderSubmitter {
   void executeRequest(OrderRequest request, ObjLongConsumer<Reason> callback) {
     attemptRequest(
         request,
-        (reason, orderId) -> {
+        (reason, orderId, _) -> {
           if (reason.getStatus() == ResultStatus.UNKNOWN) {
             venue.scheduleRetry(client, () -> resolveRequest(request, callback));
           } else {
@@ -69,14 +76,23 @@ final class OrderSubmitter {
           } else if (result.matches().isEmpty()) {
             invalidateId(request, callback);
           } else {
-            // The ID is used, so this changes nothing and returns the first result.
-            repeatUntilFinal(request, callback);
+            resolveUsedId(request, result.matches().getFirst().tradingDay(), callback);
           }
         });
   }
 
-  void onResult(long correlationId, Reason reason, long orderId) {
-    Objects.requireNonNull(callbacks.remove(correlationId)).accept(reason, orderId);
+  void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
+    Objects.requireNonNull(callbacks.remove(correlationId)).onResult(reason, orderId, tradingDay);
+  }
+
+  private void resolveUsedId(OrderRequest request, int useDay, ObjLongConsumer<Reason> callback) {
+    if (useDay < request.getTradingDay() && request.getDaySource() == DaySource.CALLER) {
+      invalidateId(request, callback);
+      return;
+    }
+    // This changes nothing and returns the first result, even if useDay is archived meanwhile.
+    request.setTradingDay(Math.min(useDay, request.getTradingDay()), request.getDaySource());
+    repeatUntilFinal(request, callback);
   }
 
   /** Uses the ID up with a cancel, so that a copy that is still in transit cannot apply. */
@@ -87,16 +103,19 @@ final class OrderSubmitter {
         new OrderRequest()
             .setAction(Action.CANCEL)
             .setFirm(request.getFirm())
-            .setInstrumentId(request.getInstrumentId());
+            .setInstrumentId(request.getInstrumentId())
+            .setDayStamp(request.getDayStamp());
     cancel.getClientOrderId().setText("!" + Base64.getUrlEncoder().encodeToString(randomBytes));
     cancel.getOriginalClientOrderId().copyFrom(request.getClientOrderId());
     repeatUntilFinal(
         cancel,
         (reason, _) -> {
-          if (reason == Reason.NOT_AUTHORIZED) {
-            callback.accept(reason, OrderIds.NONE);
-          } else {
-            resolveRequest(request, callback);
+          switch (reason) {
+            case NOT_AUTHORIZED -> callback.accept(reason, OrderIds.NONE);
+            // After each of these, the request can no longer execute.
+            case NONE, UNKNOWN_ORDER, ORDER_NOT_LIVE, TRADING_DAY_ARCHIVED ->
+                repeatUntilFinal(request, callback);
+            default -> resolveRequest(request, callback);
           }
         });
   }
@@ -104,7 +123,7 @@ final class OrderSubmitter {
   private void repeatUntilFinal(OrderRequest request, ObjLongConsumer<Reason> callback) {
     attemptRequest(
         request,
-        (reason, orderId) -> {
+        (reason, orderId, _) -> {
           if (reason.getStatus().isFinal()) {
             callback.accept(reason, orderId);
           } else {

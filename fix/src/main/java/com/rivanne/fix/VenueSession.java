@@ -207,8 +207,8 @@ final class VenueSession implements StateStore.Listener {
     }
 
     @Override
-    public void onResult(long correlationId, Reason reason, long orderId) {
-      submitter.onResult(correlationId, reason, orderId);
+    public void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
+      submitter.onResult(correlationId, reason, orderId, tradingDay);
       listener.onBacklogChange();
     }
 

@@ -113,13 +113,13 @@ class ClientProtocolFuzzTest {
     for (MarketEvent.Kind kind : MarketEvent.Kind.values()) {
       MarketEvent.appendTo(events, kind, 0, 1, Side.BUY, 100, 5);
     }
-    var match = new QueryResult.Match(0, orderId, OrderStatus.FILLED, Reason.NONE, 1);
+    var match = new QueryResult.Match(0, orderId, OrderStatus.FILLED, Reason.NONE, 1, 1);
     return Seeds.addMutations(
         FrameList.recordFrames(
             frames -> {
-              frames.addFrame(frame -> encoder.writeResult(frame, 0, 1, Reason.NONE, orderId));
+              frames.addFrame(frame -> encoder.writeResult(frame, 0, 1, Reason.NONE, orderId, 1));
               frames.addFrame(
-                  frame -> encoder.writeResult(frame, 0, 2, Reason.OUT_OF_ORDER, OrderIds.NONE));
+                  frame -> encoder.writeResult(frame, 0, 2, Reason.OUT_OF_ORDER, OrderIds.NONE, 0));
               frames.addFrame(frame -> encoder.writeReport(frame, report));
               frames.addFrame(frame -> encoder.writeProgress(frame, 0, 2, 2));
               frames.addFrame(frame -> encoder.writeNet(frame, 1, 1, 0, 0, 5));

@@ -70,7 +70,7 @@ final class FuzzedShard {
     state.prefetchEntry(++lastIndex, payload);
     for (int stepCount = 0;
         !state.applyEntry(
-            lastIndex, payload, (reason, orderId) -> results.add(reason + " " + orderId));
+            lastIndex, payload, (reason, orderId, _) -> results.add(reason + " " + orderId));
         stepCount++) {
       assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
       simulator.runFor(STEP);

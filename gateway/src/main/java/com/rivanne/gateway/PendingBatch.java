@@ -93,7 +93,7 @@ final class PendingBatch {
    * Answers the next request. A refusal claims "did nothing", so it becomes unknown after a
    * possibly applied copy.
    */
-  void answerNextRequest(Reason reason, long orderId) {
+  void answerNextRequest(Reason reason, long orderId, int tradingDay) {
     int offset = 2 * answeredCount++;
     Session session = sessions.removeRequest((int) senders[offset]);
     Reason sentReason = reason;
@@ -101,7 +101,7 @@ final class PendingBatch {
       sentReason = possiblyApplied ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
-    session.sendResult(shard, senders[offset + 1], sentReason, orderId);
+    session.sendResult(shard, senders[offset + 1], sentReason, orderId, tradingDay);
     session.addRequestCount(shard, -1);
   }
 
@@ -114,7 +114,7 @@ final class PendingBatch {
 
   void answerRemainingRequests(Reason reason) {
     while (!isAnswered()) {
-      answerNextRequest(reason, OrderIds.NONE);
+      answerNextRequest(reason, OrderIds.NONE, 0);
     }
   }
 }

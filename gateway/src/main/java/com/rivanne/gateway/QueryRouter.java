@@ -108,6 +108,7 @@ final class QueryRouter {
     // For each shard that has not answered, the generation of the leader that was asked.
     private final Map<Integer, Integer> queriedGenerations = new TreeMap<>();
     private final List<QueryResult.Match> matches = new ArrayList<>();
+    private int archivedDay;
     private int ageTicks;
     private boolean forwarded;
 
@@ -153,6 +154,7 @@ final class QueryRouter {
       } else if (response.result().reason() != Reason.NONE) {
         queriedGenerations.replace(response.shard(), NOT_SENT);
       } else if (queriedGenerations.remove(response.shard()) != null) {
+        archivedDay = Math.max(archivedDay, response.result().archivedDay());
         // Another firm's order must look exactly like one that does not exist.
         if (session.getPermittedFirms().contains(response.firm())) {
           matches.addAll(response.result().matches());
@@ -171,7 +173,8 @@ final class QueryRouter {
       }
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
       session.sendQueryResult(
-          new QueryResult(clientQueryId, reason, reason == Reason.NONE ? matches : List.of()));
+          new QueryResult(
+              clientQueryId, reason, reason == Reason.NONE ? matches : List.of(), archivedDay));
     }
 
     private void finishIfAnswered() {

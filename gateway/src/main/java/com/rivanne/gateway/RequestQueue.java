@@ -96,7 +96,7 @@ final class RequestQueue {
     }
     while (!batch.isAnswered()) {
       Reason reason = reply.readResult(results);
-      batch.answerNextRequest(reason, reply.getOrderId());
+      batch.answerNextRequest(reason, reply.getOrderId(), reply.getTradingDay());
     }
     lastResultTick = tick;
     inFlightRequestCount -= batch.getRequestCount();

@@ -294,8 +294,8 @@ final class Session {
     connection.endFrame();
   }
 
-  void sendResult(int shard, long sequence, Reason reason, long orderId) {
-    encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId);
+  void sendResult(int shard, long sequence, Reason reason, long orderId, int tradingDay) {
+    encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId, tradingDay);
     connection.endFrame();
   }
 

@@ -279,7 +279,7 @@ final class SessionProtocol {
     private void refuseRequest(int shard, long sequence, Reason reason) {
       session.chargeWork(1);
       context.activity().recordRefusal(reason);
-      session.sendResult(shard, sequence, reason, OrderIds.NONE);
+      session.sendResult(shard, sequence, reason, OrderIds.NONE, 0);
     }
 
     private void handleQuery(Query query) {

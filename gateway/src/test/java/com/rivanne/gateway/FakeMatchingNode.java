@@ -148,7 +148,7 @@ final class FakeMatchingNode {
       for (int index = 0; index < batch.getRequestCount(); index++) {
         RequestRecord request = new RequestRecord().readFrom(records);
         long orderId = shard.refusal == Reason.NONE ? shard.applyRequest(request) : OrderIds.NONE;
-        BatchReply.writeResult(results, shard.refusal, orderId);
+        BatchReply.writeResult(results, shard.refusal, orderId, 1);
       }
       long tenure = batch.getTenure();
       long batchNumber = batch.getBatchNumber();

@@ -82,7 +82,8 @@ final class FakeShard {
       if (hasId && (firm == Query.ANY_FIRM || firm == report.getFirm())) {
         firm = report.getFirm();
         matches.add(
-            new QueryResult.Match(number, report.getOrderId(), OrderStatus.LIVE, Reason.NONE, 0));
+            new QueryResult.Match(
+                number, report.getOrderId(), OrderStatus.LIVE, Reason.NONE, 0, 1));
       }
     }
     return new QueryResponse(number, firm, new QueryResult(query.queryId(), Reason.NONE, matches));

@@ -21,14 +21,14 @@ final class CandidateBlocks {
   // Newest first.
   private final Deque<BlockRange> recentBlocks = new ArrayDeque<>();
 
-  CandidateBlocks(EventLog log, KeyIndex index, long hash) {
+  CandidateBlocks(EventLog log, KeyIndex index, long hash, long fromBlock) {
     this.log = log;
     this.hash = hash;
-    segments = index.findSegments(hash);
+    firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
+    segments = index.findSegments(hash, firstBlock);
     Set<Long> blocks = new TreeSet<>(Comparator.reverseOrder());
     index.findRecentBlocks(hash, blocks::add);
-    firstBlock = log.getFirstBlockNumber();
-    blocks.removeIf(block -> block < log.getFirstBlockNumber());
+    blocks.removeIf(block -> block < firstBlock);
     blocks.forEach(block -> recentBlocks.add(log.captureRange(block, 1)));
   }
 
@@ -57,7 +57,7 @@ final class CandidateBlocks {
 
   /** Compares the events of a block with the exact key. */
   interface BlockSearch {
-    /** Returns whether the block mentions the key. */
+    /** Returns whether the search is over. */
     boolean searchBlock(BlockRange block);
   }
 }

@@ -7,5 +7,6 @@ import com.rivanne.protocol.Reason;
  *
  * @param orderId the order that the request created, replaced or cancelled; {@code OrderIds.NONE}
  *     if it was rejected
+ * @param tradingDay the day that recorded the result
  */
-public record DecidedRequest(Reason reason, long orderId) {}
+public record DecidedRequest(Reason reason, long orderId, int tradingDay) {}

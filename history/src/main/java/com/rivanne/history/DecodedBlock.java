@@ -35,25 +35,25 @@ final class DecodedBlock {
     return records.toByteArray();
   }
 
-  void decodeBlock(BlockRange block) {
+  void decodeBlock(BlockRange block, int day) {
     block.visitEvents(
         event -> {
-          addEvent(event);
+          addEvent(event, day);
           return true;
         });
   }
 
-  void addEvent(Event event) {
+  void addEvent(Event event, int day) {
     switch (event.getType()) {
       case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> {
         if (!event.request.getClientOrderId().isEmpty()) {
-          addUse(scratchUse.setToOwnId(event));
+          addUse(scratchUse.setToOwnId(event, day));
         }
       }
       case FILL, EXPIRED, CONTINUATION, GAP, PADDING -> {}
     }
     if (event.consumesOriginalId()) {
-      addUse(scratchUse.setToUsedUpId(event));
+      addUse(scratchUse.setToUsedUpId(event, day));
     }
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides exactly whether a shard has seen a client order ID, without blocking its event loop,
  * which owns it. It tries the firm's highest ID, the index's filters and the retry cache, and only
- * then searches blocks.
+ * then searches blocks. Each trading day can use an ID once; a {@link DayScope} selects the use.
  *
  * <p>A search that was started ahead of its request stays valid until its hash is next added to the
  * index, which discards it. So timing decides only when an answer is ready, never what it is.
@@ -44,6 +44,7 @@ final class DuplicateDetector {
   private final Deque<PendingSearch> queuedPrefetches = new ArrayDeque<>();
   private final FirstUse cachedUse = new FirstUse();
   private FirstUse foundUse = cachedUse;
+  private DayEnds dayEnds = DayEnds.NONE;
   private long cacheOwnerId = RetryCache.createOwnerId();
   // A one-word Bloom filter of searchesByHash, which saves most requests a cache miss.
   private long searchedHashMask;
@@ -91,7 +92,7 @@ final class DuplicateDetector {
 
   /** Notes an event that has just been appended to the log. */
   void onEvent(Event event) {
-    latestUses.addEvent(event);
+    latestUses.addEvent(event, dayEnds.getOpenDay());
   }
 
   /** Notes that a late cancel may name {@code id}, which must have been added. */
@@ -113,7 +114,7 @@ final class DuplicateDetector {
     }
   }
 
-  /** Finds whether the ID that a cancel or a replace names was ever used, but not by what. */
+  /** Finds whether the ID that a cancel or a replace names is used, but not by what. */
   Lookup findOriginalId(OrderRequest request) {
     Lookup lookup =
         isOriginalCached(request)
@@ -145,8 +146,9 @@ final class DuplicateDetector {
     return lookup == Lookup.PENDING ? searchForId(request, id) : lookup;
   }
 
-  /** Forgets every use that was found ahead of its request, because it may now be archived. */
-  void discardCachedResults() {
+  /** Forgets every use that was found ahead of its request, whose day may be closed or archived. */
+  void setDayEnds(DayEnds value) {
+    dayEnds = value;
     latestUses.clear();
     releaseSearches(Long.MAX_VALUE);
     cacheOwnerId = RetryCache.createOwnerId();
@@ -180,11 +182,12 @@ final class DuplicateDetector {
       return Lookup.ABSENT;
     }
     long hash = hashId(request, id);
-    if (!index.mightContain(hash)) {
+    if (!index.mightContain(hash, dayEnds.getFirstBlock(request))) {
       return Lookup.ABSENT;
     }
     if ((latestUses.findUse(hash, cachedUse) || cache.findUse(cacheOwnerId, hash, cachedUse))
-        && cachedUse.matchesKey(request, id)) {
+        && cachedUse.matchesKey(request, id)
+        && dayEnds.getScope(request).isDecidedBy(cachedUse)) {
       foundUse = cachedUse;
       return Lookup.FOUND;
     }
@@ -233,7 +236,8 @@ final class DuplicateDetector {
 
   private @Nullable PendingSearch getSearch(OrderRequest request, ClientOrderId id) {
     for (PendingSearch pending : searchesByHash.getOrDefault(hashId(request, id), List.of())) {
-      if (pending.search.matchesKey(request, id)) {
+      if (pending.search.matchesKey(request, id)
+          && pending.search.getScope().equals(dayEnds.getScope(request))) {
         return pending;
       }
     }
@@ -241,7 +245,9 @@ final class DuplicateDetector {
   }
 
   private PendingSearch registerSearch(long logIndex, OrderRequest request, ClientOrderId id) {
-    RequestSearch search = new RequestSearch(request.getFirm(), request.getInstrumentId(), id);
+    RequestSearch search =
+        new RequestSearch(
+            request.getFirm(), request.getInstrumentId(), id, dayEnds.getScope(request), dayEnds);
     PendingSearch pending = new PendingSearch(logIndex, hashId(request, id), search);
     pending.retry = id.equals(request.getClientOrderId());
     searchedHashMask |= getMaskBit(pending.hash);
@@ -256,7 +262,10 @@ final class DuplicateDetector {
                 ? MAX_WORKER_TASKS_FOR_RETRIES
                 : MAX_WORKER_TASKS)) {
       PendingSearch pending = queuedPrefetches.removeFirst();
-      if (!pending.started && !cache.findUse(cacheOwnerId, pending.hash, cachedUse)) {
+      boolean cached =
+          cache.findUse(cacheOwnerId, pending.hash, cachedUse)
+              && pending.search.getScope().isDecidedBy(cachedUse);
+      if (!pending.started && !cached) {
         searchOnWorker(pending, startSearch(pending));
       }
     }
@@ -264,7 +273,8 @@ final class DuplicateDetector {
 
   private CandidateBlocks startSearch(PendingSearch pending) {
     pending.started = true;
-    return new CandidateBlocks(log, index, pending.hash);
+    return new CandidateBlocks(
+        log, index, pending.hash, dayEnds.getFirstBlock(pending.search.getScope()));
   }
 
   private void searchOnWorker(PendingSearch pending, CandidateBlocks candidates) {
@@ -274,8 +284,9 @@ final class DuplicateDetector {
   private void completeSearch(PendingSearch pending) {
     pending.complete = true;
     long blockNumber = pending.search.getBlockNumber();
+    FirstUse use = pending.search.getFirstUse();
     // The orders that late cancels name are scattered, so their blocks are not worth caching.
-    if (!pending.retry || pending.search.getFirstUse() == null) {
+    if (!pending.retry || use == null || !pending.search.getScope().isDecidedBy(use)) {
       return;
     }
     if (blockNumber == log.getOpenBlockNumber()) {
@@ -284,13 +295,14 @@ final class DuplicateDetector {
         && cache.countMiss(cacheOwnerId, blockNumber)) {
       BlockRange block = log.captureRange(blockNumber, 1);
       DecodedBlock decoded = new DecodedBlock(hasher);
+      int day = dayEnds.getDayOfBlock(blockNumber);
       if (block.isCached()) {
         // A worker's result could not arrive before the current entry's other retries.
-        decoded.decodeBlock(block);
+        decoded.decodeBlock(block, day);
         cache.addBlock(cacheOwnerId, decoded);
       } else {
         long ownerId = cacheOwnerId;
-        runOnWorker(() -> decoded.decodeBlock(block), () -> cache.addBlock(ownerId, decoded));
+        runOnWorker(() -> decoded.decodeBlock(block, day), () -> cache.addBlock(ownerId, decoded));
       }
     }
   }

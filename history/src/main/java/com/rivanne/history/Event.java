@@ -22,6 +22,10 @@ final class Event {
   long epoch;
 
   final OrderRequest request = new OrderRequest();
+  // The earlier day on which the event's own request was first sent, or 0 if it was not late.
+  int lateRequestDay;
+  // Whether the rejected request names an ID that its day, at least, has not used.
+  private boolean originalUnused;
   private int reasonOrdinal = Reason.NONE.ordinal();
 
   // The order that the request created or named; its sequence is 0 for a rejection.
@@ -94,7 +98,8 @@ final class Event {
 
   /** Returns whether this is a cancel that arrived before the order that it names. */
   boolean consumesOriginalId() {
-    return getReason() == Reason.UNKNOWN_ORDER
+    return getReason() != Reason.NONE
+        && originalUnused
         && request.getAction() == Action.CANCEL
         && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
@@ -104,8 +109,14 @@ final class Event {
     orderSequence = 0;
   }
 
-  void setRejection(Reason rejectionReason) {
+  /** Returns whether the rejected request names an ID that only earlier days have used. */
+  boolean namesEarlierDay() {
+    return originalUnused && getReason() == Reason.ORDER_NOT_LIVE;
+  }
+
+  void setRejection(Reason rejectionReason, boolean namesEarlierDay) {
     setReason(rejectionReason);
+    originalUnused = namesEarlierDay || rejectionReason == Reason.UNKNOWN_ORDER;
     orderSequence = 0;
   }
 

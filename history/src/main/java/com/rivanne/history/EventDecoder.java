@@ -49,6 +49,11 @@ final class EventDecoder {
       event.epoch += block.readVarLong();
       tag = block.readByte();
     }
+    event.lateRequestDay = 0;
+    if (tag == EventFormat.LATE_REQUEST_TAG) {
+      event.lateRequestDay = block.readVarInt();
+      tag = block.readByte();
+    }
     event.sequence = nextSequence;
     event.setType(readBody(tag));
     nextSequence += event.getType().getSequenceCount();
@@ -79,8 +84,9 @@ final class EventDecoder {
         readOrder();
         yield EventType.CANCELLED;
       }
-      case EventFormat.REJECTED_TAG -> {
-        event.setRejection(Reason.fromCode(block.readByte()));
+      case EventFormat.REJECTED_TAG, EventFormat.EARLIER_ORIGINAL_TAG -> {
+        event.setRejection(
+            Reason.fromCode(block.readByte()), tag == EventFormat.EARLIER_ORIGINAL_TAG);
         readRequest(block.readByte());
         yield EventType.REJECTED;
       }

@@ -53,6 +53,10 @@ final class EventEncoder {
       block.writeVarLong(event.epoch - epoch);
       epoch = event.epoch;
     }
+    if (event.lateRequestDay != 0) {
+      block.writeByte(EventFormat.LATE_REQUEST_TAG);
+      block.writeVarInt(event.lateRequestDay);
+    }
     switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
       case FILL -> writeFill(event);
@@ -80,7 +84,8 @@ final class EventEncoder {
         writeRequestWithOrder(event);
       }
       case REJECTED -> {
-        block.writeByte(EventFormat.REJECTED_TAG);
+        block.writeByte(
+            event.namesEarlierDay() ? EventFormat.EARLIER_ORIGINAL_TAG : EventFormat.REJECTED_TAG);
         block.writeByte(event.getReason().getCode());
         writeRequest(event.request);
       }

@@ -26,6 +26,7 @@ final class EventRecorder {
   private @Nullable ReportGenerator liveReports;
   private SequenceGaps gaps = SequenceGaps.NONE;
   private long lastSequence;
+  private int lateBeforeDay;
   private boolean orderInProgress;
 
   EventRecorder(HistoryLayout layout, EventLog log, KeyIndex index, DuplicateDetector duplicates) {
@@ -58,6 +59,11 @@ final class EventRecorder {
     event.epoch = epoch;
   }
 
+  /** Records the day of each later request that was first sent before {@code day}. */
+  void setLateBeforeDay(int day) {
+    lateBeforeDay = day;
+  }
+
   /** Returns the number of the block with the event that starts at {@code sequence}. */
   long getBlockNumber(long sequence) {
     return layout.getBlockNumber(gaps.toDenseSequence(sequence));
@@ -88,9 +94,9 @@ final class EventRecorder {
     liveReports = generator;
   }
 
-  void appendRejected(OrderRequest request, Reason reason) {
+  void appendRejected(OrderRequest request, Reason reason, boolean namesEarlierDay) {
     startRequest(EventType.REJECTED, request);
-    event.setRejection(reason);
+    event.setRejection(reason, namesEarlierDay);
     if (event.consumesOriginalId()) {
       duplicates.addId(request, request.getOriginalClientOrderId());
     }
@@ -203,6 +209,8 @@ final class EventRecorder {
     event.request.copyFrom(request);
     if (!request.getClientOrderId().isEmpty()) {
       duplicates.addId(request, request.getClientOrderId());
+      int requestDay = Math.max(1, request.getTradingDay());
+      event.lateRequestDay = requestDay < lateBeforeDay ? requestDay : 0;
     }
   }
 
@@ -239,6 +247,7 @@ final class EventRecorder {
   private void publishEvent() {
     log.appendEvent(event);
     duplicates.onEvent(event);
+    event.lateRequestDay = 0;
     lastSequence = event.getLastSequence();
     if (liveReports != null) {
       liveReports.emitReports(event);

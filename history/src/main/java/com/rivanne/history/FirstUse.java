@@ -9,8 +9,8 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 
 /**
- * A reusable holder of the one use of a client order ID: the request that carried it, or a cancel
- * that used it up. Not thread-safe.
+ * A reusable holder of one trading day's use of a client order ID: the request that carried it, or
+ * a cancel that used it up. Not thread-safe.
  */
 final class FirstUse {
   // Always has the used ID as its own. For an ID that was used up, only the key is meaningful.
@@ -19,6 +19,8 @@ final class FirstUse {
   // For a mass cancel, the number of cancelled orders, which its result has in place of an order
   // ID.
   private long orderSequence;
+  private int sendDay;
+  private int day;
 
   OrderRequest getRequest() {
     return request;
@@ -26,6 +28,20 @@ final class FirstUse {
 
   Reason getReason() {
     return reason;
+  }
+
+  /** Returns the day that recorded the use. */
+  int getDay() {
+    return day;
+  }
+
+  /** Returns the day on which the request was first sent, which is at most {@link #getDay}. */
+  int getSendDay() {
+    return sendDay;
+  }
+
+  boolean isUsedUp() {
+    return reason == Reason.CANCELLED_BEFORE_ARRIVAL;
   }
 
   long getOrderId(int shard) {
@@ -47,7 +63,9 @@ final class FirstUse {
   }
 
   /** Takes the use of the ID that the request of {@code event} carried. */
-  FirstUse setToOwnId(Event event) {
+  FirstUse setToOwnId(Event event, int eventDay) {
+    day = eventDay;
+    sendDay = event.lateRequestDay == 0 ? eventDay : event.lateRequestDay;
     request.copyFrom(event.request);
     reason = event.getReason();
     orderSequence =
@@ -58,8 +76,8 @@ final class FirstUse {
   }
 
   /** Takes the use of the ID that {@code event} used up. */
-  FirstUse setToUsedUpId(Event event) {
-    setToOwnId(event);
+  FirstUse setToUsedUpId(Event event, int eventDay) {
+    setToOwnId(event, eventDay);
     request.getClientOrderId().copyFrom(request.getOriginalClientOrderId());
     reason = Reason.CANCELLED_BEFORE_ARRIVAL;
     return this;
@@ -74,7 +92,7 @@ final class FirstUse {
 
   /** Returns whether a request with other content than {@code retry} carried the ID. */
   boolean conflictsWith(OrderRequest retry) {
-    if (reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
+    if (isUsedUp()) {
       return false;
     }
     boolean namesSameOrder =
@@ -100,6 +118,8 @@ final class FirstUse {
     request.getOriginalClientOrderId().writeTo(writer);
     writer.writeByte(reason.getCode());
     writer.writeVarLong(orderSequence);
+    writer.writeVarInt(sendDay);
+    writer.writeVarInt(day);
   }
 
   void readFrom(ByteReader reader) {
@@ -112,5 +132,7 @@ final class FirstUse {
     request.getOriginalClientOrderId().readFrom(reader);
     reason = Reason.fromCode(reader.readByte());
     orderSequence = reader.readVarLong();
+    sendDay = reader.readVarInt();
+    day = reader.readVarInt();
   }
 }

@@ -60,23 +60,31 @@ final class HighestIds {
   Consumer<ByteWriter> captureState() {
     long[][] captured = {references[NUMBER].clone(), references[TEXT].clone()};
     Supplier<ClientOrderIdPool> capturedPool = pool.captureCopy();
-    return state -> {
-      ClientOrderIdPool poolCopy = capturedPool.get();
-      ClientOrderId id = new ClientOrderId();
-      state.writeVarLong(
-          Arrays.stream(captured)
-              .flatMapToLong(Arrays::stream)
-              .filter(reference -> reference != NO_ID)
-              .count());
-      for (long[] referenceByFirm : captured) {
-        for (int firm = 0; firm < referenceByFirm.length; firm++) {
-          if (referenceByFirm[firm] != NO_ID) {
-            state.writeVarInt(firm);
-            poolCopy.loadId(referenceByFirm[firm], id).writeTo(state);
-          }
+    return state -> writeIds(captured, capturedPool.get(), state);
+  }
+
+  /** Returns the current IDs, as {@link #restoreState} reads them. */
+  byte[] encodeIds() {
+    ByteWriter writer = new ByteWriter();
+    writeIds(references, pool, writer);
+    return writer.toByteArray();
+  }
+
+  private static void writeIds(long[][] references, ClientOrderIdPool pool, ByteWriter state) {
+    ClientOrderId id = new ClientOrderId();
+    state.writeVarLong(
+        Arrays.stream(references)
+            .flatMapToLong(Arrays::stream)
+            .filter(reference -> reference != NO_ID)
+            .count());
+    for (long[] referenceByFirm : references) {
+      for (int firm = 0; firm < referenceByFirm.length; firm++) {
+        if (referenceByFirm[firm] != NO_ID) {
+          state.writeVarInt(firm);
+          pool.loadId(referenceByFirm[firm], id).writeTo(state);
         }
       }
-    };
+    }
   }
 
   void restoreState(ByteReader state) {

@@ -3,6 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,9 +23,10 @@ public final class HistoryDays {
   private final KeyIndex index;
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
-  // The last archived day, and then every later closed day.
-  private final List<DayEnd> dayEnds = new ArrayList<>(List.of(DayEnd.NONE));
+  private final ArchivedIds archivedIds = new ArchivedIds();
   private final List<String> obsoleteFileNames = new ArrayList<>();
+  private DayEnds dayEnds = DayEnds.NONE;
+  private boolean idReuseEnabled;
 
   HistoryDays(
       Workers workers,
@@ -38,14 +41,49 @@ public final class HistoryDays {
     this.recorder = recorder;
   }
 
+  public int getOpenDay() {
+    return dayEnds.getOpenDay();
+  }
+
+  /** Returns the last archived day, or 0. */
+  public int getArchivedDay() {
+    return dayEnds.getArchivedEnd().day();
+  }
+
+  /** Returns the day of an order that is not archived. */
+  public int getDayOfOrder(long orderId) {
+    return dayEnds.getDayOfBlock(recorder.getBlockNumber(OrderIds.getReportSequence(orderId)));
+  }
+
+  /** Returns false only if no archived day has used the request's own ID. */
+  public boolean mightHaveArchivedId(OrderRequest request) {
+    return archivedIds.mightContain(request.getFirm(), request.getClientOrderId());
+  }
+
+  /**
+   * Starts to record what tells the uses of one ID on different days apart: the day of each late
+   * request, and the highest IDs at each close. Idempotent.
+   */
+  public void enableIdReuse() {
+    if (!idReuseEnabled) {
+      idReuseEnabled = true;
+      // The current highest IDs also bound those of the days that are closed already.
+      byte[] bounds = duplicates.getHighestIds().encodeIds();
+      dayEnds.getEnds().stream()
+          .filter(end -> end.day() > 0)
+          .forEach(end -> archivedIds.addDay(end.day(), bounds));
+      setDayEnds(dayEnds);
+    }
+  }
+
   /** Returns the last archived epoch, or 0. */
   public long getArchivedEpoch() {
-    return dayEnds.getFirst().closeEpoch();
+    return dayEnds.getArchivedEnd().closeEpoch();
   }
 
   /** Returns the lowest sequence after which every report can still be read. */
   public long getArchivedSequence() {
-    return dayEnds.getFirst().lastReportSequence();
+    return dayEnds.getArchivedEnd().lastReportSequence();
   }
 
   public boolean isArchived(long sequence) {
@@ -64,20 +102,29 @@ public final class HistoryDays {
     log.submitCompleteBlocks();
     log.startFileAt(log.getOpenBlockNumber());
     index.startDay(log.getOpenBlockNumber());
-    dayEnds.add(new DayEnd(day, closeEpoch, lastReportSequence, log.getOpenBlockNumber()));
+    if (idReuseEnabled) {
+      archivedIds.addDay(day, duplicates.getHighestIds().encodeIds());
+    }
+    setDayEnds(
+        dayEnds.withEnd(new DayEnd(day, closeEpoch, lastReportSequence, log.getOpenBlockNumber())));
   }
 
   /** Forgets the ended days through {@code day}. */
   public void archiveThrough(int day) {
-    int dayCount = dayEnds.size();
-    while (dayEnds.size() > 1 && dayEnds.get(1).day() <= day) {
-      dayEnds.removeFirst();
-    }
-    if (dayEnds.size() < dayCount) {
-      log.setFirstBlockNumber(dayEnds.getFirst().endBlock());
-      duplicates.discardCachedResults();
+    DayEnds remaining = dayEnds.withArchivedDay(day);
+    if (remaining.getArchivedEnd().day() > getArchivedDay()) {
+      setDayEnds(remaining);
+      applyArchivedDay();
       dropArchivedFiles();
     }
+  }
+
+  DayEnds getDayEnds() {
+    return dayEnds;
+  }
+
+  boolean isIdReuseEnabled() {
+    return idReuseEnabled;
   }
 
   void dropArchivedFiles() {
@@ -98,14 +145,29 @@ public final class HistoryDays {
   }
 
   Consumer<ByteWriter> captureState() {
-    List<DayEnd> captured = List.copyOf(dayEnds);
-    return state -> ListCodec.writeList(state, captured, DayEnd::writeTo);
+    List<DayEnd> captured = dayEnds.getEnds();
+    Consumer<ByteWriter> ends = state -> ListCodec.writeList(state, captured, DayEnd::writeTo);
+    return idReuseEnabled ? ends.andThen(archivedIds.captureState()) : ends;
   }
 
-  void restoreState(ByteReader state) {
-    dayEnds.clear();
-    dayEnds.addAll(ListCodec.readList(state, DayEnd::readFrom));
-    log.setFirstBlockNumber(dayEnds.getFirst().endBlock());
-    log.startFileAt(dayEnds.getLast().endBlock());
+  void restoreState(ByteReader state, boolean hasIdReuse) {
+    idReuseEnabled = hasIdReuse;
+    setDayEnds(new DayEnds(ListCodec.readList(state, DayEnd::readFrom)));
+    if (hasIdReuse) {
+      archivedIds.restoreState(state);
+    }
+    applyArchivedDay();
+    log.startFileAt(dayEnds.getEnds().getLast().endBlock());
+  }
+
+  private void setDayEnds(DayEnds value) {
+    dayEnds = value;
+    duplicates.setDayEnds(value);
+    recorder.setLateBeforeDay(idReuseEnabled ? value.getOpenDay() : 0);
+  }
+
+  private void applyArchivedDay() {
+    log.setFirstBlockNumber(dayEnds.getArchivedEnd().endBlock());
+    archivedIds.archiveThrough(getArchivedDay());
   }
 }

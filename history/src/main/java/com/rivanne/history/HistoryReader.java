@@ -48,26 +48,39 @@ final class HistoryReader {
   }
 
   void queryRequest(
-      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
+      int firm,
+      int instrumentId,
+      ClientOrderId id,
+      DayEnds dayEnds,
+      Consumer<@Nullable DecidedRequest> callback) {
     searchRequest(
         firm,
         instrumentId,
         id,
+        dayEnds,
         use ->
             callback.accept(
-                use == null ? null : new DecidedRequest(use.getReason(), use.getOrderId(shard))));
+                use == null
+                    ? null
+                    : new DecidedRequest(use.getReason(), use.getOrderId(shard), use.getDay())));
   }
 
   void queryNamedOrder(
-      int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
+      int firm,
+      int instrumentId,
+      ClientOrderId id,
+      DayEnds dayEnds,
+      int maxLookups,
+      LongConsumer callback) {
     searchRequest(
         firm,
         instrumentId,
         id,
+        dayEnds,
         use -> {
           if (use != null && use.isRejectedChange() && maxLookups > 1) {
             ClientOrderId originalId = use.getRequest().getOriginalClientOrderId();
-            queryNamedOrder(firm, instrumentId, originalId, maxLookups - 1, callback);
+            queryNamedOrder(firm, instrumentId, originalId, dayEnds, maxLookups - 1, callback);
           } else {
             callback.accept(use == null ? OrderIds.NONE : use.getOrderId(shard));
           }
@@ -75,10 +88,20 @@ final class HistoryReader {
   }
 
   private void searchRequest(
-      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable FirstUse> callback) {
-    RequestSearch search = new RequestSearch(firm, instrumentId, id);
+      int firm,
+      int instrumentId,
+      ClientOrderId id,
+      DayEnds dayEnds,
+      Consumer<@Nullable FirstUse> callback) {
+    RequestSearch search =
+        new RequestSearch(
+            firm,
+            instrumentId,
+            id,
+            new DayScope(dayEnds.getOpenDay(), /* named= */ false),
+            dayEnds);
     CandidateBlocks candidates =
-        new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id));
+        new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
     if (candidates.searchMemory(search)) {
       sendResult.run();
@@ -108,7 +131,7 @@ final class HistoryReader {
       return;
     }
     CandidateBlocks laterBlocks =
-        new CandidateBlocks(log, index, hasher.hashOrderKey(orderSequence));
+        new CandidateBlocks(log, index, hasher.hashOrderKey(orderSequence), 0);
     BlockRange acceptanceBlock = log.captureRange(getBlockNumber(orderSequence), 1);
     workers.runTask(
         workers.queryWorker,

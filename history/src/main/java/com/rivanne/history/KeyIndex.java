@@ -108,11 +108,14 @@ final class KeyIndex {
     return sum;
   }
 
-  /** Returns false only if no entry has {@code hash}. Does not allocate. */
-  boolean mightContain(long hash) {
+  /**
+   * Returns false only if no block from {@code firstBlock} on has {@code hash}. Allocates nothing.
+   */
+  boolean mightContain(long hash, long firstBlock) {
     boolean found = false;
     for (int index = 0; index < segments.size(); index++) {
-      found |= segments.get(index).mightContain(hash);
+      IndexSegment segment = segments.get(index);
+      found |= segment.mightContain(hash) && !segment.endsBefore(firstBlock);
     }
     for (int index = 0; index < tables.size(); index++) {
       found |= tables.get(index).containsHash(hash);
@@ -128,11 +131,13 @@ final class KeyIndex {
   }
 
   /**
-   * Returns the segments that may list {@code hash}, newest first. They stay open for a task that
-   * is submitted to the lookup or the query worker at once.
+   * Returns the segments that may list {@code hash} from {@code firstBlock} on, newest first. They
+   * stay open for a task that is submitted to the lookup or the query worker at once.
    */
-  List<IndexSegment> findSegments(long hash) {
-    return segments.reversed().stream().filter(segment -> segment.mightContain(hash)).toList();
+  List<IndexSegment> findSegments(long hash, long firstBlock) {
+    return segments.reversed().stream()
+        .filter(segment -> segment.mightContain(hash) && !segment.endsBefore(firstBlock))
+        .toList();
   }
 
   /**

@@ -29,11 +29,11 @@ final class LatestUses {
     uses = null;
   }
 
-  void addEvent(Event event) {
+  void addEvent(Event event, int day) {
     if (uses == null) {
       return;
     }
-    uses.addEvent(event);
+    uses.addEvent(event, day);
     if (uses.getCount() >= CAPACITY) {
       uses = hasHit ? new DecodedBlock(hasher) : null;
       hasHit = false;

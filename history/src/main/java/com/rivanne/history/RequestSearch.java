@@ -4,18 +4,25 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the {@link FirstUse} of a client order ID. Used by one thread at a time. */
+/**
+ * Finds the {@link FirstUse} of a client order ID that a {@link DayScope} selects. Takes days
+ * newest first. Used by one thread at a time.
+ */
 final class RequestSearch implements CandidateBlocks.BlockSearch {
   private final int firm;
   private final int instrumentId;
   private final ClientOrderId id;
+  private final DayScope scope;
+  private final DayEnds dayEnds;
   private @Nullable FirstUse firstUse;
   private long blockNumber;
 
-  RequestSearch(int firm, int instrumentId, ClientOrderId id) {
+  RequestSearch(int firm, int instrumentId, ClientOrderId id, DayScope scope, DayEnds dayEnds) {
     this.firm = firm;
     this.instrumentId = instrumentId;
     this.id = new ClientOrderId().copyFrom(id);
+    this.scope = scope;
+    this.dayEnds = dayEnds;
   }
 
   /** Returns whether this is the search for {@code requestId}, an ID in {@code request}. */
@@ -23,6 +30,10 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     return request.getFirm() == firm
         && request.getInstrumentId() == instrumentId
         && requestId.equals(id);
+  }
+
+  DayScope getScope() {
+    return scope;
   }
 
   /** Returns null if no block used the ID. */
@@ -37,19 +48,29 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
 
   @Override
   public boolean searchBlock(BlockRange block) {
-    blockNumber = block.firstBlock();
-    block.visitEvents(this::visitEvent);
-    return firstUse != null;
+    int day = dayEnds.getDayOfBlock(block.firstBlock());
+    // A day uses an ID once, and the index may list a block twice.
+    if (firstUse == null || day < firstUse.getDay()) {
+      block.visitEvents(event -> visitEvent(event, block.firstBlock(), day));
+    }
+    return firstUse != null && scope.endsSearch(firstUse);
   }
 
-  private boolean visitEvent(Event event) {
+  private boolean visitEvent(Event event, long eventBlock, int day) {
     OrderRequest request = event.request;
+    FirstUse use;
     if (matchesKey(request, request.getClientOrderId())) {
-      firstUse = new FirstUse().setToOwnId(event);
+      use = new FirstUse().setToOwnId(event, day);
     } else if (event.consumesOriginalId()
         && matchesKey(request, request.getOriginalClientOrderId())) {
-      firstUse = new FirstUse().setToUsedUpId(event);
+      use = new FirstUse().setToUsedUpId(event, day);
+    } else {
+      return true;
     }
-    return firstUse == null;
+    if (firstUse == null || scope.prefersUse(use, firstUse)) {
+      firstUse = use;
+      blockNumber = eventBlock;
+    }
+    return false;
   }
 }

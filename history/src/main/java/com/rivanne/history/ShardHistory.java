@@ -12,6 +12,7 @@ import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -39,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * queries and pages in flight.
  */
 public final class ShardHistory {
-  private static final int STATE_VERSION = 2;
+  private static final int STATE_VERSION = 3;
+  // The format until HistoryDays.enableIdReuse.
+  private static final int FIRST_STATE_VERSION = 2;
 
   private final int shard;
   private final HistoryLayout layout;
@@ -51,6 +54,7 @@ public final class ShardHistory {
   private final EventRecorder recorder;
   private final HistoryReader reader;
   private final HistoryDays days;
+  private final OrderRequest undatedRequest = new OrderRequest();
   private Reason foundReason = Reason.NONE;
   private long foundOrderId;
 
@@ -129,9 +133,10 @@ public final class ShardHistory {
     Consumer<ByteWriter> highestIds = duplicates.getHighestIds().captureState();
     CapturedSnapshot indexSnapshot = index.captureSnapshot();
     Consumer<ByteWriter> dayEnds = days.captureState();
+    int version = days.isIdReuseEnabled() ? STATE_VERSION : FIRST_STATE_VERSION;
     List<String> obsolete = new ArrayList<>(days.takeObsoleteFileNames());
     return state -> {
-      state.writeByte(STATE_VERSION);
+      state.writeByte(version);
       layout.writeTo(state);
       counters.accept(state);
       dayEnds.accept(state);
@@ -237,9 +242,41 @@ public final class ShardHistory {
     return foundOrderId;
   }
 
+  /** Returns the day that recorded the use that {@link #findResult} has just found. */
+  public int getFoundDay() {
+    return duplicates.getFoundUse().getDay();
+  }
+
+  /** Returns the day on which the request behind {@link #getFoundDay} was first sent. */
+  public int getFoundSendDay() {
+    return duplicates.getFoundUse().getSendDay();
+  }
+
+  /**
+   * Finds whether a cancel or a replace that was sent on a closed day names an ID of a closed day.
+   * A live order with that ID is then another order.
+   */
+  public Lookup findClosedOriginal(OrderRequest request) {
+    int openDay = days.getOpenDay();
+    if (days.getDayEnds().getRequestDay(request) == openDay) {
+      return Lookup.ABSENT;
+    }
+    Lookup lookup = duplicates.findId(request, request.getOriginalClientOrderId());
+    return lookup == Lookup.FOUND && getFoundDay() == openDay ? Lookup.ABSENT : lookup;
+  }
+
   /** Looks up the ID that a cancel or a replace names. */
   public Lookup findOriginal(OrderRequest request) {
     return duplicates.findOriginalId(request);
+  }
+
+  /** As {@link #findOriginal}, in the days before a named one, which that method leaves out. */
+  public Lookup findEarlierOriginal(OrderRequest request) {
+    if (days.getDayEnds().getFirstBlock(request) <= log.getFirstBlockNumber()) {
+      return Lookup.ABSENT;
+    }
+    undatedRequest.copyFrom(request).setTradingDay(request.getTradingDay(), DaySource.SESSION);
+    return duplicates.findId(undatedRequest, request.getOriginalClientOrderId());
   }
 
   /** Frees the lookups of entries through {@code appliedIndex}. Call after each entry. */
@@ -249,7 +286,15 @@ public final class ShardHistory {
 
   /** Records a rejection. A cancel with {@link Reason#UNKNOWN_ORDER} uses its original ID up. */
   public void appendRejected(OrderRequest request, Reason reason) {
-    recorder.appendRejected(request, reason);
+    recorder.appendRejected(request, reason, false);
+  }
+
+  /**
+   * Records {@link Reason#ORDER_NOT_LIVE} after {@link #findEarlierOriginal}. A cancel uses its
+   * original ID up for the open day, whose own order with that ID may be in transit.
+   */
+  public void appendEarlierOriginal(OrderRequest request) {
+    recorder.appendRejected(request, Reason.ORDER_NOT_LIVE, true);
   }
 
   /** Records an accepted mass cancel, after the cancellations that it caused. */
@@ -341,10 +386,10 @@ public final class ShardHistory {
     reader.readReports(afterSequence, page, callback);
   }
 
-  /** Finds the result under a client order ID, which is null if the shard has never seen it. */
+  /** Finds the latest result under a client order ID, or null if no unarchived day has one. */
   public void queryRequest(
       int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
-    reader.queryRequest(firm, instrumentId, id, callback);
+    reader.queryRequest(firm, instrumentId, id, days.getDayEnds(), callback);
   }
 
   /**
@@ -353,7 +398,7 @@ public final class ShardHistory {
    */
   public void queryNamedOrder(
       int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
-    reader.queryNamedOrder(firm, instrumentId, id, maxLookups, callback);
+    reader.queryNamedOrder(firm, instrumentId, id, days.getDayEnds(), maxLookups, callback);
   }
 
   /**
@@ -391,14 +436,17 @@ public final class ShardHistory {
   }
 
   private void restoreState(ByteReader state) {
-    FileFormat.verifyVersion("snapshot", state.readByte(), STATE_VERSION);
+    int version = state.readByte();
+    if (version != FIRST_STATE_VERSION) {
+      FileFormat.verifyVersion("snapshot", version, STATE_VERSION);
+    }
     HistoryLayout storedLayout = HistoryLayout.readFrom(state);
     if (!storedLayout.equals(layout)) {
       throw new IllegalStateException(
           "snapshot has " + storedLayout + ", but the node is configured with " + layout);
     }
     recorder.restoreState(state);
-    days.restoreState(state);
+    days.restoreState(state, version == STATE_VERSION);
     log.restoreOpenBlock(state.readByteArray());
     duplicates.getHighestIds().restoreState(state);
     index.restoreState(state);

@@ -112,7 +112,7 @@ final class HistoryModel {
           contents.containsKey(key) && !contents.get(key).equals(request.toString());
       DecidedRequest result =
           conflicts
-              ? new DecidedRequest(Reason.DUPLICATE_CLIENT_ORDER_ID, OrderIds.NONE)
+              ? new DecidedRequest(Reason.DUPLICATE_CLIENT_ORDER_ID, OrderIds.NONE, 1)
               : results.get(key);
       return new Step(epoch, request, result, false, List.of());
     }
@@ -134,7 +134,7 @@ final class HistoryModel {
     } else {
       if (request.getAction() == Action.CANCEL) {
         results.putIfAbsent(
-            originalKey, new DecidedRequest(Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE));
+            originalKey, new DecidedRequest(Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE, 1));
       }
       results.put(
           key,
@@ -154,7 +154,7 @@ final class HistoryModel {
   private DecidedRequest rejectRequest(Step step, Reason reason) {
     lastSequence++;
     step.calls().add(history -> history.appendRejected(step.request(), reason));
-    return new DecidedRequest(reason, OrderIds.NONE);
+    return new DecidedRequest(reason, OrderIds.NONE, 1);
   }
 
   private DecidedRequest acceptOrder(Step step) {
@@ -179,7 +179,7 @@ final class HistoryModel {
                     order.filled,
                     order.getRemaining()));
     cancelRemainder(order, CancelCause.REQUESTED);
-    return new DecidedRequest(Reason.NONE, order.orderId);
+    return new DecidedRequest(Reason.NONE, order.orderId, 1);
   }
 
   private DecidedRequest replaceOrder(Step step, Order order) {
@@ -216,7 +216,7 @@ final class HistoryModel {
     } else if (order.getRemaining() > 0) {
       cancelRemainder(order, CancelCause.UNFILLED);
     }
-    return new DecidedRequest(Reason.NONE, order.orderId);
+    return new DecidedRequest(Reason.NONE, order.orderId, 1);
   }
 
   private void addFill(Step step, Order aggressor, Order passive) {
@@ -319,7 +319,9 @@ final class HistoryModel {
           .as("%s", request)
           .isEqualTo(earlierResult == null ? Lookup.ABSENT : Lookup.FOUND);
       if (earlierResult != null) {
-        assertThat(new DecidedRequest(history.getFoundReason(), history.getFoundOrderId()))
+        assertThat(
+                new DecidedRequest(
+                    history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay()))
             .isEqualTo(earlierResult);
       } else if (request.getAction() != Action.NEW) {
         assertThat(replica.awaitLookup(() -> history.findOriginal(request)))

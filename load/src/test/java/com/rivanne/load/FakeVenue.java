@@ -99,7 +99,7 @@ final class FakeVenue {
       sendMessage(
           connection,
           writer ->
-              encoder.writeResult(writer, shard, sequence, result.reason(), result.orderId()));
+              encoder.writeResult(writer, shard, sequence, result.reason(), result.orderId(), 1));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.FillListener;
 import com.rivanne.matching.book.OrderBook;
@@ -88,7 +89,13 @@ final class MatchingEngine implements FillListener {
     if (order == OrderStore.NONE) {
       return rejectMissingOrder(results);
     }
-    if (action == Action.CANCEL) {
+    Lookup closedOriginal = history.findClosedOriginal(request);
+    if (closedOriginal == Lookup.PENDING) {
+      return false;
+    }
+    if (closedOriginal == Lookup.FOUND) {
+      rejectRequest(Reason.ORDER_NOT_LIVE, results);
+    } else if (action == Action.CANCEL) {
       cancelOrder(order, results);
     } else {
       replaceOrder(market.getBook(), order, results);
@@ -135,13 +142,13 @@ final class MatchingEngine implements FillListener {
       orderId = history.beginOrder(request);
       executeOrder(book, orderId, request.getQuantity(), preventedQuantity);
     }
-    results.onResult(Reason.NONE, orderId);
+    sendResult(results, Reason.NONE, orderId);
   }
 
   private void cancelOrder(int order, ResultListener results) {
     long orderId = orders.getOrderId(order);
     canceller.cancelOrder(order, request, CancelCause.REQUESTED);
-    results.onResult(Reason.NONE, orderId);
+    sendResult(results, Reason.NONE, orderId);
   }
 
   /** Uses the request's ID last, so that an unfinished mass cancel is not its own duplicate. */
@@ -151,7 +158,7 @@ final class MatchingEngine implements FillListener {
       return false;
     }
     history.appendMassCancelled(request, cancelledCount);
-    results.onResult(Reason.NONE, cancelledCount);
+    sendResult(results, Reason.NONE, cancelledCount);
     return true;
   }
 
@@ -180,7 +187,7 @@ final class MatchingEngine implements FillListener {
       book.cancelOrder(order);
       executeOrder(book, orderId, remainingQuantity, preventedQuantity);
     }
-    results.onResult(Reason.NONE, orderId);
+    sendResult(results, Reason.NONE, orderId);
   }
 
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
@@ -203,8 +210,20 @@ final class MatchingEngine implements FillListener {
   }
 
   private boolean rejectMissingOrder(ResultListener results) {
-    switch (history.findOriginal(request)) {
-      case FOUND -> rejectRequest(Reason.ORDER_NOT_LIVE, results);
+    Lookup lookup = history.findOriginal(request);
+    if (lookup == Lookup.FOUND) {
+      rejectRequest(Reason.ORDER_NOT_LIVE, results);
+      return true;
+    }
+    return lookup == Lookup.ABSENT && rejectUnusedOriginal(results);
+  }
+
+  private boolean rejectUnusedOriginal(ResultListener results) {
+    switch (history.findEarlierOriginal(request)) {
+      case FOUND -> {
+        history.appendEarlierOriginal(request);
+        sendResult(results, Reason.ORDER_NOT_LIVE, OrderIds.NONE);
+      }
       case ABSENT -> rejectRequest(Reason.UNKNOWN_ORDER, results);
       case PENDING -> {
         return false;
@@ -215,7 +234,11 @@ final class MatchingEngine implements FillListener {
 
   private void rejectRequest(Reason reason, ResultListener results) {
     history.appendRejected(request, reason);
-    results.onResult(reason, OrderIds.NONE);
+    sendResult(results, reason, OrderIds.NONE);
+  }
+
+  private void sendResult(ResultListener results, Reason reason, long orderId) {
+    results.onResult(reason, orderId, history.getDays().getOpenDay());
   }
 
   private boolean violatesPostOnly(OrderBook book) {

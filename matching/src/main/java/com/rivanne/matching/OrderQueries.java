@@ -119,7 +119,12 @@ public final class OrderQueries {
               finishWithMatch(
                   query.firm(),
                   new Match(
-                      instrumentId, OrderIds.NONE, OrderStatus.REJECTED, decided.reason(), 0));
+                      instrumentId,
+                      OrderIds.NONE,
+                      OrderStatus.REJECTED,
+                      decided.reason(),
+                      0,
+                      decided.tradingDay()));
             }
           });
     }
@@ -157,7 +162,8 @@ public final class OrderQueries {
               recorded.firm(),
               recorded.instrumentId(),
               changed ? latestId : recorded.clientOrderId());
-      if (order != OrderStore.NONE) {
+      // A later day may have given the client order ID to another order.
+      if (order != OrderStore.NONE && orders.getOrderId(order) == recorded.orderId()) {
         finishWithLiveOrder(order);
       } else if (changed) {
         history.queryEndedOrder(recorded.orderId(), this::finishWithEndedOrder);
@@ -167,7 +173,8 @@ public final class OrderQueries {
     }
 
     private void finishWithEndedOrder(@Nullable EndedOrder ended) {
-      if (ended == null) {
+      if (ended == null
+          || history.getDays().isArchived(OrderIds.getReportSequence(ended.orderId()))) {
         // The order's day was archived during the query.
         finishLookup();
         return;
@@ -179,7 +186,8 @@ public final class OrderQueries {
               ended.orderId(),
               ended.status(),
               Reason.NONE,
-              ended.filledQuantity()));
+              ended.filledQuantity(),
+              history.getDays().getDayOfOrder(ended.orderId())));
     }
 
     private void finishWithLiveOrder(int order) {
@@ -190,7 +198,8 @@ public final class OrderQueries {
               orders.getOrderId(order),
               OrderStatus.LIVE,
               Reason.NONE,
-              orders.getFilledQuantity(order)));
+              orders.getFilledQuantity(order),
+              history.getDays().getOpenDay()));
     }
 
     private void finishWithMatch(int firm, Match match) {

@@ -30,8 +30,8 @@ final class ShardDigest implements ResultListener {
   }
 
   @Override
-  public void onResult(Reason reason, long orderId) {
+  public void onResult(Reason reason, long orderId, int tradingDay) {
     value = BitMixer.extendDigest(value + reason.getCode(), orderId);
-    target.onResult(reason, orderId);
+    target.onResult(reason, orderId, tradingDay);
   }
 }

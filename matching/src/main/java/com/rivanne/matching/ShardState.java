@@ -170,7 +170,7 @@ public final class ShardState {
   public boolean applyEntry(long index, byte[] payload, ResultListener results) {
     switch (ShardEntries.readType(entry.wrap(payload))) {
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
-      case RAISE_VERSION -> clusterVersion = Math.max(clusterVersion, entry.readVarInt());
+      case RAISE_VERSION -> raiseVersion(entry.readVarInt());
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case SEAL_EPOCH -> {
@@ -238,6 +238,13 @@ public final class ShardState {
     digest.addTotal(commands.getControls().revision());
   }
 
+  private void raiseVersion(int version) {
+    clusterVersion = Math.max(clusterVersion, version);
+    if (clusterVersion >= ClusterVersions.V2) {
+      history.getDays().enableIdReuse();
+    }
+  }
+
   private void prefetchRequest(long index, OrderRequest request) {
     if (validateReferences(request) == Reason.NONE) {
       history.prefetchResult(index, request);
@@ -283,17 +290,20 @@ public final class ShardState {
       return false;
     }
     Reason refusal = findRefusal(request, inOrder, diskFull);
-    if (referenceError != Reason.NONE) {
-      results.onResult(referenceError, OrderIds.NONE);
+    Reason archiveError = days.checkArchivedDays(request, lookup);
+    if (archiveError != Reason.NONE) {
+      results.onResult(archiveError, OrderIds.NONE, 0);
+    } else if (referenceError != Reason.NONE) {
+      results.onResult(referenceError, OrderIds.NONE, 0);
     } else if (lookup == Lookup.FOUND) {
-      results.onResult(history.getFoundReason(), history.getFoundOrderId());
+      results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
     } else if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
-      results.onResult(refusal, OrderIds.NONE);
+      results.onResult(refusal, OrderIds.NONE, 0);
       return true;
     } else if (days.isFuture(request.getTradingDay())) {
       history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
-      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE);
+      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, history.getDays().getOpenDay());
     } else if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
     }
@@ -304,10 +314,6 @@ public final class ShardState {
   }
 
   private Reason validateReferences(OrderRequest request) {
-    // A lookup could find a later use of the forgotten ID, and give its result.
-    if (days.isArchived(request.getTradingDay())) {
-      return Reason.TRADING_DAY_ARCHIVED;
-    }
     if (!markets.hasMarket(request.getInstrumentId())
         && ReferenceData.getWildcardShard(request) != history.getShard()) {
       return Reason.UNKNOWN_INSTRUMENT;

@@ -3,8 +3,12 @@ package com.rivanne.matching;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.function.Consumer;
 
@@ -35,9 +39,30 @@ public final class TradingDays {
     return schedule.closingDay() + (schedule.closeEpoch() <= epochs.getSettledEpoch() ? 1 : 0);
   }
 
-  /** Returns whether the shard may have decided and then forgotten a request of {@code day}. */
-  boolean isArchived(int day) {
-    return day < firstRetainedDay;
+  /**
+   * Returns the refusal of a request that the shard may have decided and then forgotten, or {@link
+   * Reason#NONE}.
+   *
+   * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
+   */
+  Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    if (request.getTradingDay() < firstRetainedDay) {
+      // A use that was first sent on a later day belongs to another request.
+      boolean decidedLate =
+          lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
+      return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
+    }
+    if (firstRetainedDay == 0 || request.getDaySource() != DaySource.UNKNOWN) {
+      return Reason.NONE;
+    }
+    // These two rejections show another request under the ID, and nothing about this one.
+    boolean decided =
+        lookup == Lookup.FOUND
+            && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
+            && history.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL;
+    return !decided && history.getDays().mightHaveArchivedId(request)
+        ? Reason.TRADING_DAY_REQUIRED
+        : Reason.NONE;
   }
 
   /** Returns whether a request of {@code day} could outlive the archiving of its own result. */

@@ -6,6 +6,7 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
@@ -136,7 +137,7 @@ class ShardStatePropertiesTest {
       changed.setFirm((int) mutateValue(request.getFirm(), random) & Integer.MAX_VALUE);
       changed.setInstrumentId(
           (int) mutateValue(request.getInstrumentId(), random) & Integer.MAX_VALUE);
-      changed.setTradingDay((int) mutateValue(0, random) & Integer.MAX_VALUE);
+      changed.setTradingDay((char) mutateValue(0, random), DaySource.fromCode(random.nextInt(3)));
       boolean predecessorRequired = request.getAction() == Action.CANCEL;
       long streamId = batchIndex + random.nextLong(8);
       TestShard.createRecord(

@@ -50,6 +50,7 @@ final class TestShard implements ReportSink {
   private long lastIndex;
   private long lastSequence;
   private int suspensionCount;
+  private int lastResultDay;
   private long sessionId;
   private boolean prefetchingWhileSuspended;
 
@@ -83,6 +84,10 @@ final class TestShard implements ReportSink {
 
   ShardState getState() {
     return state;
+  }
+
+  int getLastResultDay() {
+    return lastResultDay;
   }
 
   int getSuspensionCount() {
@@ -141,7 +146,12 @@ final class TestShard implements ReportSink {
       state.prefetchEntry(lastIndex, payload);
     }
     while (!state.applyEntry(
-        lastIndex, payload, (reason, orderId) -> results.add(new Result(reason, orderId)))) {
+        lastIndex,
+        payload,
+        (reason, orderId, tradingDay) -> {
+          results.add(new Result(reason, orderId));
+          lastResultDay = tradingDay;
+        })) {
       suspensionCount++;
       if (prefetchingWhileSuspended) {
         state.prefetchEntry(lastIndex, payload);

@@ -26,11 +26,14 @@ public final class OrderRequest {
   // The unassigned time in force, by which an options byte differs from an attributes byte.
   private static final int OPTIONS_PREFIX = TIME_IN_FORCE_MASK;
 
+  private static final int DAY_SOURCE_SHIFT = 16;
+  private static final int DAY_MASK = (1 << DAY_SOURCE_SHIFT) - 1;
+
   private final ClientOrderId clientOrderId = new ClientOrderId();
   private final ClientOrderId originalClientOrderId = new ClientOrderId();
   private int firm;
   private int instrumentId;
-  private int tradingDay;
+  private int dayStamp;
   // Packed, because storing an enum constant in a field costs a garbage collector's write barrier.
   private int attributes;
   private long price;
@@ -65,13 +68,38 @@ public final class OrderRequest {
     return this;
   }
 
-  /** Returns the trading day on which the request was first sent. */
+  /** Returns the trading day on which the request was first sent, or 0 if none is set yet. */
   public int getTradingDay() {
-    return tradingDay;
+    return dayStamp & DAY_MASK;
   }
 
-  public OrderRequest setTradingDay(int value) {
-    tradingDay = value;
+  public DaySource getDaySource() {
+    return DaySource.fromCode(dayStamp >>> DAY_SOURCE_SHIFT);
+  }
+
+  /** Names the day on which the request was first sent. With 0, the session supplies the day. */
+  public OrderRequest setTradingDay(int day) {
+    return setTradingDay(day, day == 0 ? DaySource.SESSION : DaySource.CALLER);
+  }
+
+  public OrderRequest setTradingDay(int day, DaySource source) {
+    if ((day & ~DAY_MASK) != 0) {
+      throw new IllegalArgumentException("day " + day + " is outside 0.." + DAY_MASK);
+    }
+    dayStamp = day | (source.getCode() << DAY_SOURCE_SHIFT);
+    return this;
+  }
+
+  /** Packs the trading day (bits 0 to 15) and its source (16 and 17). */
+  public int getDayStamp() {
+    return dayStamp;
+  }
+
+  /** Unpacks the output of {@link #getDayStamp()}. */
+  public OrderRequest setDayStamp(int value) {
+    // This field has unassigned codes, for which fromCode throws.
+    DaySource.fromCode(value >>> DAY_SOURCE_SHIFT);
+    dayStamp = value;
     return this;
   }
 
@@ -171,7 +199,7 @@ public final class OrderRequest {
     originalClientOrderId.copyFrom(source.originalClientOrderId);
     firm = source.firm;
     instrumentId = source.instrumentId;
-    tradingDay = source.tradingDay;
+    dayStamp = source.dayStamp;
     attributes = source.attributes;
     price = source.price;
     quantity = source.quantity;

@@ -43,6 +43,8 @@ public enum Reason {
   TRADING_DAY_ARCHIVED(16, ResultStatus.REJECTED),
   /** The request carries a trading day that has not begun. */
   TRADING_DAY_NOT_OPEN(40, ResultStatus.REJECTED),
+  /** The request names no trading day, and an archived day may have used its ID. */
+  TRADING_DAY_REQUIRED(41, ResultStatus.REJECTED),
   INSTRUMENT_HALTED(17, ResultStatus.REJECTED),
   /** The operator has applied the kill switch to the firm. */
   FIRM_BLOCKED(18, ResultStatus.REJECTED),

@@ -245,6 +245,46 @@ class FixSessionTest extends FixScenario {
     assertAnswers(buyer, order + "|97=Y", expected);
   }
 
+  @Test
+  void shouldExecuteYesterdaysIdsUnlessFlaggedAsResent() {
+    String order = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=5";
+    String massCancel = "35=q|11=b|530=7";
+    assertAnswers(buyer, order, "150=0");
+    assertAnswers(buyer, massCancel, "150=4", "35=r|533=1");
+    closeFirstDay(false);
+
+    assertAnswers(buyer, order + "|97=Y", "150=I|39=4|58=trading_day 1");
+    assertAnswers(buyer, order, "150=0");
+    assertAnswers(buyer, order.replace("11=a", "11=c"), "150=0");
+    assertAnswers(buyer, massCancel + "|97=Y", "35=r|533=1|58=trading_day 1");
+    assertAnswers(buyer, massCancel, "150=4", "150=4", "35=r|533=2|58=");
+  }
+
+  @Test
+  void shouldNotExecuteLostOrderWhoseIdYesterdayUsed() {
+    String order = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=5";
+    assertAnswers(buyer, order, "150=0");
+    assertAnswers(buyer, "35=F|11=b|41=a|55=SIM0|54=1", "150=4");
+    closeFirstDay(false);
+    cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::killProcess);
+    assertAnswers(buyer, order);
+
+    expectMessages(
+        buyer,
+        () -> cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::restartProcess),
+        "11=a|150=8|103=8");
+  }
+
+  @Test
+  void shouldSayThatStatusRequestDidNotSearchArchivedDays() {
+    closeFirstDay(true);
+
+    assertAnswers(
+        buyer,
+        "35=H|11=a|55=SIM0|54=1",
+        "150=I|58=unknown_order; archived days through 1 were not searched");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"35=F|11=a|41=today|55=SIM0|54=1", "35=q|11=a|530=7"})
   void shouldRefuseResendFromArchivedDay(String request) {

@@ -129,6 +129,12 @@ class BackOfficeTest extends UpFixture {
             readLines("replay --trading-day 1", orders).stream()
                 .skip(1)
                 .allMatch(line -> line.endsWith(",rejected,trading_day_archived,")));
+    assertThat(readLines("replay", orders).stream().skip(1))
+        .hasSize(4)
+        .allMatch(line -> line.endsWith(",rejected,trading_day_required,"));
+    assertThat(commands.runInProcess("replay", orders).stderr()).contains("--trading-day 2");
+    assertThat(commands.runInProcess("order query --firm 1 --client-order-id S-1").stderr())
+        .contains("through 1 are archived");
     assertThat(readLines("statement --firm 7")).contains("CASH,-615.0000,0.0000,-615.0000");
     assertThat(commands.readFills()).isEmpty();
     assertThat(commands.runInProcess("nets --day 1").assertExitCode(1).stderr())

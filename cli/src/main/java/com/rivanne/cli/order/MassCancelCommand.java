@@ -59,6 +59,8 @@ final class MassCancelCommand extends ClusterCommand {
                   MassCancel.forFirm(firm, clientOrderId).withInstrument(symbol).withSide(side),
                   dayOption.selectDay(client))
               .join();
+      dayOption.addResult(result.reason(), result.tradingDay());
+      dayOption.printNotes(getErr());
       printResult(result);
       return result.isAccepted() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }
@@ -72,6 +74,7 @@ final class MassCancelCommand extends ClusterCommand {
     cells.put("result", result.getStatus().getLabel());
     cells.put("reason", result.reason().getLabel());
     cells.put("cancelled_orders", result.cancelledOrderCount());
+    cells.put("trading_day", ResultRow.toDayCell(result.tradingDay()));
     format.getFormat().printRecord(getOut(), cells);
   }
 }

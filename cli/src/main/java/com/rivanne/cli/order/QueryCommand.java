@@ -4,6 +4,7 @@ import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.OrderMatches;
 import com.rivanne.client.OrderQuery;
 import com.rivanne.client.OrderState;
 import com.rivanne.client.RivanneClient;
@@ -55,7 +56,23 @@ final class QueryCommand extends ClusterCommand {
     OrderQuery query = createQuery();
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
-      printMatches(client.queryOrders(addInstrument(query, client.getReferenceData())).join());
+      OrderMatches matches =
+          client.searchOrders(addInstrument(query, client.getReferenceData())).join();
+      printMatches(matches.orders());
+      matches.orders().stream()
+          .filter(match -> match.tradingDay() < client.getTradingDay())
+          .forEach(
+              match ->
+                  getErr()
+                      .printf(
+                          "The match for %s is of trading day %d.%n",
+                          match.instrument(), match.tradingDay()));
+      if (matches.archivedDay() > 0) {
+        getErr()
+            .printf(
+                "The trading days through %d are archived, and were not searched.%n",
+                matches.archivedDay());
+      }
     }
     return ExitCode.SUCCESS;
   }
@@ -80,17 +97,23 @@ final class QueryCommand extends ClusterCommand {
 
   private void printMatches(List<OrderState> matches) {
     try (RowWriter writer =
-        format
-            .getFormat()
-            .openRowWriter(
-                getOut(), "instrument", "order_id", "status", "filled_quantity", "reason")) {
+        new DatedRowWriter(
+            format.getFormat(),
+            getOut(),
+            "instrument",
+            "order_id",
+            "status",
+            "filled_quantity",
+            "reason",
+            "trading_day")) {
       for (OrderState match : matches) {
         writer.writeRow(
             match.instrument(),
             ResultRow.toOrderIdCell(match.orderId()),
             match.status().getLabel(),
             match.filledQuantity(),
-            match.reason().getLabel());
+            match.reason().getLabel(),
+            match.tradingDay());
       }
     }
   }

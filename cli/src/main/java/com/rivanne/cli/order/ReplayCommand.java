@@ -69,16 +69,10 @@ public final class ReplayCommand extends ClusterCommand {
       throws IOException {
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ReplayPipeline.CLIENT_OPTIONS)) {
-      int firstDay = dayOption.selectDay(client);
-      // Without the option each row carries the day on which it is sent, so a replay can outlast a
-      // day.
-      ReplayPipeline pipeline =
-          new ReplayPipeline(client, dayOption.day == null ? 0 : firstDay, rowsPerSecond, writer);
+      ReplayPipeline pipeline = new ReplayPipeline(client, dayOption, rowsPerSecond, writer);
       orders.readRequests(pipeline::sendRequest, pipeline::sendMassCancel);
       Map<ResultStatus, Long> counts = pipeline.awaitResults();
-      if (!counts.keySet().stream().allMatch(ResultStatus::isFinal)) {
-        getErr().println(TradingDayOption.formatRetryHint(firstDay));
-      }
+      dayOption.printNotes(getErr());
       return counts;
     } catch (ClientException exception) {
       // Only connecting throws this unwrapped, so nothing was sent.

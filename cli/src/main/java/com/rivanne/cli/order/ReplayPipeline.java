@@ -7,6 +7,7 @@ import com.rivanne.client.Request;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ResultStatus;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class ReplayPipeline {
   private static final long MAX_CATCH_UP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RivanneClient client;
+  private final TradingDayOption dayOption;
   private final int tradingDay;
   private final ReferenceData referenceData;
   private final SymbolResolver symbolResolver;
@@ -46,11 +48,13 @@ final class ReplayPipeline {
 
   private record UnprintedRow(int shard, CompletableFuture<Answer> result) {}
 
-  private record Answer(ResultStatus status, ResultRow row) {}
+  private record Answer(Reason reason, int tradingDay, ResultRow row) {}
 
-  ReplayPipeline(RivanneClient client, int tradingDay, double rowsPerSecond, RowWriter writer) {
+  ReplayPipeline(
+      RivanneClient client, TradingDayOption dayOption, double rowsPerSecond, RowWriter writer) {
     this.client = client;
-    this.tradingDay = tradingDay;
+    this.dayOption = dayOption;
+    tradingDay = dayOption.selectDay(client);
     this.writer = writer;
     referenceData = client.getReferenceData();
     symbolResolver = new SymbolResolver(referenceData);
@@ -67,7 +71,9 @@ final class ReplayPipeline {
         () ->
             client
                 .submitRequest(request.withInstrument(symbol), tradingDay)
-                .thenApply(result -> new Answer(result.getStatus(), ResultRow.of(result))));
+                .thenApply(
+                    result ->
+                        new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
   }
 
   void sendMassCancel(MassCancel request) {
@@ -78,7 +84,9 @@ final class ReplayPipeline {
         () ->
             client
                 .cancelOrders(request.withInstrument(symbol), tradingDay)
-                .thenApply(result -> new Answer(result.getStatus(), ResultRow.of(result))));
+                .thenApply(
+                    result ->
+                        new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
   }
 
   private void sendRow(int shard, Supplier<CompletableFuture<Answer>> sender) {
@@ -120,7 +128,8 @@ final class ReplayPipeline {
     UnprintedRow row = unprintedRows.removeFirst();
     unprintedCountByShard[row.shard()]--;
     Answer answer = row.result().join();
-    resultCounts.merge(answer.status(), 1L, Long::sum);
+    dayOption.addResult(answer.reason(), answer.tradingDay());
+    resultCounts.merge(answer.reason().getStatus(), 1L, Long::sum);
     answer.row().writeTo(writer);
   }
 

@@ -14,7 +14,6 @@ import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,9 +54,8 @@ abstract class RequestCommand extends ClusterCommand {
       String symbol = new SymbolResolver(client.getReferenceData()).resolveSymbol(instrument);
       int tradingDay = dayOption.selectDay(client);
       Result result = client.submitRequest(request.withInstrument(symbol), tradingDay).join();
-      if (result.getStatus() == ResultStatus.UNKNOWN) {
-        getErr().println(TradingDayOption.formatRetryHint(tradingDay));
-      }
+      dayOption.addResult(result.reason(), result.tradingDay());
+      dayOption.printNotes(getErr());
       printResult(result);
       return result.isAccepted() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     } catch (ClientException exception) {

@@ -18,7 +18,8 @@ record ResultRow(
     String instrument,
     String result,
     String reason,
-    @Nullable Long orderId) {
+    @Nullable Long orderId,
+    @Nullable Integer tradingDay) {
 
   static ResultRow of(Result result) {
     Request request = result.request();
@@ -28,7 +29,8 @@ record ResultRow(
         request.instrument(),
         result.getStatus().getLabel(),
         result.reason().getLabel(),
-        toOrderIdCell(result.orderId()));
+        toOrderIdCell(result.orderId()),
+        toDayCell(result.tradingDay()));
   }
 
   static ResultRow of(MassCancelResult result) {
@@ -39,19 +41,32 @@ record ResultRow(
         Objects.requireNonNullElse(request.instrument(), ""),
         result.getStatus().getLabel(),
         result.reason().getLabel(),
-        null);
+        null,
+        toDayCell(result.tradingDay()));
   }
 
   static @Nullable Long toOrderIdCell(long orderId) {
     return orderId == OrderIds.NONE ? null : orderId;
   }
 
+  static @Nullable Integer toDayCell(int tradingDay) {
+    return tradingDay == 0 ? null : tradingDay;
+  }
+
   static RowWriter openWriter(OutputFormat format, PrintWriter out) {
-    return format.openRowWriter(
-        out, "firm", "client_order_id", "instrument", "result", "reason", "order_id");
+    return new DatedRowWriter(
+        format,
+        out,
+        "firm",
+        "client_order_id",
+        "instrument",
+        "result",
+        "reason",
+        "order_id",
+        "trading_day");
   }
 
   void writeTo(RowWriter writer) {
-    writer.writeRow(firm, clientOrderId, instrument, result, reason, orderId);
+    writer.writeRow(firm, clientOrderId, instrument, result, reason, orderId, tradingDay);
   }
 }

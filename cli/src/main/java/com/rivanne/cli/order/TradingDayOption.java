@@ -2,6 +2,11 @@ package com.rivanne.cli.order;
 
 import com.rivanne.client.RivanneClient;
 import com.rivanne.console.InputException;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
+import java.io.PrintWriter;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -10,20 +15,46 @@ final class TradingDayOption {
   @Option(
       names = "--trading-day",
       paramLabel = "DAY",
-      description = "For a retry, the trading day of the first attempt (default: the current day).")
+      description =
+          "The trading day of the first attempt. Name the open day to use an earlier day's IDs"
+              + " again (default: a used ID of any day is a repeat).")
   @Nullable Integer day;
 
-  /** Returns the day that the requests carry. */
+  private final Set<String> notes = new LinkedHashSet<>();
+  private int openDay;
+
+  /** Returns the {@code tradingDay} argument for the calls of {@code client}. */
   int selectDay(RivanneClient client) {
-    if (day != null) {
-      InputException.checkRange("--trading-day", day, 1, client.getTradingDay());
+    openDay = client.getTradingDay();
+    if (day == null) {
+      return RivanneClient.UNKNOWN_DAY;
     }
-    return day == null ? client.getTradingDay() : day;
+    InputException.checkRange("--trading-day", day, 1, openDay);
+    return day;
   }
 
-  static String formatRetryHint(int tradingDay) {
-    return "Retry with --trading-day "
-        + tradingDay
-        + ", which is safe even after that day is archived.";
+  /** Collects what {@link #printNotes} must explain about a result. */
+  void addResult(Reason reason, int resultDay) {
+    if (reason == Reason.TRADING_DAY_REQUIRED) {
+      notes.add(
+          "An archived day may have used an ID (trading_day_required). For a new request, pass"
+              + " --trading-day "
+              + openDay
+              + "; for a repeat, the day of its first attempt.");
+    } else if (reason.getStatus() == ResultStatus.UNKNOWN) {
+      notes.add("A result is unknown. Repeating the command unchanged executes nothing twice.");
+    } else if (day == null && resultDay > 0 && resultDay < openDay) {
+      notes.add(
+          "An ID was used on trading day "
+              + resultDay
+              + ", so its request was not executed again."
+              + " For a new request, pass --trading-day "
+              + openDay
+              + ".");
+    }
+  }
+
+  void printNotes(PrintWriter err) {
+    notes.forEach(err::println);
   }
 }

@@ -14,6 +14,7 @@ public final class BatchReply {
   private long tenure;
   private long batchNumber;
   private long orderId;
+  private int tradingDay;
 
   /** Starts a frame. The caller appends each result with {@link #writeResult} and ends it. */
   public static ByteWriter beginResults(
@@ -23,9 +24,10 @@ public final class BatchReply {
     return frame;
   }
 
-  public static void writeResult(ByteWriter writer, Reason reason, long orderId) {
+  public static void writeResult(ByteWriter writer, Reason reason, long orderId, int tradingDay) {
     writer.writeByte(reason.getCode());
     writer.writeVarLong(orderId);
+    writer.writeVarInt(tradingDay);
   }
 
   /**
@@ -46,10 +48,11 @@ public final class BatchReply {
     return this;
   }
 
-  /** Reads the next result and returns its reason. {@link #getOrderId} gives the rest. */
+  /** Reads the next result and returns its reason. The getters give the rest. */
   public Reason readResult(ByteReader frame) {
     Reason reason = Reason.fromCode(frame.readByte());
     orderId = frame.readVarLong();
+    tradingDay = frame.readVarInt();
     return reason;
   }
 
@@ -67,6 +70,11 @@ public final class BatchReply {
 
   public long getOrderId() {
     return orderId;
+  }
+
+  /** Returns the day that recorded the result, or 0 if none did. */
+  public int getTradingDay() {
+    return tradingDay;
   }
 
   private static void writeHeader(ByteWriter frame, int shard, long tenure, long batchNumber) {

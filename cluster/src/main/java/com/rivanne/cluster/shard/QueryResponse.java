@@ -26,7 +26,8 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
         new QueryResult(
             frame.readVarLong(),
             Reason.fromCode(frame.readByte()),
-            ListCodec.readList(frame, QueryResponse::readMatch)));
+            ListCodec.readList(frame, QueryResponse::readMatch),
+            frame.readVarInt()));
   }
 
   public void send(Connection connection) {
@@ -36,6 +37,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
     frame.writeVarLong(result.queryId());
     frame.writeByte(result.reason().getCode());
     ListCodec.writeList(frame, result.matches(), QueryResponse::writeMatch);
+    frame.writeVarInt(result.archivedDay());
     connection.endFrame();
   }
 
@@ -46,6 +48,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
         OrderStatus.fromCode(reader.readByte()),
         Reason.fromCode(reader.readByte()),
         reader.readVarLong(),
+        reader.readVarInt(),
         reader.readBoolean() ? readDetails(reader) : null);
   }
 
@@ -68,6 +71,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
     writer.writeByte(match.status().getCode());
     writer.writeByte(match.reason().getCode());
     writer.writeVarLong(match.filledQuantity());
+    writer.writeVarInt(match.tradingDay());
     OrderDetails details = match.details();
     writer.writeBoolean(details != null);
     if (details != null) {

@@ -3,6 +3,8 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderRequest;
 
 /**
  * Validates batches of {@link RequestRecord}s and joins them into the records of one log entry. A
@@ -15,7 +17,7 @@ public final class RecordPacker {
 
   private static final int STREAM_ID = 0;
   private static final int SEQUENCE = 1;
-  private static final int TRADING_DAY = 2;
+  private static final int DAY_STAMP = 2;
   private static final int OFFSET = 3;
   private static final int LITERAL_WORDS = 4;
 
@@ -25,10 +27,16 @@ public final class RecordPacker {
   private final char[] literalBySlot = new char[SLOT_COUNT];
   private final long[] literals = new long[MAX_LITERAL_COUNT * LITERAL_WORDS];
   private int usedWordCount;
+  private boolean daySourceEnabled = true;
 
   /** Returns the packed records, which decode only together. */
   public ByteWriter getRecords() {
     return records;
+  }
+
+  /** While disabled, every later record gets {@link DaySource#SESSION}, as in cluster version 1. */
+  public void setDaySourceEnabled(boolean enabled) {
+    daySourceEnabled = enabled;
   }
 
   public boolean isEmpty() {
@@ -63,6 +71,10 @@ public final class RecordPacker {
 
   private void addRecord(ByteReader batch) {
     record.readFrom(batch).writeHeader(records);
+    if (!daySourceEnabled) {
+      OrderRequest request = record.getRequest();
+      request.setTradingDay(request.getTradingDay(), DaySource.SESSION);
+    }
     writePosition();
     int bodyOffset = record.getBodyOffset();
     records.writeBytes(batch.getArray(), bodyOffset, batch.getPosition() - bodyOffset);
@@ -72,10 +84,10 @@ public final class RecordPacker {
     // A stream ID is a hash already.
     int slot = (int) record.getStreamId() & (SLOT_COUNT - 1);
     int literal = literalBySlot[slot];
-    int tradingDay = record.getRequest().getTradingDay();
+    int dayStamp = record.getRequest().getDayStamp();
     if (literal < usedWordCount
         && literals[literal + STREAM_ID] == record.getStreamId()
-        && literals[literal + TRADING_DAY] == tradingDay) {
+        && literals[literal + DAY_STAMP] == dayStamp) {
       record.writeReference(
           records, (int) literals[literal + OFFSET], literals[literal + SEQUENCE]);
       return;
@@ -85,7 +97,7 @@ public final class RecordPacker {
     literalBySlot[slot] = (char) literal;
     literals[literal + STREAM_ID] = record.getStreamId();
     literals[literal + SEQUENCE] = record.getSequence();
-    literals[literal + TRADING_DAY] = tradingDay;
+    literals[literal + DAY_STAMP] = dayStamp;
     literals[literal + OFFSET] = records.getLength();
     record.writeLiteral(records);
   }

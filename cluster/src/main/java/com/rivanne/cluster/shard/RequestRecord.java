@@ -16,13 +16,14 @@ import com.rivanne.protocol.Prices;
  *          attributes position firm instrumentId clientOrderId
  *          [originalClientOrderId, if CANCEL or REPLACE] [price quantity, if NEW or REPLACE]
  * position  = literal | reference
- * literal   = 2*tradingDay streamId:i64 sequence
+ * literal   = 2*dayStamp streamId:i64 sequence
  * reference = 2*distance+1 sequenceIncrement
  * </pre>
  *
  * <p>Numbers without a type are varints. The attributes are those of {@link
- * OrderRequest#writeAttributes}, with "requires predecessor" as their flag. A reference, which only
- * {@link RecordPacker} writes, starts {@code distance} bytes after the literal that it repeats.
+ * OrderRequest#writeAttributes}, with "requires predecessor" as their flag. The day stamp is {@link
+ * OrderRequest#getDayStamp}. A reference, which only {@link RecordPacker} writes, starts {@code
+ * distance} bytes after the literal that it repeats.
  */
 public final class RequestRecord {
   private static final int REQUIRES_PREDECESSOR = 1 << 7;
@@ -95,7 +96,7 @@ public final class RequestRecord {
   }
 
   void writeLiteral(ByteWriter writer) {
-    writer.writeVarLong(2L * request.getTradingDay());
+    writer.writeVarLong(2L * request.getDayStamp());
     writer.writeLong(streamId);
     writer.writeVarLong(sequence);
   }
@@ -169,7 +170,7 @@ public final class RequestRecord {
     if ((dayCode & ~(2L * Integer.MAX_VALUE)) != 0) {
       throw new MalformedDataException("request record has an invalid trading day code " + dayCode);
     }
-    request.setTradingDay((int) (dayCode >>> 1));
+    request.setDayStamp((int) (dayCode >>> 1));
     streamId = reader.readLong();
     sequence = reader.readVarLong();
   }

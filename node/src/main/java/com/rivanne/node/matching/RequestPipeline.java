@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardEntries;
@@ -15,6 +16,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Joins the batches of all gateways into log entries for one leader's term, and splits the results
@@ -34,6 +36,7 @@ final class RequestPipeline implements ResultListener {
   private final Replica replica;
   private final MatchingConfig config;
   private final BooleanSupplier ledgerSpaceLow;
+  private final IntSupplier clusterVersion;
   private final long term;
   private final DeferredTask proposeTask;
 
@@ -60,11 +63,16 @@ final class RequestPipeline implements ResultListener {
       GatewayChannel channel, long batchNumber, int requestCount, long arrivalTimeNs) {}
 
   RequestPipeline(
-      EventLoop loop, Replica replica, BooleanSupplier ledgerSpaceLow, MatchingConfig config) {
+      EventLoop loop,
+      Replica replica,
+      BooleanSupplier ledgerSpaceLow,
+      IntSupplier clusterVersion,
+      MatchingConfig config) {
     this.loop = loop;
     this.replica = replica;
     this.config = config;
     this.ledgerSpaceLow = ledgerSpaceLow;
+    this.clusterVersion = clusterVersion;
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
     this.flowControl = new FlowControl(replica::getFollowerLagBytes, loop.getTimeNs());
@@ -83,6 +91,7 @@ final class RequestPipeline implements ResultListener {
 
   /** Queues a batch, or throws {@link MalformedDataException} and changes nothing. */
   void addBatch(GatewayChannel channel, RequestBatch batch, ByteReader records) {
+    openRecords.setDaySourceEnabled(clusterVersion.getAsInt() >= ClusterVersions.V2);
     openRecords.addBatch(records, batch.getRequestCount());
     openFillEpoch = Math.max(openFillEpoch, batch.getFillEpoch());
     pendingBatches.add(
@@ -107,8 +116,8 @@ final class RequestPipeline implements ResultListener {
   }
 
   @Override
-  public void onResult(Reason reason, long orderId) {
-    BatchReply.writeResult(results, reason, orderId);
+  public void onResult(Reason reason, long orderId, int tradingDay) {
+    BatchReply.writeResult(results, reason, orderId, tradingDay);
     resultCount++;
     if (resultCount == pendingBatches.getFirst().requestCount()) {
       PendingBatch batch = pendingBatches.removeFirst();

@@ -51,7 +51,8 @@ final class ShardLeader {
     this.shard = replica.getGroupId();
     this.term = replica.getTerm();
     this.tenure = tenure;
-    this.pipeline = new RequestPipeline(loop, replica, ledgerSpaceLow, config);
+    this.pipeline =
+        new RequestPipeline(loop, replica, ledgerSpaceLow, state::getClusterVersion, config);
     this.feeds = new ReportFeeds(state, config, reportRouter);
     this.checkpoints = new CheckpointProposer(replica, state.getCheckpoints());
     this.marketPublisher =

@@ -76,7 +76,13 @@ final class ShardReads {
             request.query(),
             (firm, matches) -> {
               pendingQueryCount--;
-              QueryResult result = new QueryResult(request.query().queryId(), Reason.NONE, matches);
+              // An order ID names its day, so only a search by client order ID can miss one.
+              int archivedDay =
+                  request.query().orderId() == OrderIds.NONE
+                      ? state.getHistory().getDays().getArchivedDay()
+                      : 0;
+              QueryResult result =
+                  new QueryResult(request.query().queryId(), Reason.NONE, matches, archivedDay);
               QueryResponse response = new QueryResponse(request.shard(), firm, result);
               sendAnswer(() -> response.send(connection));
             });

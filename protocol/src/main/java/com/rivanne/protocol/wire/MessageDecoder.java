@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
@@ -129,9 +130,11 @@ public final class MessageDecoder {
             decoder.shardWide() == 0
                 ? decoder.instrumentId()
                 : ReferenceData.getWildcardId(decoder.instrumentId()))
-        .setTradingDay(decoder.tradingDay())
+        .setTradingDay(
+            decoder.tradingDay(),
+            DaySource.fromCode(decoder.options() >> WireBits.REQUEST_DAY_SOURCE_SHIFT))
         .setAttributes(decoder.attributes())
-        .setOptions(decoder.options())
+        .setOptions(decoder.options() & WireBits.REQUEST_OPTIONS_MASK)
         .setPrice(decoder.price())
         .setQuantity(decoder.quantity());
     if (readId(decoder.clientOrderNumber(), request.getClientOrderId()).isEmpty()) {
@@ -333,9 +336,11 @@ public final class MessageDecoder {
               OrderStatus.fromCode(match.status()),
               Reason.fromCode(match.reason()),
               match.filledQuantity(),
+              match.tradingDay(),
               decodeDetails(match.details())));
     }
-    return new QueryResult(decoder.queryId(), Reason.fromCode(decoder.reason()), matches);
+    return new QueryResult(
+        decoder.queryId(), Reason.fromCode(decoder.reason()), matches, decoder.archivedDay());
   }
 
   private static @Nullable OrderDetails decodeDetails(

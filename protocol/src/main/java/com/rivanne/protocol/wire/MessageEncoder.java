@@ -128,6 +128,7 @@ public final class MessageEncoder {
     ClientOrderId id = request.getClientOrderId();
     ClientOrderId originalId = request.getOriginalClientOrderId();
     int flags = requiresPredecessor ? WireBits.REQUEST_REQUIRES_PREDECESSOR : 0;
+    int daySourceBits = request.getDaySource().getCode() << WireBits.REQUEST_DAY_SOURCE_SHIFT;
     int wildcardShard = ReferenceData.getWildcardShard(request);
     int target = wildcardShard < 0 ? request.getInstrumentId() : wildcardShard;
     requestEncoder
@@ -140,7 +141,7 @@ public final class MessageEncoder {
         .firm(request.getFirm())
         .instrumentId(target == (char) target ? target : UNKNOWN_INSTRUMENT_ID)
         .shardWide((short) (wildcardShard < 0 ? 0 : 1))
-        .options((short) request.getOptions())
+        .options((short) (request.getOptions() | daySourceBits))
         .tradingDay(request.getTradingDay())
         .attributes((short) (request.getAttributes() | flags));
     appendMessage(writer, MessageHeaderEncoder.ENCODED_LENGTH + RequestEncoder.BLOCK_LENGTH);
@@ -149,13 +150,14 @@ public final class MessageEncoder {
   }
 
   public void writeResult(
-      ByteWriter writer, int shard, long sequence, Reason reason, long orderId) {
+      ByteWriter writer, int shard, long sequence, Reason reason, long orderId, int tradingDay) {
     resultEncoder
         .wrapAndApplyHeader(buffer, 0, header)
         .sequence(sequence)
         .orderId(orderId)
         .shard(shard)
-        .reason((short) reason.getCode());
+        .reason((short) reason.getCode())
+        .tradingDay(tradingDay);
     appendMessage(writer, resultEncoder.limit());
   }
 
@@ -259,7 +261,8 @@ public final class MessageEncoder {
         new QueryResultEncoder()
             .wrapAndApplyHeader(buffer, 0, header)
             .queryId(result.queryId())
-            .reason((short) result.reason().getCode());
+            .reason((short) result.reason().getCode())
+            .archivedDay(result.archivedDay());
     var matchGroup = encoder.matchesCount(result.matches().size());
     for (QueryResult.Match match : result.matches()) {
       matchGroup
@@ -268,7 +271,8 @@ public final class MessageEncoder {
           .filledQuantity(match.filledQuantity())
           .instrumentId(match.instrumentId())
           .status((short) match.status().getCode())
-          .reason((short) match.reason().getCode());
+          .reason((short) match.reason().getCode())
+          .tradingDay(match.tradingDay());
       OrderDetails details = match.details();
       var detailGroup = matchGroup.detailsCount(details == null ? 0 : 1);
       if (details != null) {

@@ -9,16 +9,22 @@ import org.jspecify.annotations.Nullable;
  * The answer to a {@link Query}.
  *
  * @param reason {@link Reason#NONE} if every shard that could hold the order answered
+ * @param archivedDay the days through this one were not searched; 0 if none was left out
  */
-public record QueryResult(long queryId, Reason reason, List<Match> matches) {
+public record QueryResult(long queryId, Reason reason, List<Match> matches, int archivedDay) {
   public QueryResult {
     matches = List.copyOf(matches);
+  }
+
+  public QueryResult(long queryId, Reason reason, List<Match> matches) {
+    this(queryId, reason, matches, 0);
   }
 
   /**
    * One order or rejected request.
    *
    * @param reason why the request was rejected, or {@link Reason#NONE}
+   * @param tradingDay the day that recorded the order or the rejection
    * @param details null for a rejected request, or unless the query asked for them
    */
   public record Match(
@@ -27,14 +33,20 @@ public record QueryResult(long queryId, Reason reason, List<Match> matches) {
       OrderStatus status,
       Reason reason,
       long filledQuantity,
+      int tradingDay,
       @Nullable OrderDetails details) {
     public Match(
-        int instrumentId, long orderId, OrderStatus status, Reason reason, long filledQuantity) {
-      this(instrumentId, orderId, status, reason, filledQuantity, null);
+        int instrumentId,
+        long orderId,
+        OrderStatus status,
+        Reason reason,
+        long filledQuantity,
+        int tradingDay) {
+      this(instrumentId, orderId, status, reason, filledQuantity, tradingDay, null);
     }
 
     public Match withDetails(@Nullable OrderDetails value) {
-      return new Match(instrumentId, orderId, status, reason, filledQuantity, value);
+      return new Match(instrumentId, orderId, status, reason, filledQuantity, tradingDay, value);
     }
   }
 }

@@ -6,6 +6,10 @@ import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 final class WireBits {
   static final int REQUEST_REQUIRES_PREDECESSOR = 1 << 7;
 
+  // In the options of a request, above those of OrderRequest.
+  static final int REQUEST_DAY_SOURCE_SHIFT = 6;
+  static final int REQUEST_OPTIONS_MASK = (1 << REQUEST_DAY_SOURCE_SHIFT) - 1;
+
   static final int SUBSCRIBE_ACCEPTS_PACKED = 1 << 7;
 
   private WireBits() {}

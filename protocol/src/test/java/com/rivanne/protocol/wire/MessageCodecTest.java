@@ -150,7 +150,7 @@ class MessageCodecTest {
             """
             3300 0500 5652 0100
             0100000000000000 0000000000000000 0000000000000000 48e8010000000000 6400000000000000
-            07000000 02000000 0100 04 03412d31 00
+            07000000 02000040 0100 04 03412d31 00
             """);
   }
 
@@ -177,11 +177,12 @@ class MessageCodecTest {
     var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
     var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true);
     var query = new Query(1, 2, Query.ANY_INSTRUMENT, 0, ClientOrderId.of("q"));
-    var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30);
+    var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30, 2);
     var details =
         new OrderDetails(
             "a", "b", Side.SELL, 1, 2, 3, BigInteger.TEN.pow(22), CancelCause.DAY_CLOSED, 9);
-    var queryResult = new QueryResult(1, Reason.NONE, List.of(match.withDetails(details), match));
+    var queryResult =
+        new QueryResult(1, Reason.NONE, List.of(match.withDetails(details), match), 1);
     OrderRequest request = createRequest();
     ExecutionReport report = createReport();
     return switch (type) {
@@ -197,7 +198,7 @@ class MessageCodecTest {
       case RESULT ->
           new Sample(
               List.of(3, 4L, Reason.NO_LEADER, 5L),
-              writer -> encoder.writeResult(writer, 3, 4, Reason.NO_LEADER, 5));
+              writer -> encoder.writeResult(writer, 3, 4, Reason.NO_LEADER, 5, 6));
       case SUBSCRIBE -> new Sample(subscribe, writer -> encoder.writeSubscribe(writer, subscribe));
       case REPORT -> new Sample(report, writer -> encoder.writeReport(writer, report));
       case PACKED_REPORTS ->

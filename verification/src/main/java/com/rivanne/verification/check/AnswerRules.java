@@ -117,13 +117,22 @@ final class AnswerRules {
     return matches.isEmpty()
         ? !isCertainlyUsed(key, queried.sentNs())
         : streamPossibleUses(key, queried.timeNs())
-            .map(reason -> List.of(new OrderState(symbol, 0, OrderStatus.REJECTED, reason, 0)))
+            .map(reason -> List.of(new OrderState(symbol, 0, OrderStatus.REJECTED, reason, 0, 0)))
             .anyMatch(matches::equals);
   }
 
   private List<OrderState> selectMatches(Event.Queried queried) {
     return Objects.requireNonNull(queried.matches()).stream()
         .filter(match -> match.instrument().equals(instrument.symbol()))
+        .map(
+            match ->
+                new OrderState(
+                    match.instrument(),
+                    match.orderId(),
+                    match.status(),
+                    match.reason(),
+                    match.filledQuantity(),
+                    0))
         .toList();
   }
 

@@ -36,8 +36,9 @@ final class ModelOrder {
     return status == OrderStatus.LIVE ? terms.quantity() - filledQuantity : 0;
   }
 
+  /** Returns the state without its trading day, which {@link DayCheck} checks. */
   OrderState getState() {
-    return new OrderState(terms.instrument(), orderId, status, Reason.NONE, filledQuantity);
+    return new OrderState(terms.instrument(), orderId, status, Reason.NONE, filledQuantity, 0);
   }
 
   Report reportTerms(ReportKind kind, long epoch) {

@@ -41,11 +41,11 @@ record Caller(Credential credential, RivanneClient client) {
     return Optional.of(instrument);
   }
 
-  /** Returns the day on which a request was first sent, which only a retry needs to give. */
+  /** Returns the day on which a request was first sent, if the caller names it. */
   int getTradingDay(Fields fields) {
     return fields.hasField("trading_day")
         ? (int) fields.getLong("trading_day", 1, Limits.MAX_TRADING_DAY)
-        : client.getTradingDay();
+        : RivanneClient.UNKNOWN_DAY;
   }
 
   /** Returns the session, for a request that changes orders. */

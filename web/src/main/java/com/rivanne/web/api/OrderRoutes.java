@@ -33,23 +33,24 @@ final class OrderRoutes {
       String result,
       @Nullable String reason,
       @Nullable String orderId,
-      int tradingDay) {}
+      @Nullable Integer tradingDay) {}
 
   private record Submission(Request request, int tradingDay) {}
 
   private record BatchBody(List<ResultBody> results) {}
 
   private record MassCancelBody(
-      String result, @Nullable String reason, long cancelledCount, int tradingDay) {}
+      String result, @Nullable String reason, long cancelledCount, @Nullable Integer tradingDay) {}
 
   private record OrderBody(
       String instrument,
       @Nullable String orderId,
       String status,
       @Nullable String reason,
-      long filledQuantity) {}
+      long filledQuantity,
+      int tradingDay) {}
 
-  private record OrdersBody(List<OrderBody> orders) {}
+  private record OrdersBody(List<OrderBody> orders, @Nullable Integer archivedThroughDay) {}
 
   static CompletableFuture<WebResponse> submitRequest(Caller caller, Fields fields) {
     RivanneClient client = caller.getTradingClient();
@@ -57,8 +58,7 @@ final class OrderRoutes {
     return sendRequest(
         client,
         submission,
-        result ->
-            WebResponse.ofJson(getHttpStatus(result.reason()), describeResult(submission, result)));
+        result -> WebResponse.ofJson(getHttpStatus(result.reason()), describeResult(result)));
   }
 
   /** Parses every request before it sends the first. */
@@ -71,9 +71,7 @@ final class OrderRoutes {
             .toList();
     List<CompletableFuture<ResultBody>> results =
         submissions.stream()
-            .map(
-                submission ->
-                    sendRequest(client, submission, result -> describeResult(submission, result)))
+            .map(submission -> sendRequest(client, submission, OrderRoutes::describeResult))
             .toList();
     return AsyncLoop.collectAll(results).thenApply(BatchBody::new).thenApply(WebResponse::ofJson);
   }
@@ -99,7 +97,7 @@ final class OrderRoutes {
                         result.getStatus().getLabel(),
                         formatReason(result.reason()),
                         result.cancelledOrderCount(),
-                        tradingDay)));
+                        formatDay(result.tradingDay()))));
   }
 
   static CompletableFuture<WebResponse> queryOrders(Caller caller, Fields fields) {
@@ -114,16 +112,18 @@ final class OrderRoutes {
             : OrderQuery.ofClientOrderId(firm, fields.getClientOrderId("client_order_id"));
     return caller
         .client()
-        .queryOrders(
+        .searchOrders(
             caller
                 .findInstrument(fields)
                 .map(Instrument::symbol)
                 .map(query::withInstrument)
                 .orElse(query))
         .thenApply(
-            orders ->
+            matches ->
                 WebResponse.ofJson(
-                    new OrdersBody(orders.stream().map(OrderRoutes::describeOrder).toList())));
+                    new OrdersBody(
+                        matches.orders().stream().map(OrderRoutes::describeOrder).toList(),
+                        formatDay(matches.archivedDay()))));
   }
 
   private static Submission parseSubmission(Caller caller, Fields fields) {
@@ -153,7 +153,7 @@ final class OrderRoutes {
     };
   }
 
-  private static ResultBody describeResult(Submission submission, Result result) {
+  private static ResultBody describeResult(Result result) {
     Request request = result.request();
     return new ResultBody(
         request.firm(),
@@ -162,7 +162,7 @@ final class OrderRoutes {
         result.getStatus().getLabel(),
         formatReason(result.reason()),
         formatOrderId(result.orderId()),
-        submission.tradingDay());
+        formatDay(result.tradingDay()));
   }
 
   private static OrderBody describeOrder(OrderState order) {
@@ -171,7 +171,12 @@ final class OrderRoutes {
         formatOrderId(order.orderId()),
         order.status().getLabel(),
         formatReason(order.reason()),
-        order.filledQuantity());
+        order.filledQuantity(),
+        order.tradingDay());
+  }
+
+  private static @Nullable Integer formatDay(int day) {
+    return day == 0 ? null : day;
   }
 
   private static @Nullable String formatReason(Reason reason) {

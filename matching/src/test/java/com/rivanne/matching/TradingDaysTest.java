@@ -1,0 +1,238 @@
+package com.rivanne.matching;
+
+import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.createMassCancel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.QueryResult.Match;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TradingDaysTest {
+  private TestShard shard = new TestShard();
+  private int openDay = 1;
+  private int archivedDay;
+
+  private record Answer(Reason reason, long value, int day) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "order-7"})
+  void shouldAskForTheDayUnlessIdIsAboveTheArchivedOnes(String id) {
+    submitUndated(createOrder(id));
+    closeDay();
+    Answer highest = submitUndated(createOrder(id + "00"));
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+
+    assertThat(submitUndated(createOrder(id)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertThat(submitUndated(createOrder(id + "00"))).isEqualTo(highest);
+    assertAccepted(submitUndated(createOrder(id + "0")), 2);
+    assertAccepted(submitUndated(createOrder(id).setFirm(2)), 2);
+    Answer named = submitNamed(createOrder(id), 2);
+    assertAccepted(named, 2);
+    assertThat(submitUndated(createOrder(id))).isEqualTo(named);
+  }
+
+  @Test
+  void shouldNotRejectArchivedRepeatForWhatLaterRequestsDid() {
+    submitUndated(createOrder("1"));
+    submitUndated(createOrder("2"));
+    closeDay();
+    archiveThrough(1);
+    submitUndated(createCancel("3", "1"));
+    submitNamed(createOrder("2").setQuantity(9), 2);
+
+    for (String id : List.of("1", "2")) {
+      assertThat(submitUndated(createOrder(id)))
+          .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+      assertThat(submitNamed(createOrder(id), 1))
+          .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+    }
+  }
+
+  @Test
+  void shouldPassLowerIdWithTheSessionsDayAfterArchive() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    archiveThrough(1);
+
+    assertAccepted(submitRequest(createOrder("5").setTradingDay(2, DaySource.SESSION)), 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION", "UNKNOWN"})
+  void shouldExecuteYesterdaysIdOnlyIfCallerNamesToday(DaySource source) {
+    submitNamed(createOrder("1"), 1);
+    Answer first = submitNamed(createMassCancel("2"), 1);
+    closeDay();
+    submitNamed(createOrder("1"), 2);
+    submitNamed(createOrder("3"), 2);
+
+    assertThat(first).isEqualTo(new Answer(Reason.NONE, 1, 1));
+    assertThat(submitRequest(createMassCancel("2").setTradingDay(2, source))).isEqualTo(first);
+    assertThat(submitNamed(createMassCancel("2"), 2)).isEqualTo(new Answer(Reason.NONE, 2, 2));
+    assertThat(submitNamed(createMassCancel("2"), 1)).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldAnswerRetryOfLateRequestAfterItsSendDayIsArchived(DaySource source) {
+    closeDay();
+    Answer first = submitRequest(createOrder("late").setTradingDay(1, source));
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+
+    assertAccepted(first, 2);
+    assertThat(submitRequest(createOrder("late").setTradingDay(1, source))).isEqualTo(first);
+    assertThat(submitNamed(createOrder("late"), 2)).isEqualTo(first);
+  }
+
+  @Test
+  void shouldNotApplyYesterdaysCancelToTodaysOrder() {
+    long expiredId = submitNamed(createOrder("1"), 1).value();
+    closeDay();
+    long liveId = submitNamed(createOrder("1"), 2).value();
+    long otherId = submitNamed(createOrder("5"), 2).value();
+
+    assertThat(submitNamed(createCancel("2", "1"), 1).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
+    assertThat(submitNamed(createCancel("6", "5"), 1).value()).isEqualTo(otherId);
+    assertThat(shard.queryOrder(1, 0, "1"))
+        .containsExactly(new Match(0, liveId, OrderStatus.LIVE, Reason.NONE, 0, 2));
+    assertThat(shard.queryOrder(1, expiredId))
+        .containsExactly(new Match(0, expiredId, OrderStatus.CANCELLED, Reason.NONE, 0, 1));
+  }
+
+  @Test
+  void shouldUseYesterdaysIdUpForTodayAndKeepItsResult() {
+    Answer first = submitNamed(createOrder("1"), 1);
+    closeDay();
+
+    assertThat(submitNamed(createCancel("2", "1"), 2).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
+    shard.restartFromSnapshot();
+
+    assertThat(submitNamed(createOrder("1"), 2))
+        .isEqualTo(new Answer(Reason.CANCELLED_BEFORE_ARRIVAL, 0, 2));
+    assertThat(submitUndated(createOrder("1"))).isEqualTo(first);
+    assertThat(shard.queryOrder(1, 0, "1"))
+        .containsExactly(new Match(0, first.value(), OrderStatus.CANCELLED, Reason.NONE, 0, 1));
+  }
+
+  @Test
+  void shouldKeepRulesOfVersionOneUntilTheVersionEntry() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V1);
+    submitRequest(createOrder("7").setTradingDay(1, DaySource.SESSION));
+    closeDay();
+    OrderRequest late = createOrder("8").setTradingDay(1, DaySource.SESSION);
+    assertAccepted(submitRequest(late), 2);
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+    assertThat(submitRequest(late)).isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V2));
+
+    assertThat(submitUndated(createOrder("7")))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertAccepted(submitUndated(createOrder("9")), 2);
+  }
+
+  /** Few IDs over many days, so that caches, prefetches and segments all hold several uses. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void shouldSelectTheSameUseAsAListOfAllUses(long seed) {
+    record Use(int id, int sendDay, Answer answer) {}
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Use> uses = new ArrayList<>();
+    for (int step = 0; step < 4_000; step++) {
+      switch (random.nextInt(900)) {
+        case 0, 1 -> closeDay();
+        case 2 -> archiveThrough(random.nextInt(archivedDay, openDay));
+        case 3 -> shard.restartFromSnapshot();
+        default -> {}
+      }
+      int id = random.nextInt(1, 100 + step / 20);
+      int day = Math.max(1, openDay - random.nextInt(5) / 2);
+      DaySource source = DaySource.fromCode(random.nextInt(3));
+      List<Use> retained =
+          uses.stream().filter(use -> use.id() == id && use.answer().day() > archivedDay).toList();
+      Use selected =
+          retained.stream()
+              .filter(use -> use.answer().day() >= day)
+              .findFirst()
+              .orElse(source == DaySource.CALLER || retained.isEmpty() ? null : retained.getLast());
+      boolean provablyNew =
+          uses.stream().noneMatch(use -> use.id() >= id && use.answer().day() <= archivedDay);
+
+      Answer answer = submitRequest(createOrder(Integer.toString(id)).setTradingDay(day, source));
+
+      if (day <= archivedDay && (selected == null || selected.sendDay() > day)) {
+        assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+      } else if (selected != null) {
+        assertThat(answer).isEqualTo(selected.answer());
+      } else if (source == DaySource.UNKNOWN && !provablyNew) {
+        assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+      } else {
+        assertAccepted(answer, openDay);
+        assertThat(uses).noneMatch(use -> use.answer().value() == answer.value());
+        uses.add(new Use(id, day, answer));
+      }
+    }
+  }
+
+  private static OrderRequest createOrder(String id) {
+    return createBuy(id, 1, 100);
+  }
+
+  private static Answer createRefusal(Reason reason) {
+    return new Answer(reason, 0, 0);
+  }
+
+  private static void assertAccepted(Answer answer, int day) {
+    assertThat(answer).isEqualTo(new Answer(Reason.NONE, answer.value(), day));
+  }
+
+  private Answer submitNamed(OrderRequest request, int day) {
+    return submitRequest(request.setTradingDay(day));
+  }
+
+  private Answer submitUndated(OrderRequest request) {
+    return submitRequest(request.setTradingDay(openDay, DaySource.UNKNOWN));
+  }
+
+  private Answer submitRequest(OrderRequest request) {
+    TestShard.Result result = shard.submitRequest(request);
+    return new Answer(result.reason(), result.orderId(), shard.getLastResultDay());
+  }
+
+  private void closeDay() {
+    openDay++;
+    announceSchedule();
+  }
+
+  private void archiveThrough(int day) {
+    archivedDay = day;
+    announceSchedule();
+  }
+
+  /** Each day has one epoch. */
+  private void announceSchedule() {
+    int closedDay = openDay - 1;
+    shard.applyEntry(
+        ShardEntries.encodeSealEpoch(
+            closedDay,
+            Math.max(0, closedDay - 1),
+            new DaySchedule(closedDay, closedDay, archivedDay)));
+  }
+}
