@@ -26,6 +26,7 @@ Start with the [baseline](baseline.md).
 - [CumQty and AvgPx without gateway state](fix-order-totals.md)
 - [One status for a FIX order, and the fields that change its meaning](fix-order-status.md)
 - [FIX sessions on gateways without durable state](fix-sessions.md)
+- [FIX resends after a confirmation, and conformance of the session layer](fix-conformance.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [The nodes' garbage collector](garbage-collector.md)
 - [Gateway queues and leader tracking](gateway-queues.md)

@@ -27,6 +27,7 @@ It is one compare-and-set value, which also fences an earlier connection.
 - **Report position.** Saving what was *sent* loses whatever was in the socket. FIX has no
   acknowledgement, but a Heartbeat that answers a TestRequest proves that everything before it was
   processed. A gap fill swallows the TestRequest, so each ResendRequest is followed by a new one.
+  That proof turned out to be [false for some engines](fix-conformance.md).
 - **Outbound number.** Each save reserves 1,000,000. At two reports for each order and about 25,000
   orders/s, that outlasts a 20 s outage of the storing shard.
 - **Inbound number.** It stays at the oldest request whose direct answer is unconfirmed, so the next

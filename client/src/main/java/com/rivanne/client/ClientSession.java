@@ -209,6 +209,12 @@ public final class ClientSession {
     }
   }
 
+  /** Delivers the reports after each shard's earlier {@link #getReportSequence} again. */
+  public void rewindReports(long[] reportSequences) {
+    requireSubscription().setReportSequences(reportSequences);
+    link.reconnect("rewinding the report stream");
+  }
+
   /** Replaces the instruments whose events reach {@link SessionListener#onMarketEvent}. */
   public void subscribeMarketData(Collection<Instrument> instruments) {
     if (marketStream == null) {

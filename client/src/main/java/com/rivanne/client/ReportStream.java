@@ -55,6 +55,10 @@ final class ReportStream {
     return reportSequences[shard];
   }
 
+  void setReportSequences(long[] sequences) {
+    Arrays.setAll(reportSequences, shard -> sequences[shard]);
+  }
+
   long getHighestFillEpoch() {
     return highestFillEpoch;
   }

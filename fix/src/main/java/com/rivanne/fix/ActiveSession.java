@@ -11,7 +11,6 @@ import quickfix.FieldNotFound;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.BeginSeqNo;
 import quickfix.field.BusinessRejectReason;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
@@ -26,7 +25,11 @@ final class ActiveSession implements FixEngine.Listener {
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A Logon with ResetSeqNumFlag within the session. */
+  record Reset(Message logon, SessionOptions options) {}
+
   private final EventLoop loop;
+  private final Message logon;
   private final FixLink link;
   private final SessionOptions options;
   private final StateStore store;
@@ -39,16 +42,21 @@ final class ActiveSession implements FixEngine.Listener {
   private final DeliveryTracker delivery;
   private final OrderEntry orderEntry;
   private final GapBudget gapBudget;
+  private final InboundGap inboundGap = new InboundGap();
   private final ClientSession client;
   private final RequestDays requestDays;
   private final long startedAtNs;
   private long savedAtNs;
   private boolean progressUnsaved;
   private int outboundSequenceLimit;
+  // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
+  private @Nullable Message deferredResendRequest;
+  private @Nullable Reset requestedReset;
   private boolean closed;
 
   ActiveSession(VenueSession venue, FixLink link, Message logon, Runnable closeHandler) {
     this.link = link;
+    this.logon = logon;
     this.closeHandler = closeHandler;
     loop = venue.getLoop();
     options = venue.getOptions();
@@ -56,9 +64,11 @@ final class ActiveSession implements FixEngine.Listener {
     relay = venue.getRelay();
     initialState = venue.getLoadedState();
     historyId = venue.getHistoryId();
-    messages = new RecentMessages(initialState);
+    messages =
+        new RecentMessages(
+            initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this);
-    delivery = new DeliveryTracker(loop, engine, messages, relay);
+    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
     orderEntry = new OrderEntry(venue, delivery);
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     client = venue.getClient();
@@ -67,15 +77,15 @@ final class ActiveSession implements FixEngine.Listener {
     savedAtNs = startedAtNs;
   }
 
-  void answerLogon(Message logon) {
+  void answerLogon() {
     if (options.nextExpectedSequence() > 0) {
-      delivery.applyResendRequest(options.nextExpectedSequence());
+      delivery.applyNextExpectedSequence(options.nextExpectedSequence());
     }
     engine.acceptLogon(logon, options.heartbeatSeconds());
     if (closed || !engine.isLoggedOn()) {
       closeHandler.run();
     } else if (options.resetsSequences()) {
-      startReports(initialState.unconfirmedReports());
+      startReports();
     } else {
       // Reports wait for the answer, which shows what the initiator has missed.
       delivery.sendProbe();
@@ -90,17 +100,30 @@ final class ActiveSession implements FixEngine.Listener {
     return orderEntry.hasUnsubmittedRequests();
   }
 
+  /** Returns false while the last message is not yet processed. */
+  boolean canAcceptMessage() {
+    return deferredResendRequest == null && requestedReset == null;
+  }
+
+  /** Returns the requested reset once every earlier request has been answered, or null. */
+  @Nullable Reset findReadyReset() {
+    boolean ready = store.isIdle() && orderEntry.getOldestPendingSequence() == Integer.MAX_VALUE;
+    return ready ? requestedReset : null;
+  }
+
   void onMessage(String text) {
     try {
       Message message = MessageParser.parseMessage(text);
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
       if (sequence > MAX_SEQUENCE) {
         logOut("MsgSeqNum exceeds " + MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
-      } else if (sequence > messages.getNextTargetMsgSeqNum()
-          && !gapBudget.tryAddMessage(text.length(), message.isAdmin())) {
-        logOut("too many messages arrived ahead of a requested resend");
-      } else {
+      } else if (sequence <= messages.getNextTargetMsgSeqNum()) {
         dispatchMessage(message);
+      } else if (gapBudget.tryAddMessage(text.length(), message.isAdmin())) {
+        dispatchMessage(message);
+        repeatOverdueResendRequest(sequence);
+      } else {
+        logOut("too many messages arrived ahead of a requested resend");
       }
     } catch (InvalidMessage _) {
       // FIX ignores a garbled message. The next one shows the gap, and causes a ResendRequest.
@@ -111,23 +134,27 @@ final class ActiveSession implements FixEngine.Listener {
 
   void onSave(SessionState state) {
     outboundSequenceLimit = state.nextOutboundSequence();
+    Message request = deferredResendRequest;
+    if (request != null && store.isIdle()) {
+      deferredResendRequest = null;
+      answerResendRequest(request);
+    }
   }
 
   void onTick() {
     long nowNs = loop.getTimeNs();
-    if (!relay.isStarted() && nowNs - startedAtNs >= RECOVERY_TIMEOUT_NS) {
-      startReports(initialState.withSequencesReset().unconfirmedReports());
+    if (!relay.isStarted()
+        && deferredResendRequest == null
+        && nowNs - startedAtNs >= RECOVERY_TIMEOUT_NS) {
+      delivery.discardPreviousReports();
+      startReports();
     }
     if (relay.isStarted() && link.isWritable()) {
       orderEntry.answerDuplicates();
     }
     progressUnsaved |= advanceTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
-      progressUnsaved = false;
-      savedAtNs = nowNs;
-      int reservedSequence =
-          Math.min(messages.getNextSenderMsgSeqNum(), MAX_SEQUENCE) + RESERVED_SEQUENCES;
-      saveState(reservedSequence, null);
+      saveProgress();
     }
     delivery.onTick();
     engine.onTick();
@@ -141,10 +168,15 @@ final class ActiveSession implements FixEngine.Listener {
    * Saves exactly what was sent, so that the next connection neither skips nor repeats anything.
    */
   void close() {
+    store.saveState(stopSession());
+  }
+
+  /** Stops all processing without closing the connection, and returns the final state. */
+  SessionState stopSession() {
     closed = true;
-    saveState(messages.getNextSenderMsgSeqNum(), delivery.listUnconfirmedReports());
     engine.close();
     gapBudget.releasePermits();
+    return createState(messages.getNextSenderMsgSeqNum(), delivery.listUnconfirmedReports());
   }
 
   @Override
@@ -181,18 +213,10 @@ final class ActiveSession implements FixEngine.Listener {
     closeHandler.run();
   }
 
-  private void dispatchMessage(Message message) throws FieldNotFound {
+  private void dispatchMessage(Message message) {
     switch (Fields.getMessageType(message)) {
-      case MsgType.LOGON ->
-          logOut("a connection has one Logon; to reset sequence numbers, connect again");
-      case MsgType.RESEND_REQUEST -> {
-        if (delivery.applyResendRequest(message.getInt(BeginSeqNo.FIELD))) {
-          engine.processMessage(message);
-          delivery.sendProbe();
-        } else {
-          logOut("the requested messages are no longer buffered; log on again to receive them");
-        }
-      }
+      case MsgType.LOGON -> requestReset(message);
+      case MsgType.RESEND_REQUEST -> handleResendRequest(message);
       case MsgType.HEARTBEAT -> {
         if (delivery.applyHeartbeat(message)) {
           onConfirmation();
@@ -200,6 +224,48 @@ final class ActiveSession implements FixEngine.Listener {
         engine.processMessage(message);
       }
       default -> engine.processMessage(message);
+    }
+  }
+
+  private void requestReset(Message resetLogon) {
+    try {
+      requestedReset = new Reset(resetLogon, options.parseReset(resetLogon, logon));
+    } catch (InvalidFieldException e) {
+      logOut(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void handleResendRequest(Message request) {
+    ResendRange range;
+    try {
+      range = ResendRange.parseRequest(request, messages.getNextSenderMsgSeqNum() - 1);
+    } catch (FieldNotFound | FieldException _) {
+      // The engine makes the same check, and sends the Reject.
+      engine.processMessage(request);
+      return;
+    }
+    switch (delivery.applyResendRequest(range)) {
+      case RESEND -> answerResendRequest(request);
+      case SAVE_AND_RESEND -> {
+        deferredResendRequest = request;
+        saveProgress();
+      }
+      case LOG_OUT ->
+          logOut("the requested messages are no longer buffered; log on again to receive them");
+    }
+  }
+
+  private void answerResendRequest(Message request) {
+    engine.processMessage(request);
+    // The gap fill may have replaced the previous probe.
+    delivery.sendProbe();
+  }
+
+  private void repeatOverdueResendRequest(int receivedSequence) {
+    int expectedSequence = messages.getNextTargetMsgSeqNum();
+    if (receivedSequence > expectedSequence
+        && inboundGap.checkResendTimeout(expectedSequence, loop.getTimeNs())) {
+      engine.requestResend(expectedSequence);
     }
   }
 
@@ -212,14 +278,22 @@ final class ActiveSession implements FixEngine.Listener {
   private void onConfirmation() {
     progressUnsaved = true;
     if (!relay.isStarted()) {
-      List<SentReport> sentReports = initialState.unconfirmedReports();
-      startReports(sentReports == null ? null : delivery.selectReceivedReports(sentReports));
+      if (hasCountedRefusals()) {
+        delivery.discardPreviousReports();
+      }
+      startReports();
     }
   }
 
-  private void startReports(@Nullable List<SentReport> receivedReports) {
-    delivery.skipReports(
-        options.reportStart() == SessionOptions.ReportStart.OLDEST ? null : receivedReports);
+  /** Such an initiator has skipped as many of the previous connection's numbers. */
+  private boolean hasCountedRefusals() {
+    int expectedSequence =
+        Math.min(delivery.getFirstMissedSequence(), options.chooseOutboundSequence(initialState));
+    return expectedSequence > initialState.nextOutboundSequence();
+  }
+
+  private void startReports() {
+    delivery.skipReceivedReports();
     relay.startOutput(
         (message, shard, reportSequence) -> {
           orderEntry.onReportSent(message);
@@ -227,18 +301,26 @@ final class ActiveSession implements FixEngine.Listener {
         });
   }
 
-  private void saveState(int nextOutboundSequence, @Nullable List<SentReport> unconfirmedReports) {
+  private void saveProgress() {
+    progressUnsaved = false;
+    savedAtNs = loop.getTimeNs();
+    int reservedSequence =
+        Math.min(messages.getNextSenderMsgSeqNum(), MAX_SEQUENCE) + RESERVED_SEQUENCES;
+    store.saveState(createState(reservedSequence, null));
+  }
+
+  private SessionState createState(
+      int nextOutboundSequence, @Nullable List<SentReport> unconfirmedReports) {
     int oldestRequest =
         Math.min(orderEntry.getOldestPendingSequence(), delivery.getOldestUnconfirmedRequest());
     int nextInboundSequence = Math.min(messages.getNextTargetMsgSeqNum(), oldestRequest);
-    store.saveState(
-        new SessionState(
-            nextInboundSequence,
-            requestDays.getDay(nextInboundSequence),
-            nextOutboundSequence,
-            Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
-            historyId,
-            delivery.getConfirmedSequences(),
-            unconfirmedReports));
+    return new SessionState(
+        nextInboundSequence,
+        requestDays.getDay(nextInboundSequence),
+        nextOutboundSequence,
+        Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
+        historyId,
+        delivery.getConfirmedPoints(),
+        unconfirmedReports);
   }
 }

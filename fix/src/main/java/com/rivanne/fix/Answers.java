@@ -102,10 +102,8 @@ final class Answers {
       answer.setChar(
           MassCancelResponse.FIELD,
           MassCancelResponse.CANCEL_REQUEST_REJECTED_SEE_MASSCANCELREJECTREASON);
-    }
-    // The code for "other" is 99, but FIX 4.4 types this field as one character.
-    if (reason == Reason.UNKNOWN_INSTRUMENT) {
-      answer.setInt(MassCancelRejectReason.FIELD, 1);
+      // FIX 4.4 requires a reason. Its "other", 99, fails QuickFIX/J's check for one character.
+      answer.setInt(MassCancelRejectReason.FIELD, reason == Reason.UNKNOWN_INSTRUMENT ? 1 : 0);
     }
     return answer;
   }

@@ -14,8 +14,9 @@ import quickfix.field.TestReqID;
 
 /**
  * Sends application messages, and finds out which ones the initiator has processed. FIX has no
- * acknowledgement, but the Heartbeat that answers a TestRequest confirms every earlier message,
- * unless a ResendRequest came between them. Owned by the event loop.
+ * acknowledgement, so the Heartbeat that answers a TestRequest confirms every earlier message. Some
+ * engines answer across a gap, so a ResendRequest withdraws the confirmation of what it asks for.
+ * Owned by the event loop.
  */
 final class DeliveryTracker {
   private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -23,42 +24,93 @@ final class DeliveryTracker {
   private static final int MAX_LISTED_REPORTS = 1024;
   private static final int NO_REQUEST = Integer.MAX_VALUE;
 
+  private static final int NO_REPORT = -1;
+
+  /** How a ResendRequest is answered. */
+  enum ResendAction {
+    /** At once. The gap fill hides no report, or only those that follow as new messages anyway. */
+    RESEND,
+    /** After the rewound position is saved. Its reports then follow as new messages. */
+    SAVE_AND_RESEND,
+    /** Not at all, because a gap fill would hide unconfirmed answers of this connection. */
+    LOG_OUT
+  }
+
   /** A TestRequest, and what its answer confirms. */
-  private record Probe(int messageSequence, long[] reportSequences, int oldestRequestSequence) {}
+  private record Probe(
+      int messageSequence,
+      int reportsEndSequence,
+      long[] reportSequences,
+      int oldestRequestSequence) {}
 
   private final EventLoop loop;
   private final FixEngine engine;
   private final RecentMessages messages;
   private final ReportRelay relay;
   private final Deque<SentReport> unconfirmedReports = new ArrayDeque<>();
-  private long[] confirmedSequences;
+  private ResumePoints confirmedPoints;
+  // What the previous connection sent after the confirmed position, or null if that is not known.
+  private @Nullable List<SentReport> previousReports;
+  // The relay started at the resume point with this MsgSeqNum, and sends every later report.
+  private int relayStartSequence;
+  // The relay's reports have MsgSeqNums from the first of these up to, and excluding, the second.
+  private int reportsStartSequence;
+  private int reportsEndSequence;
   private int confirmedMessageSequence;
-  // The MsgSeqNum of the last report that did not fit into unconfirmedReports.
-  private int unlistedMessageSequence;
+  // The MsgSeqNum of the last report that is missing from unconfirmedReports.
+  private int unlistedMessageSequence = NO_REPORT;
   // The oldest request that was answered directly since the last probe.
   private int oldestRequestSequence = NO_REQUEST;
   private int firstMissedSequence = Integer.MAX_VALUE;
   private @Nullable Probe probe;
   private long probedAtNs;
 
-  DeliveryTracker(EventLoop loop, FixEngine engine, RecentMessages messages, ReportRelay relay) {
+  DeliveryTracker(
+      EventLoop loop,
+      FixEngine engine,
+      RecentMessages messages,
+      ReportRelay relay,
+      SessionState state) {
     this.loop = loop;
     this.engine = engine;
     this.messages = messages;
     this.relay = relay;
-    confirmedSequences = relay.getRelayedSequences();
+    confirmedPoints = state.resumePoints();
+    previousReports = state.unconfirmedReports();
     probedAtNs = loop.getTimeNs();
+    markRelayStart();
   }
 
-  /** Confirms what an earlier connection has delivered, which is null if that is not known. */
-  void skipReports(@Nullable List<SentReport> receivedReports) {
-    relay.skipReports(receivedReports);
-    confirmedSequences = relay.getRelayedSequences();
+  /** Makes {@link #skipReceivedReports} skip nothing, and flag what may be a repeat. */
+  void discardPreviousReports() {
+    if (previousReports != null && !previousReports.isEmpty()) {
+      previousReports = null;
+    }
+  }
+
+  /** Confirms those reports of the previous connection for which no resend was requested. */
+  void skipReceivedReports() {
+    if (previousReports == null) {
+      relay.skipReports(null);
+      return;
+    }
+    List<SentReport> received =
+        previousReports.stream()
+            .filter(report -> report.messageSequence() < firstMissedSequence)
+            .toList();
+    relay.skipReports(received);
+    if (!received.isEmpty()) {
+      confirmedPoints =
+          confirmedPoints.withPoint(
+              received.getLast().messageSequence() + 1, relay.getRelayedSequences());
+      markRelayStart();
+    }
   }
 
   void sendReport(Message message, int shard, long reportSequence) {
-    unconfirmedReports.add(
-        new SentReport(messages.getNextSenderMsgSeqNum(), shard, reportSequence));
+    int sequence = messages.getNextSenderMsgSeqNum();
+    reportsEndSequence = sequence + 1;
+    unconfirmedReports.add(new SentReport(sequence, shard, reportSequence));
     if (unconfirmedReports.size() > MAX_LISTED_REPORTS) {
       unlistedMessageSequence = unconfirmedReports.removeFirst().messageSequence();
     }
@@ -79,7 +131,12 @@ final class DeliveryTracker {
 
   void sendProbe() {
     int sequence = messages.getNextSenderMsgSeqNum();
-    probe = new Probe(sequence, relay.getRelayedSequences(), getOldestUnconfirmedRequest());
+    probe =
+        new Probe(
+            sequence,
+            reportsEndSequence,
+            relay.getRelayedSequences(),
+            getOldestUnconfirmedRequest());
     oldestRequestSequence = NO_REQUEST;
     probedAtNs = loop.getTimeNs();
     Message request = Fields.createMessage(MsgType.TEST_REQUEST);
@@ -88,7 +145,7 @@ final class DeliveryTracker {
   }
 
   void onTick() {
-    boolean unconfirmed = !unconfirmedReports.isEmpty() || oldestRequestSequence != NO_REQUEST;
+    boolean unconfirmed = hasUnconfirmedReports() || oldestRequestSequence != NO_REQUEST;
     if (unconfirmed && probe == null && loop.getTimeNs() - probedAtNs >= PROBE_INTERVAL_NS) {
       sendProbe();
     }
@@ -103,22 +160,41 @@ final class DeliveryTracker {
     }
     probe = null;
     confirmedMessageSequence = answered.messageSequence();
-    confirmedSequences = answered.reportSequences();
+    confirmedPoints =
+        confirmedPoints.withPoint(answered.reportsEndSequence(), answered.reportSequences());
     unconfirmedReports.removeIf(report -> report.messageSequence() < answered.messageSequence());
     return true;
   }
 
-  /** Returns false if a gap fill would hide unconfirmed messages of this connection. */
-  boolean applyResendRequest(int firstSequence) {
-    firstMissedSequence = Math.min(firstMissedSequence, firstSequence);
-    return !messages.hasEvictedFrom(Math.max(firstSequence, confirmedMessageSequence));
+  /** Notes the first MsgSeqNum that the initiator lacks according to its Logon. */
+  void applyNextExpectedSequence(int sequence) {
+    firstMissedSequence = sequence;
   }
 
-  /** Returns those reports of the previous connection for which no resend was requested. */
-  List<SentReport> selectReceivedReports(List<SentReport> reports) {
-    return reports.stream()
-        .filter(report -> report.messageSequence() < firstMissedSequence)
-        .toList();
+  int getFirstMissedSequence() {
+    return firstMissedSequence;
+  }
+
+  /** Withdraws the confirmation of {@code range}. Send a new probe before any further input. */
+  ResendAction applyResendRequest(ResendRange range) {
+    int firstSequence = range.firstSequence();
+    firstMissedSequence = Math.min(firstMissedSequence, firstSequence);
+    if (firstSequence < confirmedPoints.getMessageSequence()) {
+      confirmedPoints = confirmedPoints.rewindTo(firstSequence);
+      unlistedMessageSequence = reportsEndSequence - 1;
+    }
+    if (messages.hasEvictedFrom(Math.max(firstSequence, confirmedMessageSequence))) {
+      return ResendAction.LOG_OUT;
+    }
+    if (!wouldHideReports(range)) {
+      return ResendAction.RESEND;
+    }
+    relay.rewindStream(confirmedPoints.getReportSequences());
+    previousReports = null;
+    unconfirmedReports.clear();
+    unlistedMessageSequence = NO_REPORT;
+    markRelayStart();
+    return ResendAction.SAVE_AND_RESEND;
   }
 
   /** Returns the MsgSeqNum of the oldest request whose direct answer may not have arrived. */
@@ -127,17 +203,36 @@ final class DeliveryTracker {
         oldestRequestSequence, probe == null ? NO_REQUEST : probe.oldestRequestSequence());
   }
 
-  long[] getConfirmedSequences() {
-    if (unconfirmedReports.isEmpty()) {
-      confirmedSequences = relay.getRelayedSequences();
+  ResumePoints getConfirmedPoints() {
+    if (!hasUnconfirmedReports()) {
+      confirmedPoints = confirmedPoints.withPoint(reportsEndSequence, relay.getRelayedSequences());
     }
-    return confirmedSequences;
+    return confirmedPoints;
   }
 
   /** Returns every report sent after the confirmed sequences, or null if they are not all known. */
   @Nullable List<SentReport> listUnconfirmedReports() {
     boolean complete =
-        unlistedMessageSequence <= confirmedMessageSequence && !relay.mayRepeatReports();
+        unlistedMessageSequence < confirmedPoints.getMessageSequence() && !relay.mayRepeatReports();
     return complete ? List.copyOf(unconfirmedReports) : null;
+  }
+
+  private boolean hasUnconfirmedReports() {
+    return reportsEndSequence > confirmedPoints.getMessageSequence();
+  }
+
+  private void markRelayStart() {
+    relayStartSequence = confirmedPoints.getMessageSequence();
+    reportsStartSequence = messages.getNextSenderMsgSeqNum();
+    reportsEndSequence = relayStartSequence;
+  }
+
+  /** Returns whether {@code range} may hold a report that is neither buffered nor relayed later. */
+  private boolean wouldHideReports(ResendRange range) {
+    int firstRelayed = Math.max(range.firstSequence(), reportsStartSequence);
+    return range.firstSequence() < relayStartSequence
+        || (firstRelayed <= range.lastSequence()
+            && firstRelayed < reportsEndSequence
+            && messages.hasEvictedFrom(firstRelayed));
   }
 }

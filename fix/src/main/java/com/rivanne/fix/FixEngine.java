@@ -23,7 +23,10 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SystemTime;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.BeginSeqNo;
 import quickfix.field.BeginString;
+import quickfix.field.EndSeqNo;
+import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
@@ -32,6 +35,7 @@ import quickfix.field.SenderCompID;
 import quickfix.field.SenderLocationID;
 import quickfix.field.SenderSubID;
 import quickfix.field.SendingTime;
+import quickfix.field.SessionRejectReason;
 import quickfix.field.TargetCompID;
 import quickfix.field.TargetLocationID;
 import quickfix.field.TargetSubID;
@@ -122,6 +126,13 @@ final class FixEngine {
     session.send(message);
   }
 
+  void requestResend(int firstSequence) {
+    Message request = Fields.createMessage(MsgType.RESEND_REQUEST);
+    request.setInt(BeginSeqNo.FIELD, firstSequence);
+    request.setInt(EndSeqNo.FIELD, 0);
+    session.send(request);
+  }
+
   void logOut(String text) {
     Message logout = Fields.createMessage(MsgType.LOGOUT);
     logout.setString(Text.FIELD, text);
@@ -179,13 +190,29 @@ final class FixEngine {
       this.store = store;
     }
 
-    /** Applies a valid SequenceReset ahead of QuickFIX/J, which would count from 1 to NewSeqNo. */
+    /** QuickFIX/J answers an exception of this method with a Reject. */
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
-      if (Fields.getMessageType(message).equals(MsgType.SEQUENCE_RESET)) {
-        store.setNextTargetMsgSeqNum(
-            Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
+      switch (Fields.getMessageType(message)) {
+        case MsgType.SEQUENCE_RESET -> applySequenceReset(message);
+        case MsgType.RESEND_REQUEST ->
+            ResendRange.parseRequest(message, store.getNextSenderMsgSeqNum() - 1);
+        default -> {}
       }
+    }
+
+    /** Runs ahead of QuickFIX/J, which would count from 1 to NewSeqNo. */
+    private void applySequenceReset(Message message) throws FieldNotFound {
+      int newSequence = message.getInt(NewSeqNo.FIELD);
+      int minSequence =
+          store.getNextTargetMsgSeqNum() + (Fields.getFlag(message, GapFillFlag.FIELD) ? 1 : 0);
+      if (newSequence < minSequence) {
+        throw new FieldException(
+            SessionRejectReason.VALUE_IS_INCORRECT,
+            "NewSeqNo must be at least " + minSequence + ", found " + newSequence,
+            NewSeqNo.FIELD);
+      }
+      store.setNextTargetMsgSeqNum(newSequence);
     }
 
     @Override

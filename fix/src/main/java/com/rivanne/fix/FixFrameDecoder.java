@@ -7,43 +7,78 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Splits a byte stream into FIX 4.4 messages, by their BodyLength. */
+/**
+ * Splits a byte stream into FIX messages, by their BodyLength. After the first message it skips
+ * garbled input up to the next well-formed message, whose MsgSeqNum then shows the gap.
+ */
 final class FixFrameDecoder extends ByteToMessageDecoder {
   static final int MAX_BODY_BYTES = 4096;
 
   private static final char SOH = '\u0001';
-  private static final String PREFIX = "8=FIX.4.4" + SOH + "9=";
-  private static final int TRAILER_BYTES = "10=000".length() + 1;
+  // In these patterns '#' stands for a digit. The session checks the version.
+  private static final String HEADER_PATTERN = "8=FIX.#.#" + SOH + "9=";
+  private static final String TRAILER_PATTERN = SOH + "10=###" + SOH;
   // Engines pad BodyLength with zeros.
-  private static final int MAX_HEADER_BYTES = PREFIX.length() + 10;
+  private static final int MAX_HEADER_BYTES = HEADER_PATTERN.length() + 10;
+
+  private boolean hasDecodedMessage;
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
+    if (!matchesAvailableBytes(input, 0, HEADER_PATTERN)) {
+      skipGarbledByte(input, "a message must start with 8=FIX.4.4 and BodyLength");
+      return;
+    }
     int bodyBytes = 0;
-    for (int index = 0; index < input.readableBytes(); index++) {
+    for (int index = HEADER_PATTERN.length(); index < input.readableBytes(); index++) {
       int value = input.getByte(input.readerIndex() + index);
-      if (index < PREFIX.length()) {
-        checkFraming(
-            value == PREFIX.charAt(index), "a message must start with 8=FIX.4.4 and BodyLength");
-      } else if (value == SOH) {
-        int messageBytes = index + 1 + bodyBytes + TRAILER_BYTES;
-        if (input.readableBytes() >= messageBytes) {
-          messages.add(
-              input.readCharSequence(messageBytes, StandardCharsets.ISO_8859_1).toString());
-        }
+      if (value == SOH) {
+        readMessage(input, index + bodyBytes, messages);
         return;
-      } else {
-        bodyBytes = 10 * bodyBytes + value - '0';
-        checkFraming(
-            value >= '0' && value <= '9' && bodyBytes <= MAX_BODY_BYTES && index < MAX_HEADER_BYTES,
-            "BodyLength must be a number of at most " + MAX_BODY_BYTES);
+      }
+      if (!isDigit(value) || index >= MAX_HEADER_BYTES) {
+        skipGarbledByte(input, "BodyLength must be a number");
+        return;
+      }
+      bodyBytes = 10 * bodyBytes + value - '0';
+      if (bodyBytes > MAX_BODY_BYTES) {
+        // Skipping it would request the same message again without end.
+        throw new CorruptedFrameException("BodyLength must be at most " + MAX_BODY_BYTES);
       }
     }
   }
 
-  private static void checkFraming(boolean valid, String requirement) {
-    if (!valid) {
+  private void readMessage(ByteBuf input, int trailerOffset, List<Object> messages) {
+    int messageBytes = trailerOffset + TRAILER_PATTERN.length();
+    if (!matchesAvailableBytes(input, trailerOffset, TRAILER_PATTERN)) {
+      skipGarbledByte(input, "BodyLength must count the bytes up to a three-digit CheckSum");
+    } else if (input.readableBytes() >= messageBytes) {
+      hasDecodedMessage = true;
+      messages.add(input.readCharSequence(messageBytes, StandardCharsets.ISO_8859_1).toString());
+    }
+  }
+
+  /** A garbled Logon is refused instead, because no later message would follow it. */
+  private void skipGarbledByte(ByteBuf input, String requirement) {
+    if (!hasDecodedMessage) {
       throw new CorruptedFrameException(requirement);
     }
+    input.skipBytes(1);
+  }
+
+  private static boolean matchesAvailableBytes(ByteBuf input, int offset, String pattern) {
+    int length = Math.min(pattern.length(), input.readableBytes() - offset);
+    for (int index = 0; index < length; index++) {
+      int value = input.getByte(input.readerIndex() + offset + index);
+      char expected = pattern.charAt(index);
+      if (expected == '#' ? !isDigit(value) : value != expected) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isDigit(int value) {
+    return value >= '0' && value <= '9';
   }
 }

@@ -26,6 +26,8 @@ public final class FixSession {
   // The rest of a read, while the Logon is unanswered or the output is full.
   private final Queue<String> heldMessages = new ArrayDeque<>();
   private Message logon = new Message();
+  // The connection's first message, until it is answered.
+  private @Nullable String firstMessage;
   private @Nullable VenueSession venueSession;
   private @Nullable ActiveSession active;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
@@ -42,9 +44,11 @@ public final class FixSession {
     if (closed) {
       return;
     }
-    heldMessages.add(text);
     if (venueSession == null) {
+      firstMessage = text;
       startLogon(text);
+    } else {
+      heldMessages.add(text);
     }
     processHeldMessages();
   }
@@ -87,10 +91,30 @@ public final class FixSession {
    * Pausing a channel does not end its current read, in which each message may ask for a resend.
    */
   private void processHeldMessages() {
-    while (active != null && !closed && !heldMessages.isEmpty() && link.isWritable()) {
+    while (active != null
+        && !closed
+        && active.canAcceptMessage()
+        && !heldMessages.isEmpty()
+        && link.isWritable()) {
       active.onMessage(heldMessages.remove());
     }
+    startRequestedReset();
     updateReading();
+  }
+
+  /** Ends the active session. The save of the reset state starts the next, as after any Logon. */
+  private void startRequestedReset() {
+    if (closed || active == null || venueSession == null) {
+      return;
+    }
+    ActiveSession.Reset reset = active.findReadyReset();
+    if (reset != null) {
+      SessionState state = active.stopSession();
+      active = null;
+      logon = reset.logon();
+      remainingTicks = LOGON_TIMEOUT_TICKS;
+      venueSession.resetSequences(reset.options(), state);
+    }
   }
 
   private void startLogon(String text) {
@@ -121,7 +145,7 @@ public final class FixSession {
     }
     if (active != null && !closed) {
       active.onTick();
-      updateReading();
+      processHeldMessages();
     } else if (--remainingTicks <= 0) {
       logOut(
           venueSession == null
@@ -161,11 +185,12 @@ public final class FixSession {
         }
       } else if (active != null) {
         active.onSave(state);
+        processHeldMessages();
       } else {
         active = new ActiveSession(source, link, logon, FixSession.this::close);
         active.onSave(state);
-        heldMessages.remove();
-        active.answerLogon(logon);
+        firstMessage = null;
+        active.answerLogon();
         processHeldMessages();
       }
     }
@@ -177,9 +202,9 @@ public final class FixSession {
 
     @Override
     public void onConflict() {
-      if (active == null && venueSession != null) {
+      if (firstMessage != null && venueSession != null) {
         venueSession.close();
-        startLogon(heldMessages.element());
+        startLogon(firstMessage);
       } else {
         logOut("another connection has logged on to this session");
       }

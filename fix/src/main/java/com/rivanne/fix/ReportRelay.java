@@ -50,7 +50,7 @@ final class ReportRelay {
   private final ClientSession stream;
   private final ClientSession queries;
   private final VenueSession.Listener listener;
-  private final OrderCache orders;
+  private final boolean dropCopy;
   private final OwnCancels ownCancels = new OwnCancels();
   private final List<ArrayDeque<QueuedReport>> queuesByShard;
   // An earlier connection has delivered the reports through these sequences.
@@ -59,6 +59,7 @@ final class ReportRelay {
   private final BitSet uncertainShards = new BitSet();
   // The shards whose next reports may answer the cancels of an earlier connection.
   private final BitSet recoveringShards = new BitSet();
+  private OrderCache orders;
   private @Nullable Output output;
   private @Nullable Gate gate;
   private int queuedCount;
@@ -73,6 +74,7 @@ final class ReportRelay {
     this.venue = venue;
     this.stream = stream;
     this.queries = queries;
+    this.dropCopy = dropCopy;
     this.listener = listener;
     int shardCount = stream.getLogon().referenceData().getShardCount();
     queuesByShard = Stream.generate(ArrayDeque<QueuedReport>::new).limit(shardCount).toList();
@@ -100,6 +102,19 @@ final class ReportRelay {
 
   void setGate(Gate value) {
     gate = value;
+  }
+
+  /** Restarts the stream after {@code reportSequences}. Reports wait for {@link #startOutput}. */
+  void rewindStream(long[] reportSequences) {
+    output = null;
+    queuesByShard.forEach(ArrayDeque::clear);
+    queuedCount = 0;
+    // The cached totals include reports that will be applied again.
+    orders.releasePermits();
+    orders = new OrderCache(venue.limits().getOrderPermits());
+    recoveringShards.set(0, queuesByShard.size(), !dropCopy);
+    Arrays.fill(deliveredSequences, Long.MIN_VALUE);
+    stream.rewindReports(reportSequences);
   }
 
   boolean isStarted() {

@@ -78,12 +78,7 @@ record SessionOptions(
     int graceMs =
         Fields.getPositiveInt(logon, CustomTags.CANCEL_ON_DISCONNECT_MS, Logon.MAX_GRACE_PERIOD_MS);
     int heartbeatSeconds = parseHeartbeatSeconds(logon);
-    if (graceMs > 0 && heartbeatSeconds == 0) {
-      throw new InvalidFieldException("cancel-on-disconnect needs a HeartBtInt (108) above 0");
-    }
-    if (heartbeatSeconds < 0) {
-      throw new InvalidFieldException("HeartBtInt (108) must not be negative");
-    }
+    checkHeartbeatSeconds(heartbeatSeconds, graceMs > 0);
     MessageParser.validateLogon(logon);
     return new SessionOptions(
         name,
@@ -95,6 +90,32 @@ record SessionOptions(
         Fields.getConstant(logon, CustomTags.REPORT_START, ReportStart.RESUME),
         Fields.getConstant(logon, CustomTags.SELF_TRADE_PREVENTION, SelfTradePrevention.NONE),
         graceMs == 0 ? null : new CancelOnDisconnect(Duration.ofMillis(graceMs), name));
+  }
+
+  /**
+   * Returns these options after {@code logon}, a Logon within the session. It can only reset the
+   * sequence numbers and change the heartbeat interval.
+   */
+  SessionOptions parseReset(Message logon, Message firstLogon) throws InvalidFieldException {
+    if (!Fields.getFlag(logon, ResetSeqNumFlag.FIELD)) {
+      throw new InvalidFieldException("a Logon within a session must have ResetSeqNumFlag");
+    }
+    Fields.copyFields(firstLogon, logon, Password.FIELD);
+    SessionOptions requested = parseLogon(logon);
+    if (!requested.name.equals(name)) {
+      throw new InvalidFieldException("a Logon within a session must keep the CompIDs " + name);
+    }
+    checkHeartbeatSeconds(requested.heartbeatSeconds, cancelOnDisconnect != null);
+    return new SessionOptions(
+        name,
+        dropCopy,
+        firm,
+        1,
+        0,
+        requested.heartbeatSeconds,
+        ReportStart.RESUME,
+        selfTradePrevention,
+        cancelOnDisconnect);
   }
 
   /** There is no session schedule, so an initiator may reset both sequences at any Logon. */
@@ -113,9 +134,36 @@ record SessionOptions(
           + " but received "
           + logonSequence;
     }
-    return nextExpectedSequence > state.nextOutboundSequence()
-        ? "NextExpectedMsgSeqNum (789) must not exceed " + state.nextOutboundSequence()
+    int maxSequence = computeMaxExpectedSequence(state);
+    return nextExpectedSequence > maxSequence
+        ? "NextExpectedMsgSeqNum (789) must not exceed " + maxSequence
         : null;
+  }
+
+  /** Returns the MsgSeqNum of the answer to this Logon, which no initiator finds too low. */
+  int chooseOutboundSequence(SessionState state) {
+    return nextExpectedSequence > 0
+        ? Math.max(nextExpectedSequence, state.nextOutboundSequence())
+        : computeMaxExpectedSequence(state);
+  }
+
+  /**
+   * A refused Logon is not stored, but its initiator may count the Logout. Each number that the
+   * initiator has used since the stored one may have been such a Logon.
+   */
+  private int computeMaxExpectedSequence(SessionState state) {
+    return state.nextOutboundSequence()
+        + Math.min(logonSequence - state.nextInboundSequence(), ActiveSession.RESERVED_SEQUENCES);
+  }
+
+  private static void checkHeartbeatSeconds(int seconds, boolean cancelsOnDisconnect)
+      throws InvalidFieldException {
+    if (cancelsOnDisconnect && seconds == 0) {
+      throw new InvalidFieldException("cancel-on-disconnect needs a HeartBtInt (108) above 0");
+    }
+    if (seconds < 0) {
+      throw new InvalidFieldException("HeartBtInt (108) must not be negative");
+    }
   }
 
   private static int parseHeartbeatSeconds(Message logon) throws InvalidFieldException {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save
  * @param historyId the history to which the positions belong
- * @param reportSequences for each shard, the position through which the initiator has its reports
- * @param unconfirmedReports every report that was sent after those positions, or null if not known
+ * @param resumePoints the latest is the position through which the initiator has its reports
+ * @param unconfirmedReports every report that was sent after that position, or null if not known
  */
 record SessionState(
     int nextInboundSequence,
@@ -25,24 +25,32 @@ record SessionState(
     int nextOutboundSequence,
     long highestFillEpoch,
     long historyId,
-    long[] reportSequences,
+    ResumePoints resumePoints,
     @Nullable List<SentReport> unconfirmedReports) {
-  static final SessionState INITIAL = new SessionState(1, 0, 1, 0, 0, new long[0], List.of());
+  static final SessionState INITIAL =
+      new SessionState(1, 0, 1, 0, 0, ResumePoints.of(new long[0]), List.of());
 
   private static final int FORMAT_VERSION = 3;
+  // Has no history ID, and the confirmed position as its only resume point.
+  private static final int OLDEST_FORMAT_VERSION = 2;
 
   /** A report, and the MsgSeqNum under which it was sent. */
   record SentReport(int messageSequence, int shard, long reportSequence) {}
 
   static SessionState readFrom(ByteReader reader) {
-    int version = FormatVersions.readVersion(reader, 2, FORMAT_VERSION, "session state");
+    int version =
+        FormatVersions.readVersion(reader, OLDEST_FORMAT_VERSION, FORMAT_VERSION, "session state");
     int nextInboundSequence = reader.readVarInt();
     int inboundDay = reader.readVarInt();
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
-    long historyId = version >= 3 ? reader.readVarLong() : 0;
+    long historyId = version > OLDEST_FORMAT_VERSION ? reader.readVarLong() : 0;
     long[] sequences = new long[reader.readCount()];
     Arrays.setAll(sequences, _ -> reader.readSignedVarLong());
+    ResumePoints points =
+        version == OLDEST_FORMAT_VERSION
+            ? ResumePoints.of(sequences)
+            : ResumePoints.readIncrements(sequences, reader);
     List<SentReport> reports = reader.readBoolean() ? new ArrayList<>() : null;
     while (reports != null && reader.hasRemaining()) {
       reports.add(
@@ -57,7 +65,7 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
-        sequences,
+        points,
         reports);
   }
 
@@ -68,8 +76,10 @@ record SessionState(
     writer.writeVarInt(nextOutboundSequence);
     writer.writeVarLong(highestFillEpoch);
     writer.writeVarLong(historyId);
-    writer.writeVarInt(reportSequences.length);
-    Arrays.stream(reportSequences).forEach(writer::writeSignedVarLong);
+    long[] oldestSequences = resumePoints.getOldestReportSequences();
+    writer.writeVarInt(oldestSequences.length);
+    Arrays.stream(oldestSequences).forEach(writer::writeSignedVarLong);
+    resumePoints.writeIncrements(writer);
     writer.writeBoolean(unconfirmedReports != null);
     if (unconfirmedReports != null) {
       for (SentReport report : unconfirmedReports) {
@@ -85,6 +95,7 @@ record SessionState(
   }
 
   ReportCursor getCursor() {
+    long[] reportSequences = resumePoints.getReportSequences();
     return reportSequences.length == 0
         ? ReportCursor.NOW
         : ReportCursor.ofReports(reportSequences, highestFillEpoch, historyId);
@@ -94,17 +105,63 @@ record SessionState(
   SessionState withSequencesReset() {
     boolean allConfirmed = unconfirmedReports != null && unconfirmedReports.isEmpty();
     return new SessionState(
-        1, 0, 1, highestFillEpoch, historyId, reportSequences, allConfirmed ? List.of() : null);
+        1,
+        0,
+        1,
+        highestFillEpoch,
+        historyId,
+        ResumePoints.of(resumePoints.getReportSequences()),
+        allConfirmed ? List.of() : null);
   }
 
-  SessionState withoutUnconfirmedReports() {
+  SessionState withNextOutboundSequence(int sequence) {
+    return new SessionState(
+        nextInboundSequence,
+        inboundDay,
+        sequence,
+        highestFillEpoch,
+        historyId,
+        resumePoints,
+        unconfirmedReports);
+  }
+
+  /** Starts the reports anew, so that no ResendRequest leads back before {@code sequences}. */
+  SessionState withReportStart(long[] sequences, boolean mayRepeatReports) {
     return new SessionState(
         nextInboundSequence,
         inboundDay,
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
-        reportSequences,
+        ResumePoints.of(sequences),
+        mayRepeatReports ? null : List.of());
+  }
+
+  /** Withdraws the confirmation of the reports from {@code messageSequence} on. */
+  SessionState rewindTo(int messageSequence) {
+    return messageSequence < resumePoints.getMessageSequence()
+        ? withOnlyResumePoints(resumePoints.rewindTo(messageSequence))
+        : this;
+  }
+
+  /** Returns a shorter state that can only repeat more reports, or null if there is none. */
+  @Nullable SessionState shrinkState() {
+    if (unconfirmedReports != null) {
+      return withOnlyResumePoints(resumePoints);
+    }
+    return resumePoints.hasInteriorPoint()
+        ? withOnlyResumePoints(resumePoints.withoutInteriorPoint())
+        : null;
+  }
+
+  private SessionState withOnlyResumePoints(ResumePoints points) {
+    return new SessionState(
+        nextInboundSequence,
+        inboundDay,
+        nextOutboundSequence,
+        highestFillEpoch,
+        historyId,
+        points,
         null);
   }
 }

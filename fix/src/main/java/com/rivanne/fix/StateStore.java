@@ -64,8 +64,10 @@ final class StateStore {
     // A nonce, by which the answer to a repeated operation shows whether the first one succeeded.
     value.writeLong(loop.getRandom().nextLong());
     state.writeTo(value);
-    if (value.getLength() > SwapCheckpoint.MAX_VALUE_BYTES && state.unconfirmedReports() != null) {
-      saveState(state.withoutUnconfirmedReports());
+    SessionState shorterState =
+        value.getLength() > SwapCheckpoint.MAX_VALUE_BYTES ? state.shrinkState() : null;
+    if (shorterState != null) {
+      saveState(shorterState);
     } else {
       savingState = state;
       queuedState = null;

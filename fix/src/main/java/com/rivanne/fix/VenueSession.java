@@ -34,13 +34,13 @@ final class VenueSession implements StateStore.Listener {
   }
 
   private final Venue venue;
-  private final SessionOptions options;
   private final String token;
   private final Listener listener;
   private final ClientSession requests;
   private final ClientSession reports;
   private final OrderSubmitter submitter;
   private final StateStore store;
+  private SessionOptions options;
   private FirmSet firms = FirmSet.EMPTY;
   private SessionState loadedState = SessionState.INITIAL;
   private @Nullable ReportRelay relay;
@@ -102,6 +102,14 @@ final class VenueSession implements StateStore.Listener {
     return Objects.requireNonNull(relay, "the session's state is not loaded");
   }
 
+  /** Continues from {@code state} as if {@code resetOptions} were those of a new connection. */
+  void resetSequences(SessionOptions resetOptions, SessionState state) {
+    options = resetOptions;
+    loadedState = state.withSequencesReset();
+    getRelay().rewindStream(loadedState.resumePoints().getReportSequences());
+    saveInitialState();
+  }
+
   void setReportsEnabled(boolean enabled) {
     reports.setReadingEnabled(enabled && (relay == null || !relay.isFull()));
   }
@@ -129,16 +137,20 @@ final class VenueSession implements StateStore.Listener {
       return;
     }
     // A session that continues its numbers without a stored state began in the abandoned history.
-    if (state.reportSequences().length == 0
+    if (state.resumePoints().getReportSequences().length == 0
         && !options.resetsSequences()
         && options.reportStart() == SessionOptions.ReportStart.RESUME
         && getHistoryId() != state.historyId()) {
       reportFailure(SessionError.forChangedHistory(state.historyId(), getHistoryId()));
       return;
     }
+
+    if (options.nextExpectedSequence() > 0) {
+      loadedState = loadedState.rewindTo(options.nextExpectedSequence());
+    }
     ReportCursor cursor =
         switch (options.reportStart()) {
-          case RESUME -> state.getCursor();
+          case RESUME -> loadedState.getCursor();
           case OLDEST -> ReportCursor.OLDEST;
           case NOW -> ReportCursor.NOW;
         };
@@ -171,6 +183,19 @@ final class VenueSession implements StateStore.Listener {
             + (invalidCursor ? "; log on with " + CustomTags.REPORT_START + "=OLDEST" : ""));
   }
 
+  /** Takes the session over, and reserves outbound MsgSeqNums. */
+  private void saveInitialState() {
+    store.saveState(
+        new SessionState(
+            loadedState.nextInboundSequence(),
+            loadedState.resolveInboundDay(requests.getLogon().tradingDay()),
+            options.chooseOutboundSequence(loadedState) + ActiveSession.RESERVED_SEQUENCES,
+            loadedState.highestFillEpoch(),
+            getHistoryId(),
+            loadedState.resumePoints(),
+            null));
+  }
+
   private final class GatewayEvents implements SessionListener {
     @Override
     public void onLogon(LogonAccepted logon) {
@@ -190,15 +215,16 @@ final class VenueSession implements StateStore.Listener {
 
     @Override
     public void onSubscribed() {
-      store.saveState(
-          new SessionState(
-              loadedState.nextInboundSequence(),
-              loadedState.resolveInboundDay(requests.getLogon().tradingDay()),
-              loadedState.nextOutboundSequence() + ActiveSession.RESERVED_SEQUENCES,
-              loadedState.highestFillEpoch(),
-              getHistoryId(),
-              getRelay().getRelayedSequences(),
-              null));
+      boolean resumes =
+          options.reportStart() == SessionOptions.ReportStart.RESUME
+              && loadedState.resumePoints().getReportSequences().length > 0;
+      if (!resumes) {
+        loadedState =
+            loadedState.withReportStart(
+                getRelay().getRelayedSequences(),
+                options.reportStart() == SessionOptions.ReportStart.OLDEST);
+      }
+      saveInitialState();
     }
 
     @Override

@@ -84,6 +84,12 @@ abstract class FixScenario {
     runFor(3);
     List<Message> messages = initiator.received.subList(start, initiator.received.size());
     assertThat(messages).as("Logouts: %s", initiator.logoutTexts).hasSameSizeAs(expected);
+    assertMessages(messages, expected);
+  }
+
+  /** Checks that {@code messages} are exactly those with the {@code expected} fields. */
+  static void assertMessages(List<Message> messages, String... expected) {
+    assertThat(messages).hasSameSizeAs(expected);
     for (int index = 0; index < expected.length; index++) {
       assertThat(selectFields(messages.get(index), expected[index]))
           .as("%s", messages.get(index))

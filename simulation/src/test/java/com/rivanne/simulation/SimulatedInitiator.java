@@ -106,6 +106,15 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         .orElse("");
   }
 
+  static Venue createVenue(RunContext run, SimulatedNode gateway) {
+    EventLoop loop = gateway.getHost().getEventLoop(0);
+    return new Venue(
+        loop,
+        new SessionGroup(loop),
+        run.simulator().getClientPort(gateway.getId()),
+        new SharedLimits(4 << 20));
+  }
+
   /** While there is no connection, the engine stores the message for a resend. */
   void sendMessage(String fields) {
     session.send(parseFields(fields));
@@ -207,12 +216,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     SimulatedLink(SimulatedNode gateway) {
       host = gateway.getHost();
       loop = host.getEventLoop(0);
-      var venue =
-          new Venue(
-              loop,
-              new SessionGroup(loop),
-              run.simulator().getClientPort(gateway.getId()),
-              new SharedLimits(4 << 20));
+      Venue venue = createVenue(run, gateway);
       loop.execute(() -> acceptor = new FixSession(venue, this));
     }
 

@@ -1,0 +1,29 @@
+package com.rivanne.fix;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects an inbound sequence gap that no resend is filling. QuickFIX/J sends one ResendRequest for
+ * a gap, so a message that is garbled in the resend or just after it would block the session. Owned
+ * by the event loop.
+ */
+final class InboundGap {
+  private static final long RESEND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private int missingSequence;
+  private long missingSinceNs;
+
+  /**
+   * Notes a message that arrived ahead of {@code expectedSequence}. Returns whether that number is
+   * overdue and must be requested again.
+   */
+  boolean checkResendTimeout(int expectedSequence, long nowNs) {
+    boolean sameGap = expectedSequence == missingSequence;
+    boolean timedOut = sameGap && nowNs - missingSinceNs >= RESEND_TIMEOUT_NS;
+    if (timedOut || !sameGap) {
+      missingSequence = expectedSequence;
+      missingSinceNs = nowNs;
+    }
+    return timedOut;
+  }
+}

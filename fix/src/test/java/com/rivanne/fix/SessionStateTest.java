@@ -1,0 +1,43 @@
+package com.rivanne.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.fix.SessionState.SentReport;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+
+class SessionStateTest {
+  @Test
+  void shouldReadVersionTwo() {
+    // Inbound 5, day 1, outbound 9, epoch 7, positions 3 and 4, and a report under MsgSeqNum 8.
+    byte[] stored = HexFormat.of().parseHex("020501090702060801010105");
+
+    SessionState state = SessionState.readFrom(new ByteReader(stored));
+
+    assertThat(state.nextOutboundSequence()).isEqualTo(9);
+    assertThat(state.rewindTo(1).resumePoints().getReportSequences()).containsExactly(3, 4);
+    assertThat(state.unconfirmedReports()).containsExactly(new SentReport(8, 1, 5));
+  }
+
+  @Test
+  void shouldResumeAtOrBeforeEveryRequestedSequence() {
+    ResumePoints points = ResumePoints.of(new long[] {0, -2});
+    for (int sequence = 1; sequence <= 10_000; sequence++) {
+      points = points.withPoint(sequence, new long[] {sequence, 7});
+    }
+    ByteWriter writer = new ByteWriter();
+    points.writeIncrements(writer);
+    points =
+        ResumePoints.readIncrements(
+            points.getOldestReportSequences(), new ByteReader(writer.toByteArray()));
+
+    assertThat(writer.getLength()).isLessThan(8 * ResumePoints.MAX_POINT_COUNT);
+    for (int sequence = 1; sequence <= 10_000; sequence++) {
+      long age = 10_000 - sequence;
+      assertThat(10_000 - points.rewindTo(sequence).getReportSequences()[0])
+          .isBetween(age, 20 * age);
+    }
+  }
+}
