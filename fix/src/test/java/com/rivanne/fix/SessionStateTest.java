@@ -35,7 +35,7 @@ class SessionStateTest {
 
     assertThat(writer.getLength()).isLessThan(8 * ResumePoints.MAX_POINT_COUNT);
     for (int sequence = 1; sequence <= 10_000; sequence++) {
-      long age = 10_000 - sequence;
+      long age = 10_000L - sequence;
       assertThat(10_000 - points.rewindTo(sequence).getReportSequences()[0])
           .isBetween(age, 20 * age);
     }
