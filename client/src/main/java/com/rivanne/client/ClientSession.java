@@ -43,6 +43,7 @@ public final class ClientSession {
   private final @Nullable CancelOnDisconnect cancelOnDisconnect;
   private final SessionListener listener;
   private final GatewayLink link;
+  private final GatewayProbe probe;
   private final RequestRouter requests;
   private final PendingQueries queries;
   private @Nullable LogonAccepted logon;
@@ -65,6 +66,7 @@ public final class ClientSession {
     streamId = resources.loop.getRandom().nextLong();
     cancelOnDisconnect = options.cancelOnDisconnect();
     link = new GatewayLink(resources, gateways, options, new LinkHandler());
+    probe = new GatewayProbe(resources, gateways.get(0), token, this::returnToPreferredGateway);
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
     link.connect();
@@ -238,6 +240,7 @@ public final class ClientSession {
   public void close() {
     if (!link.isClosed()) {
       link.close();
+      probe.close();
       requests.forEachSender(ShardSender::abandonRequests);
       queries.abandonQueries();
     }
@@ -245,8 +248,20 @@ public final class ClientSession {
 
   void checkTimeouts(long nowNs) {
     link.checkTimeouts(nowNs, requests.getPendingCount() > 0 || !queries.isEmpty());
+    probe.checkTimeouts(nowNs, link.shouldReturn());
     requests.checkTimeouts(nowNs);
     queries.checkTimeouts(nowNs);
+  }
+
+  private void reconnectIfDrained() {
+    if (link.isDraining() && !requests.hasAttemptInFlight()) {
+      link.finishDraining();
+    }
+  }
+
+  private void returnToPreferredGateway() {
+    link.startReturning();
+    reconnectIfDrained();
   }
 
   private ReportStream requireSubscription() {
@@ -394,16 +409,11 @@ public final class ClientSession {
       getSubscribedStream().onNet(net);
     }
 
-    private void reconnectIfDrained() {
-      if (link.isDraining() && !requests.hasAttemptInFlight()) {
-        link.reconnect("the gateway is stopping");
-      }
-    }
-
     private void onSessionError(SessionError error) {
       if (error.code() == SessionError.Code.GATEWAY_STOPPING) {
-        link.startDraining();
+        link.startDraining(error.message());
         reconnectIfDrained();
+        listener.onGatewayLeaving(error.message());
       } else if (error.code().isRetryable()) {
         link.reconnect(error.message());
       } else {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session connected to one of its gateways. It moves to the next gateway when the
- * connection closes or a heartbeat gets no answer. Owned by the session's event loop.
+ * connection closes or a heartbeat gets no answer. The first gateway is the preferred one, to which
+ * it can return. Owned by the session's event loop.
  */
 final class GatewayLink {
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -20,6 +21,8 @@ final class GatewayLink {
   // A gateway drops a cancel-on-disconnect session after 3 s of silence.
   private static final long MAX_MONITORED_HEARTBEAT_INTERVAL_NS =
       TimeUnit.MILLISECONDS.toNanos(500);
+  // A return that waits longer for results is abandoned, so a failed shard cannot hold the others.
+  private static final long RETURN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
   // Most of a venue's sessions have no pending request, and each heartbeat costs two writes.
   private static final int IDLE_HEARTBEATS_PER_TIMEOUT = 2;
@@ -49,7 +52,9 @@ final class GatewayLink {
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
-  private boolean draining;
+  private @Nullable String drainReason;
+  private boolean returning;
+  private long returnDeadlineNs;
   private boolean closed;
   private boolean readingPaused;
   private long loggedOnAtNs;
@@ -81,16 +86,36 @@ final class GatewayLink {
   }
 
   boolean canSendRequests() {
-    return loggedOn && !draining;
+    return loggedOn && !isDraining();
   }
 
   /** Returns whether the connection remains only for the results of earlier requests. */
   boolean isDraining() {
-    return draining;
+    return drainReason != null;
   }
 
-  void startDraining() {
-    draining = true;
+  void startDraining(String reason) {
+    drainReason = reason;
+    returning = false;
+  }
+
+  /** Call once no attempt is in flight. */
+  void finishDraining() {
+    reconnect(Objects.requireNonNull(drainReason, "link is not draining"));
+  }
+
+  /** A cancel-on-disconnect session stays, because a reconnect could exceed its grace period. */
+  boolean shouldReturn() {
+    return gatewayIndex != 0 && canSendRequests() && !monitored && !readingPaused;
+  }
+
+  /** Starts to drain the connection, and then connects to the preferred gateway. */
+  void startReturning() {
+    if (shouldReturn()) {
+      startDraining("returning to the preferred gateway");
+      returning = true;
+      returnDeadlineNs = resources.loop.getTimeNs() + RETURN_TIMEOUT_NS;
+    }
   }
 
   boolean isClosed() {
@@ -131,6 +156,10 @@ final class GatewayLink {
   }
 
   void checkTimeouts(long nowNs, boolean hasPendingMessages) {
+    if (returning && nowNs - returnDeadlineNs >= 0) {
+      returning = false;
+      drainReason = null;
+    }
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
@@ -150,7 +179,7 @@ final class GatewayLink {
     boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
     backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
-    gatewayIndex = (gatewayIndex + 1) % gateways.size();
+    gatewayIndex = returning ? 0 : (gatewayIndex + 1) % gateways.size();
     dropConnection();
     resources.loop.schedule(
         resources.loop.getRandom().nextLong(backoffNs / 2, backoffNs),
@@ -193,7 +222,8 @@ final class GatewayLink {
     }
     attempt = null;
     loggedOn = false;
-    draining = false;
+    drainReason = null;
+    returning = false;
     readingPaused = false;
     awaitingFrame = false;
   }

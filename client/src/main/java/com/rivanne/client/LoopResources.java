@@ -35,6 +35,9 @@ final class LoopResources {
    */
   final PacedQueue<GatewayLink> reconnectingLinks;
 
+  /** The number of {@link GatewayProbe} logons that may still start in this tick. */
+  int probePermitCount;
+
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SessionGroup {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  // Limits the handshakes that a restarted gateway gets from this loop.
+  private static final int MAX_PROBES_PER_TICK = 5;
 
   private final LoopResources resources;
   private final List<ClientSession> sessions = new ArrayList<>();
@@ -23,7 +25,7 @@ public final class SessionGroup {
     resources = new LoopResources(loop);
   }
 
-  /** Starts to connect a new session. Successive sessions start at successive gateways. */
+  /** Starts to connect a new session. Successive sessions prefer successive gateways. */
   public ClientSession openSession(
       List<Endpoint.ClientPort> gateways,
       String token,
@@ -53,6 +55,7 @@ public final class SessionGroup {
 
   private void runTick() {
     long nowNs = resources.loop.getTimeNs();
+    resources.probePermitCount = MAX_PROBES_PER_TICK;
     // Indexed, because a listener may open a session during the iteration.
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).checkTimeouts(nowNs);

@@ -24,6 +24,9 @@ public interface SessionListener {
   /** A connection or an attempt to connect has ended. The session tries the next gateway. */
   default void onDisconnect(String reason) {}
 
+  /** The gateway is stopping or is cut off from shards. The session moves to the next one. */
+  default void onGatewayLeaving(String message) {}
+
   /** A gateway refused the session for a cause that a retry cannot fix. The session is closed. */
   default void onFailure(SessionError error) {}
 

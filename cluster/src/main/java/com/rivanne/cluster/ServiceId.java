@@ -50,6 +50,9 @@ public final class ServiceId {
   /** Reports of the firms' order rates between gateways, on loop 0. */
   public static final int RATE_USAGE = 22;
 
+  /** Reports between gateways of how many shards each reaches, on loop 0. */
+  public static final int GATEWAY_CONNECTIVITY = 27;
+
   /** Revisions of {@code cluster.toml}, on loop 0 of every node. */
   public static final int TOPOLOGY = 31;
 

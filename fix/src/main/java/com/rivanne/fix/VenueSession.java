@@ -249,6 +249,11 @@ final class VenueSession implements StateStore.Listener {
     }
 
     @Override
+    public void onGatewayLeaving(String message) {
+      listener.onFailure(message);
+    }
+
+    @Override
     public void onFailure(SessionError error) {
       reportFailure(error);
     }

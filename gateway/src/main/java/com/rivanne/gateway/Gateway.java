@@ -11,7 +11,9 @@ import com.rivanne.transport.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The gateway role: authenticates clients, routes their requests and queries to shard leaders, and
@@ -23,6 +25,9 @@ public final class Gateway {
   private final ShardRouter[] routers;
 
   private final Activity[] activities;
+  // By loop index. Each loop writes its element at each tick.
+  private final AtomicIntegerArray connectedShardCounts;
+  private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
   private final Authenticator authenticator;
   private Listing listing = Listing.EMPTY;
@@ -34,6 +39,7 @@ public final class Gateway {
     this.authenticator = authenticator;
     activities = new Activity[loopCount];
     routers = new ShardRouter[loopCount];
+    connectedShardCounts = new AtomicIntegerArray(loopCount);
   }
 
   /** Serves clients on every event loop of {@code host} until the host stops. Thread-safe. */
@@ -43,6 +49,8 @@ public final class Gateway {
     FirmThrottle throttle = new FirmThrottle(host.getEventLoops().getFirst().getTimeNs());
     RateUsageExchange.start(host, cluster, throttle);
     Gateway gateway = new Gateway(host.getEventLoops().size(), authenticator);
+    ConnectivityMonitor.start(
+        host, cluster, gateway::getConnectedShardCount, value -> gateway.connectivity = value);
     SessionBalancer balancer = new SessionBalancer(host.getEventLoops().getFirst(), limits);
     for (int index = 0; index < host.getEventLoops().size(); index++) {
       int loopIndex = index;
@@ -91,6 +99,11 @@ public final class Gateway {
     return drainedLoopCount.get() == routers.length;
   }
 
+  /** Thread-safe. */
+  public Connectivity getConnectivity() {
+    return connectivity;
+  }
+
   public Authenticator getAuthenticator() {
     return authenticator;
   }
@@ -108,6 +121,11 @@ public final class Gateway {
     consumer.accept(listing);
   }
 
+  /** Takes the best loop's count, so that one overloaded loop does not look like a partition. */
+  private int getConnectedShardCount() {
+    return IntStream.range(0, routers.length).map(connectedShardCounts::get).max().orElseThrow();
+  }
+
   private synchronized void publishListing(Listing announced) {
     if (announced.isExtensionOf(listing)) {
       listing = announced;
@@ -123,7 +141,13 @@ public final class Gateway {
     routers[loopIndex] = router;
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
     balancer.addMover(new SessionMover(context.loop(), registry, protocol, router));
-    context.loop().scheduleRepeating(LoopContext.TICK_NS, router::onTick);
+    Runnable tick =
+        () -> {
+          router.onTick();
+          connectedShardCounts.set(loopIndex, router.countConnectedShards());
+          registry.applyConnectivity(connectivity);
+        };
+    context.loop().scheduleRepeating(LoopContext.TICK_NS, tick);
     context.loop().scheduleRepeating(SessionRegistry.SWEEP_INTERVAL_NS, registry::sweepSessions);
     authenticator.addChangeListener(
         () -> context.loop().execute(registry::closeUnauthorizedSessions));

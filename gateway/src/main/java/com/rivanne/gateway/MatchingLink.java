@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * arriving across a one-way partition. Loop-owned.
  */
 final class MatchingLink {
-  private static final int PING_INTERVAL_TICKS = 5;
+  private static final int PING_INTERVAL_TICKS = 2;
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 50;
 
@@ -29,6 +29,7 @@ final class MatchingLink {
   private final Queue<byte[]> heldFrames = new ArrayDeque<>();
   private @Nullable HeldMessage heldMessage;
   private boolean pingUnanswered;
+  private boolean confirmed;
   private int ticksSincePing;
 
   MatchingLink(EventLoop loop, Endpoint endpoint, Listener listener) {
@@ -47,6 +48,11 @@ final class MatchingLink {
 
   boolean isResponsive() {
     return ticksSincePing < UNRESPONSIVE_TICKS;
+  }
+
+  /** Returns whether the connection is open, and answers its pings. */
+  boolean isReachable() {
+    return confirmed && isResponsive();
   }
 
   /** Delays {@code delivery} and all later frames while {@code mustWait}, for one tick at most. */
@@ -94,6 +100,7 @@ final class MatchingLink {
     if (messageType == ShardMessageType.PING) {
       Ping.checkVersion(frame);
       pingUnanswered = false;
+      confirmed = true;
       ticksSincePing = 0;
     } else {
       listener.onMessage(this, messageType, frame);
@@ -135,6 +142,7 @@ final class MatchingLink {
 
     @Override
     public void onClose(Connection connection, String reason) {
+      confirmed = false;
       heldMessage = null;
       heldFrames.clear();
       listener.onClose(MatchingLink.this);

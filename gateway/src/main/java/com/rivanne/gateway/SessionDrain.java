@@ -10,11 +10,10 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Ends a loop's sessions before the gateway stops. It asks a few at a time to leave, so that their
+ * Sends a loop's sessions to other gateways. It asks a few at a time to leave, so that their
  * handshakes do not flood the other gateways, and closes those that stay. Loop-owned.
  */
 final class SessionDrain {
-  static final String MESSAGE = "the gateway is stopping; connect to another";
 
   private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MIN_SESSIONS_PER_STEP = 2;
@@ -25,15 +24,21 @@ final class SessionDrain {
   private final Queue<Session> unnotifiedSessions;
   private final Map<Session, Integer> deadlineBySession = new LinkedHashMap<>();
   private final int sessionsPerStep;
+  private final String message;
   private final Runnable onDrained;
   private int stepCount;
 
-  SessionDrain(EventLoop loop, Collection<Session> sessions, Runnable onDrained) {
+  SessionDrain(EventLoop loop, Collection<Session> sessions, String message, Runnable onDrained) {
+    this.message = message;
     this.loop = loop;
     this.onDrained = onDrained;
     unnotifiedSessions = new ArrayDeque<>(sessions);
     sessionsPerStep =
         Math.max(MIN_SESSIONS_PER_STEP, Math.ceilDiv(sessions.size(), MAX_STEP_COUNT));
+  }
+
+  void keepUnnotifiedSessions() {
+    unnotifiedSessions.clear();
   }
 
   void runStep() {
@@ -46,12 +51,12 @@ final class SessionDrain {
     deadlineBySession.forEach(
         (session, deadline) -> {
           if (stepCount >= deadline) {
-            session.closeWithError(SessionError.Code.UNAVAILABLE, MESSAGE);
+            session.closeWithError(SessionError.Code.UNAVAILABLE, message);
           }
         });
     for (int count = 0; count < sessionsPerStep && !unnotifiedSessions.isEmpty(); count++) {
       Session session = unnotifiedSessions.remove();
-      session.sendError(SessionError.Code.GATEWAY_STOPPING, MESSAGE);
+      session.sendError(SessionError.Code.GATEWAY_STOPPING, message);
       deadlineBySession.put(session, stepCount + GRACE_PERIOD_STEPS);
     }
     loop.schedule(STEP_NS, this::runStep);

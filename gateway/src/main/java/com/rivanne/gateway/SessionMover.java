@@ -18,6 +18,8 @@ final class SessionMover {
   private static final int MAX_CONCURRENT_MOVES = 16;
   // A session with less than this part of the load to move is not worth its catch-up pages.
   private static final int MIN_LOAD_DIVISOR = 64;
+  // Without a tolerance, measuring noise would keep the last of several equal sessions from moving.
+  private static final int TOLERANCE_DIVISOR = 8;
 
   private final EventLoop loop;
   private final SessionRegistry registry;
@@ -53,7 +55,7 @@ final class SessionMover {
     return messageCount;
   }
 
-  /** Moves the busiest sessions whose last measured loads sum to at most {@code maxLoad}. */
+  /** Moves the busiest sessions whose last measured loads sum to about {@code maxLoad}. */
   void moveLoad(SessionMover target, long maxLoad) {
     if (!movingSessions.isEmpty()) {
       return;
@@ -66,7 +68,8 @@ final class SessionMover {
             .toList();
     long remainingLoad = maxLoad;
     for (Session session : candidates) {
-      if (session.getLoad() <= remainingLoad && movingSessions.size() < MAX_CONCURRENT_MOVES) {
+      if (session.getLoad() <= remainingLoad + remainingLoad / TOLERANCE_DIVISOR
+          && movingSessions.size() < MAX_CONCURRENT_MOVES) {
         remainingLoad -= session.getLoad();
         session.setMoving(true);
         movingSessions.add(session);

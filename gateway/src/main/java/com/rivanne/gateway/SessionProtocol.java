@@ -207,7 +207,7 @@ final class SessionProtocol {
      * Accepts the logon as soon as shards have confirmed the listing and the client's fill epoch.
      */
     private void completeLogon(Logon logon, Credential credential, int pollCount) {
-      if (session.isClosed()) {
+      if (session.isClosed() || registry.closeIfImpaired(session)) {
         return;
       }
       boolean listingConfirmed = context.listing().isConfirmed();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the number, the silence and the total output of a loop's sessions. Loop-owned. */
 final class SessionRegistry {
+  private static final String STOPPING_MESSAGE = "the gateway is stopping; connect to another";
   private static final int SWEEPS_PER_SECOND = 4;
   static final long SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SWEEPS_PER_SECOND;
 
@@ -30,6 +31,8 @@ final class SessionRegistry {
 
   private boolean draining;
   private long historyId;
+  private Connectivity connectivity = Connectivity.NORMAL;
+  private @Nullable SessionDrain degradedDrain;
 
   SessionRegistry(LoopContext context) {
     limits = context.limits();
@@ -59,7 +62,11 @@ final class SessionRegistry {
    */
   @Nullable CredentialUsage tryAdmitSession(Session session, Credential credential) {
     if (draining) {
-      session.closeWithError(SessionError.Code.UNAVAILABLE, SessionDrain.MESSAGE);
+      session.closeWithError(SessionError.Code.UNAVAILABLE, STOPPING_MESSAGE);
+      return null;
+    }
+    // A session can arrive from another loop after this one has ended its own.
+    if (closeIfImpaired(session)) {
       return null;
     }
     // A logon can wait for an epoch after its token was checked.
@@ -95,7 +102,35 @@ final class SessionRegistry {
   /** Refuses further logons, and runs {@code onDrained} once every session has been closed. */
   void drainSessions(Runnable onDrained) {
     draining = true;
-    new SessionDrain(context.loop(), sessions, onDrained).runStep();
+    new SessionDrain(context.loop(), sessions, STOPPING_MESSAGE, onDrained).runStep();
+  }
+
+  /** Sends the sessions to other gateways while {@code current} has a refusal. */
+  void applyConnectivity(Connectivity current) {
+    if (current == connectivity) {
+      return;
+    }
+    connectivity = current;
+    if (degradedDrain != null) {
+      degradedDrain.keepUnnotifiedSessions();
+      degradedDrain = null;
+    }
+    String refusal = current.getRefusal();
+    if (current == Connectivity.ISOLATED) {
+      sessions.forEach(this::closeIfImpaired);
+    } else if (refusal != null) {
+      degradedDrain = new SessionDrain(context.loop(), sessions, refusal, () -> {});
+      degradedDrain.runStep();
+    }
+  }
+
+  /** Closes {@code session} and returns true if another gateway would serve it better. */
+  boolean closeIfImpaired(Session session) {
+    String refusal = connectivity.getRefusal();
+    if (refusal != null) {
+      session.closeWithError(SessionError.Code.GATEWAY_STOPPING, refusal);
+    }
+    return refusal != null;
   }
 
   /** Ends the sessions that a change of the {@link Authenticator} no longer allows. */

@@ -23,6 +23,7 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,29 @@ final class ShardRouter implements MatchingLink.Listener {
         .toList();
   }
 
+  /**
+   * Returns the number of shards whose leader is reachable, or will be after an election or a
+   * transfer because a majority of the replicas is.
+   */
+  int countConnectedShards() {
+    BitSet reachableNodeIds = new BitSet();
+    links.forEach(
+        (endpoint, link) -> {
+          if (link.isReachable()) {
+            reachableNodeIds.set(endpoint.nodeId());
+          }
+        });
+    int connectedCount = 0;
+    for (int shard = 0; shard < shards.length; shard++) {
+      LeaderTracker leader = shards[shard].leader();
+      if (leader.getConnection() != null
+          || (!leader.isUnavailable() && isMajority(shard, reachableNodeIds))) {
+        connectedCount++;
+      }
+    }
+    return connectedCount;
+  }
+
   void onTick() {
     updateLinks();
     links.values().forEach(MatchingLink::onTick);
@@ -163,6 +187,11 @@ final class ShardRouter implements MatchingLink.Listener {
     for (Shard shard : shards) {
       shard.leader().revokeLeadership(source);
     }
+  }
+
+  private boolean isMajority(int shard, BitSet nodeIds) {
+    List<Integer> replicaIds = view.getConfig().getReplicaNodeIds(shard);
+    return 2 * replicaIds.stream().filter(nodeIds::get).count() > replicaIds.size();
   }
 
   /** Keeps a link to every loop of every matching node, since a leader may appear on any. */

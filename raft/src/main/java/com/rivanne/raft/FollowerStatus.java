@@ -8,6 +8,7 @@ package com.rivanne.raft;
  * @param responsive whether it has answered within the election timeout
  * @param electable whether it is responsive, trusted and allowed to campaign
  * @param needsSnapshot whether the entries that it needs next have been compacted
+ * @param connectivity the value that it last reported; see {@link RaftReplica#setConnectivity}
  */
 public record FollowerStatus(
     int nodeId,
@@ -15,6 +16,7 @@ public record FollowerStatus(
     long appliedIndex,
     boolean responsive,
     boolean electable,
-    boolean needsSnapshot) {
+    boolean needsSnapshot,
+    int connectivity) {
   public static final long UNKNOWN_INDEX = -1;
 }

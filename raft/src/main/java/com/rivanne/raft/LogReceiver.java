@@ -58,13 +58,14 @@ final class LogReceiver {
     log.commitThrough(Math.min(leaderCommitIndex, matchIndex));
   }
 
-  void onHeartbeat(Heartbeat heartbeat, boolean campaigningAllowed) {
+  void onHeartbeat(Heartbeat heartbeat, boolean campaigningAllowed, int connectivity) {
     onLeaderCommit(heartbeat.commitIndex());
     catchUpIndex = Math.min(catchUpIndex, heartbeat.lastIndex());
     boolean electable = campaigningAllowed && local.isTrusted();
     local.sendMessage(
         leaderId,
-        new HeartbeatResponse(heartbeat.readRound(), heartbeat.membership().version(), electable));
+        new HeartbeatResponse(
+            heartbeat.readRound(), heartbeat.membership().version(), electable, connectivity));
   }
 
   void onSnapshotNotice(SnapshotNotice notice) {

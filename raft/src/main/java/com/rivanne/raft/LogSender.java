@@ -44,6 +44,7 @@ final class LogSender {
   private long readRound;
   private long membershipVersion;
   private boolean electable;
+  private int connectivity;
   private long ticksSinceResponse;
   private long ticksSinceProgress;
 
@@ -82,7 +83,13 @@ final class LogSender {
 
   FollowerStatus getStatus() {
     return new FollowerStatus(
-        peerId, matchIndex, appliedIndex, isResponsive(), isElectable(), needsSnapshot());
+        peerId,
+        matchIndex,
+        appliedIndex,
+        isResponsive(),
+        isElectable(),
+        needsSnapshot(),
+        connectivity);
   }
 
   void onTick() {
@@ -160,6 +167,7 @@ final class LogSender {
     readRound = Math.max(readRound, response.readRound());
     membershipVersion = Math.max(membershipVersion, response.membershipVersion());
     electable = response.electable();
+    connectivity = response.connectivity();
     if (ticksSinceProgress >= config.heartbeatTicks()) {
       sendProbe(false);
     }

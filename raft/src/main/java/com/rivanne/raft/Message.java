@@ -73,9 +73,11 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
 
   /**
    * Echoes {@code readRound}, and the version of the heartbeat's membership, which is now durable.
-   * An {@code electable} follower is trusted and may campaign.
+   * An {@code electable} follower is trusted and may campaign. See {@link
+   * RaftReplica#setConnectivity} for {@code connectivity}.
    */
-  public record HeartbeatResponse(long readRound, long membershipVersion, boolean electable)
+  public record HeartbeatResponse(
+      long readRound, long membershipVersion, boolean electable, int connectivity)
       implements FollowerResponse {}
 
   /** Asks for a vote in the message's term, or for a pre-vote for the following term. */

@@ -30,7 +30,7 @@ import java.util.TreeMap;
  */
 public final class MessageCodec {
   /** The version of this format, which hosts compare when they connect. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
@@ -80,9 +80,14 @@ public final class MessageCodec {
         writeFields(writer, HEARTBEAT, commitIndex, lastIndex, readRound);
         membership.writeTo(writer);
       }
-      case HeartbeatResponse(long readRound, long membershipVersion, boolean electable) -> {
+      case HeartbeatResponse(
+              long readRound,
+              long membershipVersion,
+              boolean electable,
+              int connectivity) -> {
         writeFields(writer, HEARTBEAT_RESPONSE, readRound, membershipVersion);
         writer.writeBoolean(electable);
+        writer.writeVarInt(connectivity);
       }
       case TimeoutNow() -> writer.writeByte(TIMEOUT_NOW);
       case Resignation() -> writer.writeByte(RESIGNATION);
@@ -130,7 +135,11 @@ public final class MessageCodec {
               reader.readVarLong(),
               Membership.readFrom(reader));
       case HEARTBEAT_RESPONSE ->
-          new HeartbeatResponse(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+          new HeartbeatResponse(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readVarInt());
       case TIMEOUT_NOW -> new TimeoutNow();
       case RESIGNATION -> new Resignation();
       case TERM_NOTICE -> new TermNotice();

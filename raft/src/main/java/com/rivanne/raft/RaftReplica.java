@@ -131,12 +131,6 @@ public final class RaftReplica {
     return leader != null && leader.startTransfer(peerId -> peerId == targetId);
   }
 
-  /** Like {@link #transferLeadership(int)}, to the electable follower with the longest log. */
-  public boolean transferLeadership() {
-    Leader leader = roles.getLeader();
-    return leader != null && leader.startTransfer(_ -> true);
-  }
-
   /**
    * Has this replica, whenever it leads, change the voters to {@code placement}, unless the group
    * knows that revision or a later one. Later leaders finish a change that has started.
@@ -161,6 +155,11 @@ public final class RaftReplica {
   /** Sets whether this replica may become leader. It still votes, and a leader keeps leading. */
   public void setCampaigningAllowed(boolean allowed) {
     roles.setCampaigningAllowed(allowed);
+  }
+
+  /** Sets a non-negative value of the host, which the leader sees in {@link FollowerStatus}. */
+  public void setConnectivity(int connectivity) {
+    roles.setConnectivity(connectivity);
   }
 
   /** Sends a follower's {@link FollowerStatus#appliedIndex} to its leader. */

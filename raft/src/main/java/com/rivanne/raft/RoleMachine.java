@@ -39,6 +39,7 @@ final class RoleMachine {
   private @Nullable LogReceiver receiver;
   private @Nullable DeferredPreVote deferredPreVote;
   private boolean campaigningAllowed = true;
+  private int connectivity;
   private boolean leaderResigned;
   private long currentTick;
   // The leader of the receiver is presumed alive before this tick.
@@ -82,6 +83,10 @@ final class RoleMachine {
     if (!allowed) {
       elector.abandonCampaign();
     }
+  }
+
+  void setConnectivity(int value) {
+    connectivity = value;
   }
 
   void stepDown() {
@@ -230,7 +235,8 @@ final class RoleMachine {
     switch (request) {
       case Append append -> logReceiver.onAppend(append);
       case CommitNotice notice -> logReceiver.onLeaderCommit(notice.commitIndex());
-      case Heartbeat heartbeat -> logReceiver.onHeartbeat(heartbeat, campaigningAllowed);
+      case Heartbeat heartbeat ->
+          logReceiver.onHeartbeat(heartbeat, campaigningAllowed, connectivity);
       case SnapshotNotice notice -> logReceiver.onSnapshotNotice(notice);
       case TimeoutNow _ -> startElection();
       case Resignation _ -> {

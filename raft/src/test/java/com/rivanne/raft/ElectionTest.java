@@ -127,7 +127,7 @@ class ElectionTest {
   @Test
   void shouldAcceptProposalsAgainAfterFailedTransfer() {
     group.blockPackets(packet -> packet.hasBodyType(TimeoutNow.class));
-    assertThat(group.getReplica(0).transferLeadership()).isTrue();
+    assertThat(group.getReplica(0).transferLeadership(1)).isTrue();
     group.runTicks(ELECTION_TICKS);
     group.replicateCommand(0, "a");
 

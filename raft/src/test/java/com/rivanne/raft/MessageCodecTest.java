@@ -33,7 +33,7 @@ class MessageCodecTest {
             new Message.CommitNotice(8),
             new Message.SnapshotNotice(9, 10),
             new Message.Heartbeat(11, 12, 13, membership),
-            new Message.HeartbeatResponse(14, 22, true),
+            new Message.HeartbeatResponse(14, 22, true, 3),
             new Message.TimeoutNow(),
             new Message.Resignation(),
             new Message.TermNotice(),

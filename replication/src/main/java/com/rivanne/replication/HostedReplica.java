@@ -71,8 +71,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
     lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
-    leadership =
-        new LeadershipPolicy(raft, context.getElectionTimeoutNs(), context.loop().getTimeNs());
+    leadership = new LeadershipPolicy(raft, groupId, context.getElectionTimeoutNs());
   }
 
   int getGroupId() {
@@ -195,9 +194,13 @@ final class HostedReplica implements ApplyScheduler.Applier {
             && isCaughtUp()
             && getDiskCondition() == DiskCondition.HEALTHY;
     boolean loopCaughtUp = loopBacklogBytes <= MAX_CAUGHT_UP_BACKLOG_BYTES;
-    leadership.checkLoopBacklog(loopCaughtUp, isNewLeader());
     leadership.checkLeadership(
-        getTimeNs(), healthy, binding.getContext().nodeReplicas().areLeadersBalanced());
+        new LeadershipPolicy.LocalCondition(
+            healthy,
+            loopCaughtUp,
+            isNewLeader(),
+            driver == null ? 0 : driver.getMachine().getConnectivity(),
+            binding.getContext().nodeReplicas().areLeadersBalanced()));
     leading = raft.isLeader();
     ready = healthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
     if (moveTarget != null && getTimeNs() - moveDeadlineNs > 0) {
@@ -206,11 +209,9 @@ final class HostedReplica implements ApplyScheduler.Applier {
     requestFlush();
   }
 
-  void transferLeadership(int targetNodeId) {
-    if (raft.getMembership().target().nodeIds().contains(targetNodeId)
-        && raft.transferLeadership(targetNodeId)) {
-      requestFlush();
-    }
+  void requestLeader(int nodeId) {
+    leadership.requestLeader(nodeId);
+    requestFlush();
   }
 
   /** Pauses proposals, so that a leader has answered all of them by the time it moves. */

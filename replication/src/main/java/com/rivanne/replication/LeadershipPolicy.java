@@ -1,74 +1,205 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a group's leadership on a healthy replica, and on the preferred one where possible. Owned
- * by the event loop.
+ * Decides whether a replica campaigns, and when and to whom a leader gives up its leadership. The
+ * first rule that applies wins:
+ *
+ * <ol>
+ *   <li>A leader that commits nothing, although a majority could without it, resigns.
+ *   <li>An unhealthy leader transfers to the best successor, or else to any electable follower.
+ *   <li>A leader transfers to a successor with higher connectivity.
+ *   <li>A new leader on a loop with a backlog transfers to the best successor.
+ *   <li>A leader transfers to the successor that the load balancer or the placement names.
+ * </ol>
+ *
+ * <p>A successor is electable, in the placement, up to date, and has at least the leader's
+ * connectivity. So no rule undoes an earlier one, and a failure that affects all replicas alike
+ * moves nothing. Timeouts count checks, so a pause of this process expires none. Owned by the event
+ * loop.
  */
 final class LeadershipPolicy {
-  private static final int STABLE_ELECTION_TIMEOUTS = 4;
+  static final int CHECK_INTERVAL_MS = 50;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
+  private static final int PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS = 4;
+  private static final int COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS = 2;
+  private static final int MIN_COMMIT_TIMEOUT_MS = 1000;
+  // Exceeds the skew with which replicas notice that one gateway has failed.
+  private static final int SHARD_CONNECTIVITY_DELAY_MS = 400;
+  // Also exceeds the skew of reconnects. Trading continues for 10 s without settlement.
+  private static final int LEDGER_CONNECTIVITY_DELAY_MS = 2000;
+
+  /**
+   * The state of the local replica at one check.
+   *
+   * @param healthy whether it could serve at once if it led
+   * @param loopCaughtUp whether its event loop has capacity for a further leader
+   * @param newLeader whether it has won an election, but cannot serve yet
+   * @param connectivity see {@link StateMachine#getConnectivity}
+   * @param balanced whether a load balancer overrides the preferred leader
+   */
+  record LocalCondition(
+      boolean healthy,
+      boolean loopCaughtUp,
+      boolean newLeader,
+      int connectivity,
+      boolean balanced) {}
 
   private final RaftReplica raft;
-  private final long electionTimeoutNs;
+  private final int groupId;
+  private final SustainedCondition leaderless;
+  private final SustainedCondition commitStalled;
+  private final SustainedCondition betterConnectedSuccessor;
+  private final SustainedCondition preferredSuccessor;
   private int preferredLeaderId = RaftReplica.NO_LEADER;
-  private long leaderSeenTimeNs;
-  private long preferredUnreadyTimeNs;
+  private int connectivity;
   private long previousCommitIndex;
-  private boolean loopCaughtUp;
+  // Set from a resignation until entries commit again. Its longer log would win the election.
+  private boolean resigned;
 
-  LeadershipPolicy(RaftReplica raft, long electionTimeoutNs, long nowNs) {
+  LeadershipPolicy(RaftReplica raft, int groupId, long electionTimeoutNs) {
     this.raft = raft;
-    this.electionTimeoutNs = electionTimeoutNs;
-    leaderSeenTimeNs = nowNs;
-    preferredUnreadyTimeNs = nowNs;
+    this.groupId = groupId;
+    long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
+    leaderless = new SustainedCondition(electionTimeoutMs);
+    commitStalled =
+        new SustainedCondition(
+            Math.max(
+                MIN_COMMIT_TIMEOUT_MS, COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS * electionTimeoutMs));
+    betterConnectedSuccessor =
+        new SustainedCondition(
+            groupId == ClusterConfig.LEDGER_GROUP_ID
+                ? LEDGER_CONNECTIVITY_DELAY_MS
+                : SHARD_CONNECTIVITY_DELAY_MS);
+    preferredSuccessor =
+        new SustainedCondition(PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS * electionTimeoutMs);
   }
 
-  /**
-   * An event loop that is catching up would be slow to serve a further group, and fall further
-   * behind. So it does not ask for leadership, and passes on one that it has won nevertheless.
-   */
-  void checkLoopBacklog(boolean caughtUp, boolean isNewLeader) {
-    loopCaughtUp = caughtUp;
-    if (isNewLeader && !caughtUp) {
-      raft.transferLeadership();
-    }
-  }
+  /** Call once in each {@link #CHECK_INTERVAL_MS}. */
+  void checkLeadership(LocalCondition local) {
+    connectivity = local.connectivity();
+    raft.setConnectivity(connectivity);
+    applyRules(local);
 
-  /**
-   * Called periodically.
-   *
-   * @param healthy whether the replica could serve orders at once if it led
-   * @param balanced whether a load balancer chooses among the healthy replicas
-   */
-  void checkLeadership(long nowNs, boolean healthy, boolean balanced) {
-    if (raft.getLeaderId() != RaftReplica.NO_LEADER) {
-      leaderSeenTimeNs = nowNs;
-    }
-    // An unhealthy replica may have the only log that can win. It leads until it can hand over.
-    raft.setCampaigningAllowed(
-        (healthy && loopCaughtUp) || nowNs - leaderSeenTimeNs > electionTimeoutNs);
-
-    if (balanced || raft.getFollowers().stream().noneMatch(this::isPreferredAndReady)) {
-      preferredUnreadyTimeNs = nowNs;
-    }
+    resigned &= raft.getCommitIndex() == previousCommitIndex;
     previousCommitIndex = raft.getCommitIndex();
-    if (!healthy) {
-      raft.transferLeadership();
-    } else if (nowNs - preferredUnreadyTimeNs > STABLE_ELECTION_TIMEOUTS * electionTimeoutNs) {
-      preferredUnreadyTimeNs = nowNs;
-      raft.transferLeadership(preferredLeaderId);
-    }
+    // An unfit replica may have the only log that can win. It leads until it can hand over.
+    boolean leaderOverdue = leaderless.recordCheck(raft.getLeaderId() == RaftReplica.NO_LEADER);
+    raft.setCampaigningAllowed(
+        (local.healthy() && local.loopCaughtUp() && !resigned) || leaderOverdue);
   }
 
   void setPreferredLeader(int nodeId) {
     preferredLeaderId = nodeId;
   }
 
-  private boolean isPreferredAndReady(FollowerStatus follower) {
-    return follower.nodeId() == preferredLeaderId
-        && follower.electable()
-        && follower.matchIndex() >= previousCommitIndex;
+  /** Transfers leadership to {@code nodeId} now, if it is a successor. */
+  void requestLeader(int nodeId) {
+    raft.getFollowers().stream()
+        .filter(follower -> follower.nodeId() == nodeId && isSuccessor(follower))
+        .forEach(this::transferLeadership);
+  }
+
+  private void applyRules(LocalCondition local) {
+    List<FollowerStatus> candidates =
+        raft.getFollowers().stream()
+            .filter(
+                follower -> follower.electable() && raft.getMembership().isVoter(follower.nodeId()))
+            .toList();
+    List<FollowerStatus> successors = candidates.stream().filter(this::isSuccessor).toList();
+    Optional<FollowerStatus> best = findBest(successors);
+    boolean mustResign = commitStalled.recordCheck(isCommitStalled(candidates));
+    boolean betterConnected =
+        betterConnectedSuccessor.recordCheck(
+            best.isPresent() && best.get().connectivity() > connectivity);
+    boolean preferredReady =
+        preferredSuccessor.recordCheck(
+            !local.balanced()
+                && successors.stream()
+                    .anyMatch(follower -> follower.nodeId() == preferredLeaderId));
+
+    if (mustResign) {
+      // A transfer needs a follower with the whole log.
+      LOGGER.warn(
+          "Resigning from group {}: followers answer heartbeats, but commit index {} is stalled",
+          groupId,
+          raft.getCommitIndex());
+      resigned = true;
+      raft.stepDown();
+    } else if (!local.healthy()) {
+      best.or(() -> candidates.stream().max(Comparator.comparingLong(FollowerStatus::matchIndex)))
+          .ifPresent(this::transferLeadership);
+    } else if (betterConnected) {
+      FollowerStatus successor = best.orElseThrow();
+      LOGGER.warn(
+          "Transferring group {} to node {}, whose connectivity is {} and not {}",
+          groupId,
+          successor.nodeId(),
+          successor.connectivity(),
+          connectivity);
+      betterConnectedSuccessor.reset();
+      transferLeadership(successor);
+    } else if (local.newLeader() && !local.loopCaughtUp()) {
+      best.ifPresent(this::transferLeadership);
+    } else if (preferredReady) {
+      preferredSuccessor.reset();
+      requestLeader(preferredLeaderId);
+    }
+  }
+
+  /** Followers that are slow or short of disk space are not electable, so they do not count. */
+  private boolean isCommitStalled(List<FollowerStatus> candidates) {
+    return raft.getCommitIndex() == previousCommitIndex
+        && raft.getLastIndex() > raft.getCommitIndex()
+        && 2 * candidates.stream().filter(follower -> !follower.needsSnapshot()).count()
+            > raft.getMembership().voterIds().size();
+  }
+
+  private boolean isSuccessor(FollowerStatus follower) {
+    return follower.electable()
+        && follower.matchIndex() >= previousCommitIndex
+        && follower.connectivity() >= connectivity
+        && raft.getMembership().target().nodeIds().contains(follower.nodeId());
+  }
+
+  private void transferLeadership(FollowerStatus target) {
+    raft.transferLeadership(target.nodeId());
+  }
+
+  private static Optional<FollowerStatus> findBest(List<FollowerStatus> followers) {
+    return followers.stream()
+        .max(
+            Comparator.comparingInt(FollowerStatus::connectivity)
+                .thenComparingLong(FollowerStatus::matchIndex));
+  }
+
+  /** Counts the consecutive checks at which a condition holds. */
+  private static final class SustainedCondition {
+    private final long delayMs;
+    private long checkCount;
+
+    SustainedCondition(long delayMs) {
+      this.delayMs = delayMs;
+    }
+
+    /** Returns whether the condition has held for more than the delay. */
+    boolean recordCheck(boolean holds) {
+      checkCount = holds ? checkCount + 1 : 0;
+      return checkCount * CHECK_INTERVAL_MS > delayMs;
+    }
+
+    void reset() {
+      checkCount = 0;
+    }
   }
 }

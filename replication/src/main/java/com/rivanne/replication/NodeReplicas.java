@@ -39,9 +39,9 @@ public final class NodeReplicas {
     }
   }
 
-  /** Starts a leadership transfer, if this node leads the group and the target is electable. */
-  public void transferLeadership(int groupId, int targetNodeId) {
-    runOnOwner(groupId, replica -> replica.transferLeadership(targetNodeId));
+  /** Asks {@link LeadershipPolicy} to move a leadership from this node. It may decline. */
+  public void requestLeader(int groupId, int targetNodeId) {
+    runOnOwner(groupId, replica -> replica.requestLeader(targetNodeId));
   }
 
   /** While a load balancer places the leaders, they do not return to their preferred replicas. */

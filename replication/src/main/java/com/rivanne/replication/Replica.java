@@ -37,9 +37,6 @@ public interface Replica {
   /** Offers the suspended entry again; see {@link StateMachine#applyEntry}. */
   void resumeApply();
 
-  /** Hands leadership to another replica, if one is responsive. */
-  void transferLeadership();
-
   /** Returns whether new orders must be refused, because every quorum needs a nearly full disk. */
   boolean isDiskSpaceLow();
 

@@ -143,19 +143,6 @@ final class ReplicaHandle implements Replica {
   }
 
   @Override
-  public void transferLeadership() {
-    // Ring order lets repeated handovers reach every replica, instead of alternating between two.
-    List<Integer> memberIds = raft.getMembership().voterIds();
-    int ownIndex = memberIds.indexOf(raft.getLeaderId());
-    for (int offset = 1; offset < memberIds.size() && isLeader(); offset++) {
-      if (raft.transferLeadership(memberIds.get((ownIndex + offset) % memberIds.size()))) {
-        requestFlush.run();
-        return;
-      }
-    }
-  }
-
-  @Override
   public boolean isDiskSpaceLow() {
     DiskCondition localDisk = binding.getContext().disk().getCondition();
     boolean anySpaceLow = localDisk == DiskCondition.SPACE_LOW;

@@ -19,7 +19,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class ReplicaHost {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(HostedReplica.TICK_MS);
-  private static final int TICKS_PER_HEALTH_CHECK = 5;
+  private static final int TICKS_PER_HEALTH_CHECK =
+      LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
   // The longest time for which a follower lets entries accumulate.
   private static final int TICKS_PER_BATCH = 10;
 

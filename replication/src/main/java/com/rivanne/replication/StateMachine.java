@@ -57,6 +57,14 @@ public interface StateMachine {
   /** Copies the live state as of the last applied entry. Must not stall the event loop. */
   CapturedSnapshot captureSnapshot();
 
+  /**
+   * Returns how many of the parties that a leader serves this replica can exchange messages with.
+   * Leadership moves to a replica with a higher value. Polled on leaders and followers.
+   */
+  default int getConnectivity() {
+    return 0;
+  }
+
   /** Returns whether a snapshot is due regardless of the log's length, because it frees space. */
   default boolean needsSnapshot() {
     return false;

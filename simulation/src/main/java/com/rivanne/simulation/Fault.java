@@ -25,6 +25,12 @@ enum Fault {
   PARTIAL_PARTITION,
   /** A node is cut off from every node of one role, such as a shard leader from the ledger. */
   ROLE_PARTITION,
+  /** A node's Raft entries and acknowledgements stall, while its heartbeats pass. */
+  ENTRIES_PARTITION,
+  /**
+   * A node is cut off from every gateway, or a gateway from every matching node, in one direction.
+   */
+  ONE_WAY_GATEWAY_PARTITION,
   /** No two matching nodes can talk, while gateways reach them all. */
   SHARD_OUTAGE,
   /** No two ledger nodes can talk, for longer than settlement may trail. */

@@ -1,6 +1,7 @@
 package com.rivanne.simulation;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.simulation.history.History;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.SimulatedNetwork;
@@ -21,7 +22,7 @@ final class FaultInjector {
   private static final Duration MIN_DELAY = Duration.ofNanos(20_000);
   private static final Duration USUAL_MAX_DELAY = Duration.ofNanos(300_000);
 
-  private record Link(int sourceId, int targetId) {}
+  private record Link(int sourceId, int targetId, boolean entriesOnly) {}
 
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -87,7 +88,13 @@ final class FaultInjector {
     return switch (fault) {
       case BIT_FLIP, READ_ERROR, EMPTY_SNAPSHOTS, WIPED_DISK, ROLLED_BACK_DISK ->
           hasDisk && cluster.toleratesDataLoss(node);
-      case POWER_LOSS_DURING_WRITE, FAILED_SYNC, STALLED_DISK, FULL_DISK, EXCEEDED_QUOTA -> hasDisk;
+      case POWER_LOSS_DURING_WRITE,
+          FAILED_SYNC,
+          STALLED_DISK,
+          FULL_DISK,
+          EXCEEDED_QUOTA,
+          ENTRIES_PARTITION ->
+          hasDisk;
       default -> true;
     };
   }
@@ -141,6 +148,14 @@ final class FaultInjector {
       case ROLE_PARTITION ->
           blockLinks(
               listLinks(List.of(node), cluster.getNodes(choices.pickOne(List.of(Role.values())))));
+      case ENTRIES_PARTITION ->
+          blockLinks(
+              listOneWayLinks(node, node.getRole()).stream()
+                  .map(link -> new Link(link.sourceId(), link.targetId(), true))
+                  .toList());
+      case ONE_WAY_GATEWAY_PARTITION ->
+          blockLinks(
+              listOneWayLinks(node, node.getRole() == Role.GATEWAY ? Role.MATCHING : Role.GATEWAY));
       case SHARD_OUTAGE -> startShardOutage();
       case LEDGER_OUTAGE -> separateNodes(Role.LEDGER);
       case CONNECTION_RESET -> {
@@ -196,7 +211,23 @@ final class FaultInjector {
   }
 
   private void applyBlockedLinks() {
-    blockedLinks.forEach(link -> network.blockTraffic(link.sourceId(), link.targetId()));
+    for (Link link : blockedLinks) {
+      if (link.entriesOnly()) {
+        network.blockService(link.sourceId(), link.targetId(), ServiceId.RAFT_ENTRIES);
+      } else {
+        network.blockTraffic(link.sourceId(), link.targetId());
+      }
+    }
+  }
+
+  /**
+   * Returns either the links from {@code node} to the nodes of {@code peerRole}, or the reverse.
+   */
+  private List<Link> listOneWayLinks(SimulatedNode node, Role peerRole) {
+    boolean outgoing = choices.drawPercent(50);
+    return listLinks(List.of(node), cluster.getNodes(peerRole)).stream()
+        .filter(link -> (link.sourceId() == node.getId()) == outgoing)
+        .toList();
   }
 
   /** Returns both directions between each two different nodes of the two lists. */
@@ -205,8 +236,8 @@ final class FaultInjector {
     for (SimulatedNode node : nodes) {
       for (SimulatedNode peer : peers) {
         if (node.getId() != peer.getId()) {
-          links.add(new Link(node.getId(), peer.getId()));
-          links.add(new Link(peer.getId(), node.getId()));
+          links.add(new Link(node.getId(), peer.getId(), false));
+          links.add(new Link(peer.getId(), node.getId(), false));
         }
       }
     }

@@ -246,6 +246,16 @@ class LostMajorityTest {
     scenario.runFor(Duration.ofMillis(500));
     partitionNodes(scenario, members.subList(0, 1), members.subList(1, 3));
     scenario.runFor(Duration.ofSeconds(3));
+    // Seal reports that the partition has stalled would otherwise settle epochs once it heals.
+    for (SimulatedNode ledgerNode : scenario.getMembers(LEDGER)) {
+      members.forEach(
+          member ->
+              scenario
+                  .run
+                  .simulator()
+                  .getNetwork()
+                  .resetConnections(ledgerNode.getId(), member.getId()));
+    }
     return members.subList(1, 3);
   }
 

@@ -2,19 +2,12 @@ package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.client.ClientOptions;
-import com.rivanne.client.ClientSession;
-import com.rivanne.client.SessionGroup;
-import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.backup.BackupRequest;
 import com.rivanne.cluster.backup.BackupResponse;
 import com.rivanne.operator.status.ClusterStatus;
-import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Reason;
 import com.rivanne.storage.Directory;
-import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +19,10 @@ class RollingRestartTest {
   private static final Duration HANDOVER_TIME = Duration.ofMillis(500);
 
   private final Scenario scenario = new Scenario(1);
-  private final List<Reason> results = new ArrayList<>();
-  private long maxLatencyNs;
 
   @Test
   void shouldFailNoOrderWhileEveryNodeRestarts() {
-    startOrders();
+    var orders = new OrderStream(scenario, 1, ORDER_INTERVAL);
 
     for (SimulatedNode node : scenario.cluster.getNodes()) {
       node.prepareShutdown();
@@ -42,12 +33,12 @@ class RollingRestartTest {
       scenario.waitUntil(() -> scenario.describeProblems().isEmpty());
     }
 
-    assertNoOrderFailedOrWaited();
+    assertNoOrderFailedOrWaited(orders);
   }
 
   @Test
   void shouldFailNoOrderWhileAShardMovesToNewNodesAndBetweenLoops() {
-    startOrders();
+    var orders = new OrderStream(scenario, 1, ORDER_INTERVAL);
     int firstId = scenario.cluster.getNodes().size();
     List<Integer> newIds = List.of(firstId, firstId + 1, firstId + 2);
 
@@ -61,7 +52,7 @@ class RollingRestartTest {
       scenario.runFor(Duration.ofMillis(20));
     }
 
-    assertNoOrderFailedOrWaited();
+    assertNoOrderFailedOrWaited(orders);
   }
 
   @Test
@@ -149,43 +140,8 @@ class RollingRestartTest {
     scenario.runFor(Duration.ofSeconds(1));
   }
 
-  private void startOrders() {
-    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
-    SessionListener listener =
-        new SessionListener() {
-          @Override
-          public void onResult(long sendTimeNs, Reason reason, long orderId) {
-            results.add(reason);
-            maxLatencyNs = Math.max(maxLatencyNs, loop.getTimeNs() - sendTimeNs);
-          }
-        };
-    loop.execute(
-        () -> {
-          ClientSession session =
-              new SessionGroup(loop)
-                  .openSession(
-                      scenario.cluster.getClientPorts(),
-                      SimulatedCluster.TOKEN,
-                      ClientOptions.DEFAULT.withRetryRefusals(false),
-                      listener);
-          loop.schedule(
-              HANDOVER_TIME.toNanos(),
-              () ->
-                  loop.scheduleRepeating(
-                      ORDER_INTERVAL.toNanos(), () -> submitOrder(session, loop.getTimeNs())));
-        });
+  private void assertNoOrderFailedOrWaited(OrderStream orders) {
     scenario.runFor(Duration.ofSeconds(1));
-  }
-
-  private static void submitOrder(ClientSession session, long nowNs) {
-    OrderRequest order = RequestGenerator.createProbe(0).toOrderRequest();
-    order.getClientOrderId().setText("order-" + nowNs);
-    assertThat(session.submitRequest(order, nowNs)).isNull();
-  }
-
-  private void assertNoOrderFailedOrWaited() {
-    scenario.runFor(Duration.ofSeconds(1));
-    assertThat(results).hasSizeGreaterThan(500).allMatch(reason -> reason.getStatus().isFinal());
-    assertThat(Duration.ofNanos(maxLatencyNs)).isLessThan(Duration.ofMillis(100));
+    orders.assertAllFinalWithin(Duration.ofMillis(100), 500);
   }
 }

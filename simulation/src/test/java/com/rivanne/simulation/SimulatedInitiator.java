@@ -191,6 +191,10 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     assertThat(sentRejects).as("messages that failed validation").isEmpty();
   }
 
+  SimulatedNode getGateway() {
+    return cluster.getNodes().get(link.gatewayId);
+  }
+
   private void runTick() {
     if (link != null && !link.host.isAlive()) {
       dropConnection(false);
@@ -205,6 +209,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   }
 
   private final class SimulatedLink implements Responder, FixLink {
+    private final int gatewayId;
     private final SimulatedHost host;
     private final EventLoop loop;
     private final Duration latency = choices.drawDuration(0.1, 20);
@@ -214,6 +219,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     private boolean writable = true;
 
     SimulatedLink(SimulatedNode gateway) {
+      gatewayId = gateway.getId();
       host = gateway.getHost();
       loop = host.getEventLoop(0);
       Venue venue = createVenue(run, gateway);

@@ -21,16 +21,16 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Outages of one shard, which has three nodes of its own. */
 class ShardOutageTest extends ClusterFixture {
   private static final int SHARD = 0;
-  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(2);
+  private static final int OUTAGE_EPOCH_COUNT = 20;
 
   @Override
   TemporaryCluster createCluster(Path parentDirectory) throws IOException {
@@ -53,8 +53,12 @@ class ShardOutageTest extends ClusterFixture {
     List<NodeConfig> majority = List.of(follower, leader);
 
     try (var _ = stopNodes(ProcessFault.PAUSE, majority)) {
-      Thread.sleep(OUTAGE_DURATION);
-      ClusterStatus status = collectStatus(majority);
+      long pauseEpoch = getHighestOpenEpoch(collectStatus(majority));
+      ClusterStatus status =
+          waitForValue(
+              "the other shards seal " + OUTAGE_EPOCH_COUNT + " more epochs",
+              () -> collectStatus(majority),
+              current -> getHighestOpenEpoch(current) >= pauseEpoch + OUTAGE_EPOCH_COUNT);
       assertThat(status.getShards().get(SHARD).findLeader()).isEmpty();
       assertThat(status.isSettlementLagging()).isTrue();
       Set<Integer> matchingShards =
@@ -106,6 +110,35 @@ class ShardOutageTest extends ClusterFixture {
   }
 
   @Test
+  void shouldReplaceLeaderThatNoGatewayReaches() throws Exception {
+    NodeConfig leader = waitForLeader(SHARD, List.of()).findLeader().orElseThrow();
+
+    cluster.getNetwork().partitionNodes(List.of(leader), getNodes(Role.GATEWAY));
+    try {
+      assertThat(client.submitRequest(ProbeOrders.createOrder(SHARD)).join().isAccepted()).isTrue();
+      assertThat(waitForLeader(SHARD, List.of()).findLeader().orElseThrow()).isNotEqualTo(leader);
+    } finally {
+      cluster.getNetwork().healPartitions();
+    }
+  }
+
+  @Test
+  void shouldMoveSessionsFromGatewayThatReachesNoShardAndBack() throws Exception {
+    NodeConfig gateway = getNodes(Role.GATEWAY).getFirst();
+    waitUntil("the gateway has sessions", () -> getSessionCount(gateway) > 0);
+
+    cluster.getNetwork().partitionNodes(List.of(gateway), getNodes(Role.MATCHING));
+    try {
+      waitUntil("every session leaves the gateway", () -> getSessionCount(gateway) == 0);
+      waitForTradingAndSettlement(List.of());
+    } finally {
+      cluster.getNetwork().healPartitions();
+    }
+
+    waitUntil("sessions return to the gateway", () -> getSessionCount(gateway) > 0);
+  }
+
+  @Test
   void shouldFindOrderWhoseResultWasLost() throws Exception {
     NodeConfig gateway = getNodes(Role.GATEWAY).getFirst();
     RivanneClient sender = connectNonRetryingClient(List.of(gateway));
@@ -127,5 +160,12 @@ class ShardOutageTest extends ClusterFixture {
     } finally {
       cluster.getNetwork().healPartitions();
     }
+  }
+
+  private long getSessionCount(NodeConfig gateway) {
+    return collectStatus(List.of()).getNodes().stream()
+        .filter(report -> report.node().equals(gateway))
+        .mapToLong(report -> Objects.requireNonNull(report.status()).activity().getSessionCount())
+        .sum();
   }
 }

@@ -55,13 +55,17 @@ final class SimulatedConnection implements Connection {
   static Connection dial(
       Simulator simulator, SimulatedEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
     Route route = new Route(loop.getHost().getHostId(), SimulatedNetwork.getHostId(endpoint));
+    int serviceId =
+        endpoint instanceof Endpoint.Service target
+            ? target.serviceId()
+            : SimulatedNetwork.NO_SERVICE;
     SimulatedConnection connection =
         new SimulatedConnection(
             simulator,
             loop,
             endpoint instanceof Endpoint.Service service ? service.nodeId() : NO_NODE,
-            new SimulatedPipe(simulator, route),
-            new SimulatedPipe(simulator, route.reverse()));
+            new SimulatedPipe(simulator, route, serviceId),
+            new SimulatedPipe(simulator, route.reverse(), serviceId));
     connection.handler = handler;
     connection.sendPacket(route, () -> connection.requestAccept(endpoint));
     loop.schedule(CONNECT_TIMEOUT_NS, () -> connection.failConnect("connection timed out"));

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * middle: across a partition it stalls silently, and it continues once the route heals.
  */
 public final class SimulatedNetwork {
+  static final int NO_SERVICE = -1;
   private static final int FIRST_CLIENT_PORT = 10_000;
 
   private final Simulator simulator;
   private final RandomGenerator random;
   private final Map<Integer, SimulatedHost> hostsById = new HashMap<>();
   private final Set<Route> blockedRoutes = new HashSet<>();
+  private final Set<Channel> blockedChannels = new HashSet<>();
   private final Set<Integer> isolatedHostIds = new HashSet<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private long minDelayNs = TimeUnit.MICROSECONDS.toNanos(20);
@@ -50,6 +52,11 @@ public final class SimulatedNetwork {
     blockedRoutes.add(new Route(sourceHostId, targetHostId));
   }
 
+  /** Stalls the frames of one service in one direction. Its connections still open. */
+  public void blockService(int sourceHostId, int targetHostId, int serviceId) {
+    blockedChannels.add(new Channel(new Route(sourceHostId, targetHostId), serviceId));
+  }
+
   /** Stalls traffic between two hosts in both directions. */
   public void partitionHosts(int firstHostId, int secondHostId) {
     Route route = new Route(firstHostId, secondHostId);
@@ -65,6 +72,7 @@ public final class SimulatedNetwork {
   /** Ends every partition. */
   public void healPartitions() {
     blockedRoutes.clear();
+    blockedChannels.clear();
     isolatedHostIds.clear();
     retryStalledDeliveries();
   }
@@ -110,11 +118,16 @@ public final class SimulatedNetwork {
 
   /** Runs {@code delivery} after {@code delayNs}, or later if {@code route} is then stalled. */
   void sendPacket(Route route, long delayNs, Runnable delivery) {
+    sendPacket(new Channel(route, NO_SERVICE), delayNs, delivery);
+  }
+
+  /** Also waits while the service of {@code channel} is blocked. */
+  void sendPacket(Channel channel, long delayNs, Runnable delivery) {
     simulator.schedule(
         delayNs,
         () -> {
-          if (isStalled(route)) {
-            stalledDeliveries.add(() -> sendPacket(route, drawDelayNs(), delivery));
+          if (isStalled(channel.route()) || blockedChannels.contains(channel)) {
+            stalledDeliveries.add(() -> sendPacket(channel, drawDelayNs(), delivery));
           } else {
             delivery.run();
           }
@@ -142,6 +155,9 @@ public final class SimulatedNetwork {
           .forEach(connection -> connection.closeWithReason("connection reset"));
     }
   }
+
+  /** The traffic of one service, or of {@link #NO_SERVICE}, on a route. */
+  record Channel(Route route, int serviceId) {}
 
   /** One direction between two host IDs. */
   record Route(int from, int to) {

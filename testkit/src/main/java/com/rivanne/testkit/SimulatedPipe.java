@@ -1,5 +1,6 @@
 package com.rivanne.testkit;
 
+import com.rivanne.testkit.SimulatedNetwork.Channel;
 import com.rivanne.testkit.SimulatedNetwork.Route;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One direction of a connection: the frames in transit, then those in the receiver's buffer. */
 final class SimulatedPipe {
   private final Simulator simulator;
-  private final Route route;
+  private final Channel channel;
   private final Deque<Packet> packetsInTransit = new ArrayDeque<>();
   private final Queue<byte[]> receivedFrames = new ArrayDeque<>();
   private Runnable arrivalListener = () -> {};
@@ -17,13 +18,13 @@ final class SimulatedPipe {
   private boolean transmitting;
   private boolean endReceived;
 
-  SimulatedPipe(Simulator simulator, Route route) {
+  SimulatedPipe(Simulator simulator, Route route, int serviceId) {
     this.simulator = simulator;
-    this.route = route;
+    channel = new Channel(route, serviceId);
   }
 
   Route getRoute() {
-    return route;
+    return channel.route();
   }
 
   void setArrivalListener(Runnable listener) {
@@ -81,7 +82,7 @@ final class SimulatedPipe {
     if (!transmitting && !packetsInTransit.isEmpty()) {
       transmitting = true;
       long delayNs = packetsInTransit.element().arrivalNs() - simulator.getTimeNs();
-      simulator.getNetwork().sendPacket(route, delayNs, this::receivePackets);
+      simulator.getNetwork().sendPacket(channel, delayNs, this::receivePackets);
     }
   }
 

@@ -6,6 +6,7 @@ import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
+import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -28,6 +29,7 @@ final class MockSealer implements ConnectionHandler {
     SettlementMessage message = SettlementMessage.readFrom(frame);
     switch (message) {
       case Cut cut -> handleCut(connection, cut);
+      case Probe probe -> probe.send(connection);
       case DeltaRequest(int shard, long epoch) -> {
         byte[] rows = Objects.requireNonNull(deltasByShard.get(shard)).rows();
         progress.recordRows(rows.length);

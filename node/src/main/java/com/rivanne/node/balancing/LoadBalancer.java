@@ -102,7 +102,7 @@ public final class LoadBalancer {
         applyAssignment(local, assignment), cluster.getConfig().getPeers(node.id()));
     if (loop.getTimeNs() - changeTimeNs > TRANSFER_DELAY_NS) {
       LeaderPlanner.findTransfer(local, peers, slowStart::allowsTransfer)
-          .ifPresent(this::transferLeadership);
+          .ifPresent(this::requestTransfer);
     }
   }
 
@@ -154,10 +154,10 @@ public final class LoadBalancer {
     }
   }
 
-  private void transferLeadership(LeaderPlanner.Transfer transfer) {
+  private void requestTransfer(LeaderPlanner.Transfer transfer) {
     LOGGER.debug("Transferring shard {} to node {}", transfer.shard(), transfer.targetNodeId());
     changeTimeNs = loop.getTimeNs();
-    replicas.transferLeadership(transfer.shard(), transfer.targetNodeId());
+    replicas.requestLeader(transfer.shard(), transfer.targetNodeId());
   }
 
   /** {@code assignment} lists the same shards as {@code local}. */

@@ -9,7 +9,7 @@ import org.agrona.collections.LongHashSet;
  * while its link is open and pings. Owned by a matching loop.
  */
 public final class LinkPresence {
-  // Six ping intervals.
+  // 3 s, or 15 ping intervals.
   private static final int MAX_SILENT_TICKS = 30;
 
   private final LongHashSet sessionIds = new LongHashSet();

@@ -9,7 +9,6 @@ import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +20,6 @@ final class LedgerLeader implements SettlementLink.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerLeader.class);
   // A day closes 101 epochs after its command. Steps of this size get there in 2 s and not 10 s.
   private static final int CLOSING_STEP_EPOCHS = 5;
-  private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop loop;
   private final SettlementLinks links;
@@ -33,7 +31,6 @@ final class LedgerLeader implements SettlementLink.Listener {
   private final DeferredTask advanceTask;
   private long cutEpoch;
   private long nextCutAtNs;
-  private long handoverAtNs;
   private boolean checkingRollback;
   private boolean stopped;
 
@@ -58,7 +55,6 @@ final class LedgerLeader implements SettlementLink.Listener {
     LOGGER.info("Leading the ledger in term {} after epoch {}", term, ledger.getSettledEpoch());
     links.attachListener(this);
     nextCutAtNs = loop.getTimeNs();
-    handoverAtNs = nextCutAtNs + HANDOVER_TIMEOUT_NS;
     announceCut();
   }
 
@@ -74,7 +70,6 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   void onEpochSettled() {
-    handoverAtNs = loop.getTimeNs() + HANDOVER_TIMEOUT_NS;
     collector.discardThrough(ledger.getSettledEpoch());
   }
 
@@ -112,11 +107,9 @@ final class LedgerLeader implements SettlementLink.Listener {
     // with empty epochs as fast as settlement drains them.
     cutEpoch = Math.min(getNextCutEpoch(), ledger.getSettledEpoch() + ShardEpochs.MAX_LAG_EPOCHS);
     for (SettlementLink link : links.getAllLinks()) {
-      link.reconnectIfSilent();
       sendCut(link);
     }
     advanceTask.requestRun();
-    transferLeadershipIfPartitioned();
     // Deadlines keep the timer's lateness from adding up. Missed cuts are not made up.
     long nowNs = loop.getTimeNs();
     long missedCutCount = Math.max(0, nowNs - nextCutAtNs) / ShardEpochs.EPOCH_DURATION_NS;
@@ -149,21 +142,6 @@ final class LedgerLeader implements SettlementLink.Listener {
       collector.requestDeltas();
       collector.closeCompleteEpochs();
       proposer.proposeEntries();
-    }
-  }
-
-  /**
-   * A failed shard is indistinguishable from an unreachable one, and an unnecessary transfer then
-   * delays nothing.
-   */
-  private void transferLeadershipIfPartitioned() {
-    if (loop.getTimeNs() - handoverAtNs > 0 && !links.reachesEveryShard()) {
-      LOGGER.warn(
-          "Handing over ledger leadership: settlement is stalled after epoch {}, and a majority of"
-              + " some shard's replicas is unreachable",
-          ledger.getSettledEpoch());
-      handoverAtNs = loop.getTimeNs() + HANDOVER_TIMEOUT_NS;
-      replica.transferLeadership();
     }
   }
 

@@ -174,6 +174,11 @@ final class LedgerStateMachine implements StateMachine {
   }
 
   @Override
+  public int getConnectivity() {
+    return context.links().getReachableShardCount();
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return store.hasObsoleteFiles();
   }

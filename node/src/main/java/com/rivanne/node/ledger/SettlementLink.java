@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.node.sealing.SettlementMessage;
 import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
 import com.rivanne.settlement.ShardEpochs;
@@ -15,16 +16,16 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.ReconnectingLink;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ledger node's connection to one matching loop. Followers keep theirs open but unused, so that a
- * new leader needs no handshake. Owned by the ledger's event loop.
+ * A ledger node's connection to one matching loop. Followers only probe theirs, so that they know
+ * their connectivity and a new leader needs no handshake. Owned by the ledger's event loop.
  */
 final class SettlementLink implements ConnectionHandler {
   private static final long RESPONSE_TIMEOUT_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
-  private static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int UNREACHABLE_TICKS = 8;
+  private static final int RECONNECT_TICKS = 50;
 
   private final int nodeId;
   private final EventLoop loop;
@@ -37,6 +38,7 @@ final class SettlementLink implements ConnectionHandler {
   private long connectionNumber;
   private long lastFrameAtNs;
   private long acknowledgedAgeNs;
+  private long silentTicks;
   private boolean deltaOverdue;
 
   /** The leader that uses the link. */
@@ -88,6 +90,11 @@ final class SettlementLink implements ConnectionHandler {
     return connection != null && loop.getTimeNs() - lastFrameAtNs < RESPONSE_TIMEOUT_NS;
   }
 
+  /** As {@link #isResponsive}, but also on a follower, and unaffected by a pause of this node. */
+  boolean isReachable() {
+    return connection != null && silentTicks < UNREACHABLE_TICKS;
+  }
+
   /** Returns whether the loop's replica of {@code shard} has reported {@code epoch} as sealed. */
   boolean hasSealed(int shard, long epoch) {
     return sealedEpochsByShard.getOrDefault(shard, 0L) >= epoch;
@@ -109,15 +116,19 @@ final class SettlementLink implements ConnectionHandler {
     }
   }
 
-  void reconnectIfSilent() {
-    if (loop.getTimeNs() - lastFrameAtNs > RECONNECT_TIMEOUT_NS) {
+  /** Call once in each epoch. */
+  void onTick() {
+    if (++silentTicks > RECONNECT_TICKS) {
       reconnect();
+    } else if (listener == null) {
+      sendMessage(new Probe());
     }
   }
 
   @Override
   public void onOpen(Connection opened) {
     connection = opened;
+    silentTicks = 0;
     lastFrameAtNs = loop.getTimeNs();
     if (listener != null) {
       listener.onLinkOpen(this);
@@ -127,6 +138,10 @@ final class SettlementLink implements ConnectionHandler {
   @Override
   public void onFrame(Connection source, ByteReader frame) {
     SettlementMessage message = SettlementMessage.readFrom(frame);
+    silentTicks = 0;
+    if (message instanceof Probe) {
+      return;
+    }
     if (listener == null) {
       throw message.createUnexpectedException();
     }

@@ -31,7 +31,7 @@ final class SettlementLinks {
     this.view = view;
     config = view.getConfig();
     updateLinks();
-    loop.scheduleRepeating(ShardEpochs.EPOCH_DURATION_NS, this::followTopology);
+    loop.scheduleRepeating(ShardEpochs.EPOCH_DURATION_NS, this::onTick);
   }
 
   void attachListener(SettlementLink.Listener leader) {
@@ -76,18 +76,21 @@ final class SettlementLinks {
     return overdueLink;
   }
 
-  /** Returns whether a majority of every shard's replicas is responsive. */
-  boolean reachesEveryShard() {
-    return config.shardReplicas().stream()
-        .allMatch(
-            nodeIds -> 2 * nodeIds.stream().filter(this::isResponsive).count() > nodeIds.size());
+  /** Returns the number of shards of whose replicas a majority is reachable. */
+  int getReachableShardCount() {
+    return (int)
+        config.shardReplicas().stream()
+            .filter(
+                nodeIds -> 2 * nodeIds.stream().filter(this::isReachable).count() > nodeIds.size())
+            .count();
   }
 
-  private void followTopology() {
+  private void onTick() {
     if (view.getConfig().revision() > config.revision()) {
       config = view.getConfig();
       updateLinks();
     }
+    links.forEach(SettlementLink::onTick);
   }
 
   private void updateLinks() {
@@ -109,8 +112,8 @@ final class SettlementLinks {
     return link;
   }
 
-  private boolean isResponsive(int nodeId) {
-    return getLinks(nodeId).stream().allMatch(SettlementLink::isResponsive);
+  private boolean isReachable(int nodeId) {
+    return getLinks(nodeId).stream().allMatch(SettlementLink::isReachable);
   }
 
   private List<SettlementLink> getLinks(int nodeId) {

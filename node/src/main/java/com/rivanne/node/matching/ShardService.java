@@ -21,6 +21,7 @@ import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardService implements Acceptor {
   // A gateway that sends requests but reads no answers is disconnected at this backlog.
   private static final long MAX_QUEUED_BYTES = 128L << 20;
+  // Four ping intervals. A gateway pings only after an answer, so a ping proves both directions.
+  private static final int MAX_TICKS_BETWEEN_PINGS = 8;
 
   private final ClusterConfig cluster;
   private final List<ShardLeader> leaders = new ArrayList<>();
@@ -39,6 +42,7 @@ final class ShardService implements Acceptor {
   private final RequestBatch batch = new RequestBatch();
 
   private final ReportRouter reportRouter = new ReportRouter();
+  private int connectedGatewayCount;
 
   ShardService(ClusterConfig cluster) {
     this.cluster = cluster;
@@ -53,6 +57,11 @@ final class ShardService implements Acceptor {
     return reportRouter;
   }
 
+  /** Returns the number of gateways of which at least one loop has pinged recently. */
+  int getConnectedGatewayCount() {
+    return connectedGatewayCount;
+  }
+
   void addLeader(ShardLeader leader) {
     leaders.add(leader);
     links.forEach(link -> link.openChannel(leader));
@@ -65,7 +74,14 @@ final class ShardService implements Acceptor {
 
   /** Call once in each {@link DisconnectWatcher#TICK_INTERVAL}. */
   void checkDisconnects() {
-    links.forEach(link -> link.presence.onTick());
+    BitSet connectedGatewayIds = new BitSet();
+    for (Link link : links) {
+      link.presence.onTick();
+      if (++link.ticksSincePing <= MAX_TICKS_BETWEEN_PINGS) {
+        connectedGatewayIds.set(link.connection.getPeerNodeId());
+      }
+    }
+    connectedGatewayCount = connectedGatewayIds.cardinality();
     leaders.forEach(leader -> leader.getDisconnects().onTick(this::isSessionConnected));
   }
 
@@ -85,6 +101,7 @@ final class ShardService implements Acceptor {
         new GatewayChannel[cluster.getShardCount()];
 
     private int linkIndex;
+    private long ticksSincePing;
 
     Link(Connection connection) {
       this.connection = connection;
@@ -150,6 +167,7 @@ final class ShardService implements Acceptor {
     private void onPing(ByteReader frame) {
       Ping.checkVersion(frame);
       Ping.send(connection);
+      ticksSincePing = 0;
       presence.onPing();
       for (ShardLeader leader : leaders) {
         getChannel(leader).getFeed().announceDroppedFrame();

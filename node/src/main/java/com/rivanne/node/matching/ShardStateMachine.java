@@ -131,6 +131,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  public int getConnectivity() {
+    return context.shardService().getConnectedGatewayCount();
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return state.getHistory().getDays().hasObsoleteFiles();
   }

@@ -8,6 +8,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
+import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
 import com.rivanne.settlement.SealHistory;
@@ -117,7 +118,7 @@ public final class Sealer {
 
   private record HostedShard(SealableShard shard, SealPacer pacer) {}
 
-  /** A connection from a ledger node, which is silent unless that node leads. */
+  /** A connection from a ledger node, which carries only probes unless that node leads. */
   private final class LedgerSession implements ConnectionHandler {
     private final Connection connection;
     private final Map<Integer, Long> reportedEpochs = new HashMap<>();
@@ -132,6 +133,7 @@ public final class Sealer {
       SettlementMessage message = SettlementMessage.readFrom(frame);
       switch (message) {
         case Cut cut -> handleCut(cut);
+        case Probe probe -> probe.send(connection);
         case DeltaRequest request -> handleDeltaRequest(request);
         default -> throw message.createUnexpectedException();
       }

@@ -11,7 +11,7 @@ import com.rivanne.transport.Connection;
 
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** A connection with more unsent bytes has a peer that stopped reading, and is closed. */
   long MAX_QUEUED_BYTES = 256L << 20;
@@ -42,6 +42,7 @@ public sealed interface SettlementMessage {
               DaySchedule.readFrom(frame),
               frame.readVarLong());
       case CutAcknowledgement.TYPE -> new CutAcknowledgement(frame.readVarLong());
+      case Probe.TYPE -> new Probe();
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
       case ShardDeparture.TYPE -> new ShardDeparture(frame.readVarInt());
@@ -104,6 +105,16 @@ public sealed interface SettlementMessage {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(connectionAgeNs);
+    }
+  }
+
+  /** Shows a ledger follower that a matching loop, which echoes it, is reachable. */
+  record Probe() implements SettlementMessage {
+    private static final int TYPE = 7;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
     }
   }
 

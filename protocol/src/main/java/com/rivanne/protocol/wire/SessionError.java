@@ -24,8 +24,9 @@ public record SessionError(Code code, String message) {
     /** The client was silent, or did not read, for too long. */
     TIMEOUT,
     /**
-     * The gateway serves the session for two more seconds. The client should send no further
-     * request, await the outstanding results, and then connect to another gateway.
+     * The gateway is stopping or is cut off from shards, and serves the session for at most two
+     * more seconds. The client should send no further request, await the outstanding results, and
+     * then connect to another gateway.
      */
     GATEWAY_STOPPING,
     /**

@@ -41,9 +41,6 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
-  public void transferLeadership() {}
-
-  @Override
   public long getFollowerLagBytes() {
     return 0;
   }

@@ -116,6 +116,10 @@ public final class ApiServer {
     if (gateway.isDraining()) {
       throw new WebException(HttpResponseStatus.SERVICE_UNAVAILABLE, "this gateway is stopping");
     }
+    String impairment = gateway.getConnectivity().getRefusal();
+    if (impairment != null) {
+      throw new WebException(HttpResponseStatus.SERVICE_UNAVAILABLE, impairment);
+    }
     String token = getToken(request);
     Credential credential = authenticator.findCredential(token);
     if (credential == null) {

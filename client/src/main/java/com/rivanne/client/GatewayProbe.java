@@ -1,0 +1,86 @@
+package com.rivanne.client;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.Endpoint;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests whether a session's preferred gateway accepts logons again, on a connection of its own so
+ * that a failure costs the session nothing. Owned by the session's event loop.
+ */
+final class GatewayProbe implements ConnectionHandler {
+  // Each interval is drawn from once to twice this, and is also the timeout of a probe.
+  private static final long MIN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final LoopResources resources;
+  private final Endpoint.ClientPort gateway;
+  private final String token;
+  private final Runnable onAccepted;
+  private @Nullable Connection connection;
+  private boolean scheduled;
+  private long nextProbeAtNs;
+
+  GatewayProbe(
+      LoopResources resources, Endpoint.ClientPort gateway, String token, Runnable onAccepted) {
+    this.resources = resources;
+    this.gateway = gateway;
+    this.token = token;
+    this.onAccepted = onAccepted;
+  }
+
+  /** Probes periodically for as long as {@code enabled}. */
+  void checkTimeouts(long nowNs, boolean enabled) {
+    if (!enabled) {
+      close();
+    } else if (!scheduled) {
+      scheduleProbe(nowNs);
+    } else if (nowNs - nextProbeAtNs >= 0 && resources.probePermitCount > 0) {
+      resources.probePermitCount--;
+      closeConnection();
+      sendLogon();
+      scheduleProbe(nowNs);
+    }
+  }
+
+  void close() {
+    scheduled = false;
+    closeConnection();
+  }
+
+  @Override
+  public void onFrame(Connection source, ByteReader frame) {
+    closeConnection();
+    if (resources.decoder.wrap(frame) == MessageType.LOGON_ACCEPTED) {
+      onAccepted.run();
+    }
+  }
+
+  private void scheduleProbe(long nowNs) {
+    scheduled = true;
+    nextProbeAtNs =
+        nowNs + resources.loop.getRandom().nextLong(MIN_INTERVAL_NS, 2 * MIN_INTERVAL_NS);
+  }
+
+  private void sendLogon() {
+    ReferenceData known = resources.referenceData;
+    long streamId = resources.loop.getRandom().nextLong();
+    Logon logon = new Logon(token, streamId, 0, known == null ? 0 : known.getDigest());
+    Connection opened = resources.loop.connect(gateway, this);
+    resources.encoder.writeLogon(opened.beginFrame(), logon);
+    opened.endFrame();
+    connection = opened;
+  }
+
+  private void closeConnection() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}
