@@ -118,7 +118,7 @@ final class LeadershipPolicy {
             .toList();
     List<FollowerStatus> successors = candidates.stream().filter(this::isSuccessor).toList();
     Optional<FollowerStatus> best = findBest(successors);
-    boolean mustResign = commitStalled.recordCheck(isCommitStalled(candidates));
+    boolean mustResign = checkCommitStall(candidates);
     boolean betterConnected =
         betterConnectedSuccessor.recordCheck(
             best.isPresent() && best.get().connectivity() > connectivity);
@@ -157,12 +157,21 @@ final class LeadershipPolicy {
     }
   }
 
-  /** Followers that are slow or short of disk space are not electable, so they do not count. */
-  private boolean isCommitStalled(List<FollowerStatus> candidates) {
-    return raft.getCommitIndex() == previousCommitIndex
-        && raft.getLastIndex() > raft.getCommitIndex()
-        && 2 * candidates.stream().filter(follower -> !follower.needsSnapshot()).count()
-            > raft.getMembership().voterIds().size();
+  /**
+   * Time counts only while a majority of followers is electable, which those that are slow or short
+   * of disk space are not. It does not restart otherwise, because each reconnect of a stalled
+   * channel makes its follower unelectable for a moment.
+   */
+  private boolean checkCommitStall(List<FollowerStatus> candidates) {
+    boolean stalled =
+        raft.isLeader()
+            && raft.getCommitIndex() == previousCommitIndex
+            && raft.getLastIndex() > raft.getCommitIndex();
+    long followerCount = candidates.stream().filter(follower -> !follower.needsSnapshot()).count();
+    if (stalled && 2 * followerCount <= raft.getMembership().voterIds().size()) {
+      return false;
+    }
+    return commitStalled.recordCheck(stalled);
   }
 
   private boolean isSuccessor(FollowerStatus follower) {

@@ -101,7 +101,7 @@ final class ShardService implements Acceptor {
         new GatewayChannel[cluster.getShardCount()];
 
     private int linkIndex;
-    private long ticksSincePing;
+    private long ticksSincePing = MAX_TICKS_BETWEEN_PINGS;
 
     Link(Connection connection) {
       this.connection = connection;
