@@ -50,6 +50,7 @@ Start with the [baseline](baseline.md).
 - [Order book layout](order-book.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [A limit on socket writes](packet-limits.md)
+- [Partitions that leave a connected majority](partitions.md)
 - [Running the peers under our method](peer-benchmarks.md)
 - [Shape of the Raft core](raft-core.md)
 - [Replacing a node, and recovering from a lost majority](replacement-and-lost-majority.md)
