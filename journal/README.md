@@ -12,6 +12,7 @@ Start with the [baseline](baseline.md).
 - [The client's retries and per-session state](client-sessions.md)
 - [The start of a short command](command-start.md)
 - [Repairing corrupt files, and full disks](corruption-repair.md)
+- [Lost snapshots, read errors and the simulated full disk](lost-snapshots-and-read-errors.md)
 - [Changing credentials and certificates without a restart](credential-distribution.md)
 - [Formulas and unknown columns in CSV](csv-formulas.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)

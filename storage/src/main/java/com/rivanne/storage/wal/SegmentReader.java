@@ -28,8 +28,12 @@ final class SegmentReader implements AutoCloseable {
   /** Returns the batch at {@code position}, or null if it fails a checksum. */
   @Nullable Batch readBatch(long position) {
     BatchHeader header = BatchHeader.readFrom(file, position);
+    return header == null ? null : readBody(position, header);
+  }
+
+  private @Nullable Batch readBody(long position, BatchHeader header) {
     long bodyPosition = position + BatchHeader.BYTES;
-    if (header == null || bodyPosition + header.bodyLength() > file.getLength()) {
+    if (bodyPosition + header.bodyLength() > file.getLength()) {
       return null;
     }
     byte[] body = file.readBytes(bodyPosition, header.bodyLength());
@@ -48,23 +52,37 @@ final class SegmentReader implements AutoCloseable {
   /** Returns the successor of {@code batch}, or null if this segment holds no valid one. */
   @Nullable Batch readSuccessor(Batch batch) {
     LogTail next = batch.next();
-    Batch successor = next.position() == 0 ? null : readBatch(next.position());
-    return successor != null && successor.header().sequence() == next.sequence() ? successor : null;
+    BatchHeader header = next.position() == 0 ? null : BatchHeader.readFrom(file, next.position());
+    return header != null && header.sequence() == next.sequence()
+        ? readBody(next.position(), header)
+        : null;
   }
 
   /**
-   * Checks that the unreadable batch {@code sequence} can be a torn write. A batch is written only
+   * Checks that the invalid batch {@code sequence} can be a torn write. A batch is written only
    * after its predecessor is durable, so the header of any later batch proves corruption.
+   *
+   * <p>A read error at {@code startPosition} may hide an acknowledged batch, so it is damage. After
+   * that position it counts as an invalid header, since those blocks are normally unused.
    */
   void verifyNoBatchAfter(long sequence, long startPosition) {
     long length = file.getLength();
     for (long position = startPosition; position < length; position += files.getBlockBytes()) {
-      BatchHeader header = BatchHeader.readFrom(file, position);
+      BatchHeader header =
+          position == startPosition ? BatchHeader.readFrom(file, position) : findHeader(position);
       if (header != null && header.sequence() > sequence) {
         throw new CorruptDataException(
             file.getName(),
             "batch " + sequence + " is unreadable, but batch " + header.sequence() + " exists");
       }
+    }
+  }
+
+  private @Nullable BatchHeader findHeader(long position) {
+    try {
+      return BatchHeader.readFrom(file, position);
+    } catch (CorruptDataException e) {
+      return null;
     }
   }
 

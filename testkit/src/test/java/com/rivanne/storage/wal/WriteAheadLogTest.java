@@ -263,6 +263,29 @@ class WriteAheadLogTest {
     assertThat(disk.listPaths()).contains(path + ".damaged", path + ".2.damaged");
   }
 
+  @Test
+  void shouldReportAReadErrorOnlyWhereItCanHideABatch() {
+    disk.wipeFiles();
+    restartWithConfig(new WalConfig(4096, 16_384));
+    commitEntries(1, 1, 1);
+    MemoryDisk.Image image = disk.captureImage();
+    String path = disk.listPaths().getFirst();
+    // The only batch fills two blocks, and the next one would start in the third.
+    int nextBatchPosition = 2 * MemoryDisk.BLOCK_BYTES;
+
+    disk.loseByte(path, nextBatchPosition);
+    restartLog();
+
+    assertThat(wal.damage()).contains("at position " + nextBatchPosition);
+
+    disk.restoreImage(image);
+    disk.loseByte(path, nextBatchPosition + MemoryDisk.BLOCK_BYTES);
+    restartLog();
+
+    assertThat(wal.damage()).isNull();
+    assertThat(wal.getGroup(1).getEntries()).hasSize(1);
+  }
+
   private void assertIntactOrDamagedAfterRestart(int entryCount) {
     disk.getRoot().sync();
     restartLog();

@@ -1,0 +1,87 @@
+# Lost snapshots, read errors and the simulated full disk
+
+An independent check of `6b81d4e` reported three defects. Options without numbers were compared by
+reasoning only.
+
+## Start-up deleted what it could not replace
+
+With every replica's `snapshot` empty, each one restored the empty state, and a restore deletes all
+files that its manifest does not list. The code assumed that a peer always has a copy. Reading every
+path that deletes or truncates found more of the kind:
+
+| Loss | What start-up destroyed |
+|---|---|
+| Snapshot empty, corrupt or missing | The corrupt snapshot, every retained file, and the log entries after the snapshot |
+| Snapshot outdated | The files' later bytes, and the log entries |
+| Log lost | The bytes beyond the manifest, or every file if there was no snapshot |
+| Log damaged twice | The first `*.damaged` files, if a segment number was used again |
+
+| Option | Verdict |
+|---|---|
+| Refuse to start | One damaged replica would need an operator, although its peers can heal it. |
+| Move the files aside, as for a damaged log | Needs twice the space of the history, and the download cannot reuse intact extents. |
+| Wait for any peer's snapshot | A peer with an empty disk offers one at index 0. |
+| **Run no state machine until a leader sends entries or asks for a download** | Chosen. A leader has every committed entry, and the healing of a minority is unchanged. |
+
+The log entries stay too, so putting the snapshots back loses no acknowledged order. My first version
+discarded them at Raft's first write, which I took for a sign of a leader. The test that puts the
+snapshots back failed: Raft writes its term and resets an empty log at every start.
+`DeferredSnapshotLoss` now stores the term without the damaged mark and postpones that reset.
+
+The dry run of `recover` would have deleted the files as well. Without a snapshot it now answers epoch
+0 and runs nothing. With a snapshot but no log it still truncates to the manifest, because such a
+replica can be the best copy, and no checksum covers the later bytes.
+
+On ten real nodes with four shards, I emptied all 12 shard snapshots after a load run. The 129,533,979
+bytes of retained files had the same checksum after `up`, a refused `recover` and `down`. With the
+snapshots put back, the audit of 712,201 fills passed. This ran once.
+
+## Read errors
+
+A failed read raised `StorageException`, which stops the node, and the scrubber read the same block
+again after each start. It now raises `CorruptDataException`. That alone is not enough: the repair read
+the local extent to find the first differing byte, and a file system reads a block before a partial
+write or a truncation inside it. `MemoryDisk` models that, from my knowledge of ext4, not from a test
+on a failing device.
+
+| Option | Verdict |
+|---|---|
+| Delete the file and download it | Deletes intact extents before their replacement exists. |
+| Copy the file, with zeros for unreadable blocks | A transient error in another extent would become permanent. |
+| **Overwrite the verified extent in whole blocks, evict it, and read it back** | Chosen. If it stays unreadable, the replica stays in repair and the node keeps running. |
+
+On real nodes, a preloaded library made `pread` fail with `EIO` at one byte of a history file until it
+was overwritten. The scrubber found it after 6 s, the repair took 139 ms, and the node stayed up.
+
+At first every read error in the write-ahead log counted as damage. With the new `READ_ERROR` fault, 3
+of 2,000 simulation seeds (851, 1006, 1116) then lost a majority. Each error lay in unused space, which
+the first restart did not read. The node counted as intact, another disk failed, and a later restart
+set the whole log aside for a block that held nothing. Recovery now ignores read errors after the
+position of the next batch, and reads no body of a stale batch there. The same 2,000 seeds pass with only
+that change. An error exactly at that position stays damage, since it may hide an acknowledged batch.
+A latent error can still end up there, so a rare seed may fail in this way.
+
+## The simulated full disk
+
+`DiskRecoveryTest.shouldRefuseOrdersWhileAMajorityLacksSpace` failed for a shard on 4 of seeds 1 to 12,
+in a snapshot or an index merge that outgrew the remaining space. The simulated write threw, whereas
+`SpaceRetry` makes the real one wait. So the simulator had never run the real behaviour, and its
+`FULL_DISK` fault accepted a stopped node.
+
+| Option | Verdict |
+|---|---|
+| More free space in the test, or accept the stop | Weakens the test. |
+| Run the task again later | Tasks are not idempotent. |
+| Stall all workers once the disk is full | Also stops overwrites and the poll of the free space, which really continue. |
+| **Suspend the task in its write, on a virtual thread that alternates with the simulator's** | Chosen. Only used while a capacity is set. |
+
+The test's limits, timing and assertions are unchanged, and it passes on all 12 seeds
+(`-Drecovery.seedCount=12`). A stopped node now fails `FULL_DISK`. The throwing write remains as
+`EXCEEDED_QUOTA`.
+
+## Explicit states
+
+Preserving files would have been a fourth flag beside `savingSnapshot`, `repairing` and `inDryRun`, with
+two nullable fields. `LifecycleState` replaces them all. Writing it showed that the release of one state
+machine's snapshot could clear `savingSnapshot` for its successor. The queue of obsolete files, which
+two workers shared, now belongs to one state machine's `SnapshotWriter`.
