@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Starts those of some local nodes that are stopped, and waits for them. Used once. */
@@ -85,6 +86,10 @@ public final class ClusterStarter {
 
   private List<String> findClusterProblems() {
     ClusterStatus status = collector.collectStatus().join();
+    Optional<String> releaseConflict = status.findReleaseConflict();
+    if (releaseConflict.isPresent()) {
+      throw new CommandException(releaseConflict.get());
+    }
     closedToClients = status.isClosedToClients();
     List<String> problems = new ArrayList<>(status.describeProblems());
     // Only the operator can resolve this one, and needs the running cluster to do so.

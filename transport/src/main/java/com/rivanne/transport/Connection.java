@@ -10,6 +10,9 @@ public interface Connection {
   /** The largest frame payload between nodes. */
   int MAX_FRAME_BYTES = 8 << 20;
 
+  /** Part of the close reason if the peer's release has another transport version. */
+  String INCOMPATIBLE_RELEASE = "the two processes are of releases that cannot run together";
+
   /** Returns the authenticated node ID of the peer, or {@link #NO_NODE}. */
   int getPeerNodeId();
 

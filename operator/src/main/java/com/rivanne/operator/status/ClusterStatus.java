@@ -116,6 +116,11 @@ public final class ClusterStatus {
     return new Diagnosis(this).describeProblems();
   }
 
+  /** Returns the problem of nodes whose release cannot run with this one, if there are any. */
+  public Optional<String> findReleaseConflict() {
+    return CompatibilityDiagnosis.findReleaseConflict(nodes);
+  }
+
   public GroupView getGroup(int groupId) {
     Map<NodeConfig, GroupStatus> answers = answersByGroupId.getOrDefault(groupId, Map.of());
     List<Integer> configuredIds = config.getReplicaNodeIds(groupId);

@@ -1,17 +1,31 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.Compatibility;
 import com.rivanne.cluster.status.GroupStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Explains why replicas do not run the same rules as the rest of their groups. */
 final class CompatibilityDiagnosis {
   private CompatibilityDiagnosis() {}
+
+  /** Returns a sentence about the nodes that refuse this process, if there are any. */
+  static Optional<String> findReleaseConflict(List<NodeReport> reports) {
+    List<NodeConfig> nodes =
+        reports.stream().filter(NodeReport::hasIncompatibleRelease).map(NodeReport::node).toList();
+    if (nodes.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the release of %s cannot run together with this one; to upgrade, stop every node ('rivanne down') and start it with the newer release"
+            .formatted(Diagnosis.formatNodes(nodes)));
+  }
 
   /** Returns one sentence for each cause that affects replicas of the node of {@code report}. */
   static List<String> describeProblems(NodeReport report) {

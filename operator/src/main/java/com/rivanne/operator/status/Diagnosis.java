@@ -25,6 +25,8 @@ final class Diagnosis {
   }
 
   List<String> describeProblems() {
+    // Such nodes look down, so the other remedies would mislead.
+    status.findReleaseConflict().ifPresent(problems::add);
     // A missing leader stops trading, so its remedy comes first.
     checkLeaders();
     status.getNodes().stream()
@@ -173,7 +175,7 @@ final class Diagnosis {
     }
   }
 
-  private static String formatNodes(List<NodeConfig> nodes) {
+  static String formatNodes(List<NodeConfig> nodes) {
     return nodes.stream()
         .sorted(Comparator.comparingInt(NodeConfig::id))
         .map(NodeConfig::name)

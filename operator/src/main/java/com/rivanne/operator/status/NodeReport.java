@@ -3,6 +3,7 @@ package com.rivanne.operator.status;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.transport.Connection;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public record NodeReport(NodeConfig node, @Nullable NodeStatus status, String fa
       return State.DOWN;
     }
     return status.isUp() ? State.UP : State.RECOVERING;
+  }
+
+  /** Returns whether the node runs, but refuses this process because of its release. */
+  public boolean hasIncompatibleRelease() {
+    return status == null && failure.contains(Connection.INCOMPATIBLE_RELEASE);
   }
 
   public List<GroupStatus> getGroups() {

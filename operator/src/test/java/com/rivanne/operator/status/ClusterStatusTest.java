@@ -13,6 +13,7 @@ import com.rivanne.cluster.status.GroupStatus.Phase;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.transport.Connection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,16 @@ class ClusterStatusTest {
   void shouldReportNoProblemInHealthyCluster() {
     assertThat(createStatus().describeProblems()).isEmpty();
     assertThat(createStatus().getSettledEpoch()).isEqualTo(SETTLED_EPOCH);
+  }
+
+  @Test
+  void shouldFirstNameTheNodesOfAnIncompatibleRelease() {
+    var report = new NodeReport(CONFIG.getNode(1), null, "b: " + Connection.INCOMPATIBLE_RELEASE);
+
+    assertThat(new ClusterStatus(CONFIG, List.of(report)).describeProblems().getFirst())
+        .startsWith("the release of b cannot run together with this one");
+    answersByNodeId.remove(1);
+    assertThat(createStatus().findReleaseConflict()).isEmpty();
   }
 
   @Test

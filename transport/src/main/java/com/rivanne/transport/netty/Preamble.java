@@ -70,9 +70,7 @@ record Preamble(
   /** The listener's answer. The ordinal is the code on the wire. */
   enum Reply {
     ACCEPTED("accepted"),
-    UNSUPPORTED_VERSION(
-        "the two processes are of releases that cannot run together; stop every node of the older"
-            + " release and start it with the newer one"),
+    UNSUPPORTED_VERSION(Connection.INCOMPATIBLE_RELEASE),
     WRONG_IDENTITY("the node IDs do not match the certificates; the node lists may differ"),
     NO_SERVICE("the service is not listening"),
     WRONG_INCARNATION("one of the nodes was replaced, and their copies of cluster.toml differ");
