@@ -10,6 +10,7 @@ Start with the [baseline](baseline.md).
 - [Pacing a leader whose follower is behind](catch-up-pacing.md)
 - [Isolating slow and flooding clients](client-isolation.md)
 - [The client's retries and per-session state](client-sessions.md)
+- [Cluster versions and state digests](cluster-versions.md)
 - [The start of a short command](command-start.md)
 - [Repairing corrupt files, and full disks](corruption-repair.md)
 - [Lost snapshots, read errors and the simulated full disk](lost-snapshots-and-read-errors.md)
