@@ -1,13 +1,20 @@
 package com.rivanne.archive;
 
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.read.LedgerClient;
+import com.rivanne.operator.status.NodeReport;
+import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -18,12 +25,16 @@ import java.util.function.Predicate;
 public final class DayCommands {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(3);
+
+  private final OperatorSession session;
   private final LedgerClient ledger;
   private final EventLoop loop;
 
   public DayCommands(ClusterHistory cluster) {
     ledger = cluster.getLedger();
-    loop = cluster.getSession().getEventLoop();
+    session = cluster.getSession();
+    loop = session.getEventLoop();
   }
 
   /** Returns the epochs of {@code day}, which must be open or closed, once the last is settled. */
@@ -35,11 +46,43 @@ public final class DayCommands {
         .thenApply(response -> EpochRange.ofDay(response.calendar(), day));
   }
 
+  /**
+   * Waits until the gateways give new requests a day after {@code closedDay}. Returns the names of
+   * the running ones that still do not after a few seconds.
+   */
+  public CompletableFuture<List<String>> awaitGateways(int closedDay) {
+    return pollGateways(
+        session.getConfig().getNodes(Role.GATEWAY),
+        closedDay,
+        GATEWAY_TIMEOUT.dividedBy(POLL_INTERVAL));
+  }
+
   /** Lets the cluster delete {@code day}. Only {@link Archiver} may assert that this is safe. */
   CompletableFuture<Void> releaseDay(int day) {
     return repeatCommand(
         new DayCommand(DayCommand.Type.ARCHIVE, day, 0),
         calendar -> calendar.schedule().archivedDay() >= day);
+  }
+
+  private CompletableFuture<List<String>> pollGateways(
+      List<NodeConfig> gateways, int closedDay, long remainingPollCount) {
+    return new StatusCollector(session, GATEWAY_TIMEOUT)
+        .sendRequests(gateways, StatusRequest.GET_STATUS)
+        .thenCompose(
+            reports -> {
+              List<NodeConfig> lagging =
+                  reports.stream()
+                      .filter(
+                          report ->
+                              report.status() != null && report.status().tradingDay() <= closedDay)
+                      .map(NodeReport::node)
+                      .toList();
+              return lagging.isEmpty() || remainingPollCount == 0
+                  ? CompletableFuture.completedFuture(
+                      lagging.stream().map(NodeConfig::name).toList())
+                  : AsyncLoop.waitFor(loop, POLL_INTERVAL)
+                      .thenCompose(_ -> pollGateways(lagging, closedDay, remainingPollCount - 1));
+            });
   }
 
   private CompletableFuture<Void> repeatCommand(

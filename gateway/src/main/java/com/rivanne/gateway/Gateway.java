@@ -79,6 +79,11 @@ public final class Gateway {
     return routers[loopIndex].getUnreachableShards();
   }
 
+  /** Returns the day that a loop announces. Call in a task queued on that loop. */
+  public int getTradingDay(int loopIndex) {
+    return routers[loopIndex].getTradingDay();
+  }
+
   /** Adds a loop's counters to {@code total}. Call in a task queued on that loop. */
   public void collectActivity(int loopIndex, Activity total) {
     total.addActivity(activities[loopIndex]);

@@ -129,6 +129,11 @@ public final class Node {
               }
 
               @Override
+              public int getTradingDay() {
+                return gateway.getTradingDay(loopIndex);
+              }
+
+              @Override
               public boolean isClosedToClients() {
                 return authenticator.getAccess().closed();
               }

@@ -50,14 +50,21 @@ final class CloseDayCommand extends ClusterCommand {
       if (day < 1 || day > openDay || day == Limits.MAX_TRADING_DAY) {
         throw new InputException("day " + day + " cannot be closed; the open day is " + openDay);
       }
+      DayCommands commands = new DayCommands(cluster);
       EpochRange range =
-          new DayCommands(cluster)
+          commands
               .closeDay(day, System.currentTimeMillis())
               .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       getErr()
           .printf(
               "Day %d %s closed, with epochs %d to %d.%n",
               day, day == openDay ? "is" : "was already", range.firstEpoch(), range.lastEpoch());
+      for (String gateway : commands.awaitGateways(day).join()) {
+        getErr()
+            .printf(
+                "warning: %s has not heard of the close, and still gives requests day %d%n",
+                gateway, day);
+      }
       return ExitCode.SUCCESS;
     } catch (TimeoutException e) {
       throw new CommandException(

@@ -11,6 +11,7 @@ import java.util.List;
  * @param maxClusterVersion the highest cluster version that its release can run
  * @param started false while the node is still reading its disk or, on a gateway, the credentials
  * @param closedToClients whether a gateway waits for {@code rivanne reopen}
+ * @param tradingDay the earliest day that a gateway's event loops announce; 0 on other nodes
  * @param storedGroupIds also has the groups whose stopped replicas have not been deleted yet
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
  */
@@ -19,6 +20,7 @@ public record NodeStatus(
     int maxClusterVersion,
     boolean started,
     boolean closedToClients,
+    int tradingDay,
     List<GroupStatus> groups,
     List<Integer> storedGroupIds,
     List<Integer> unreachableShards,
@@ -30,6 +32,7 @@ public record NodeStatus(
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readVarInt(),
         ListCodec.readList(reader, GroupStatus::readFrom),
         ListCodec.readList(reader, ByteReader::readVarInt),
         ListCodec.readList(reader, ByteReader::readVarInt),
@@ -41,6 +44,7 @@ public record NodeStatus(
     writer.writeVarInt(maxClusterVersion);
     writer.writeBoolean(started);
     writer.writeBoolean(closedToClients);
+    writer.writeVarInt(tradingDay);
     ListCodec.writeList(writer, groups, GroupStatus::writeTo);
     ListCodec.writeList(writer, storedGroupIds, (groupId, target) -> target.writeVarInt(groupId));
     ListCodec.writeList(writer, unreachableShards, (shard, target) -> target.writeVarInt(shard));

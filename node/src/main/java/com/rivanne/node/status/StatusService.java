@@ -69,6 +69,7 @@ public final class StatusService {
     private Activity activity = new Activity(0);
     private boolean started;
     private boolean closedToClients;
+    private int tradingDay;
     private boolean collecting;
 
     @Override
@@ -101,6 +102,8 @@ public final class StatusService {
         source.collectActivity(activity);
         started &= source.isStarted();
         closedToClients = source.isClosedToClients();
+        tradingDay =
+            loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
       if (loopIndex + 1 < loops.size()) {
         loops.get(loopIndex + 1).execute(() -> visitLoop(loopIndex + 1, request, connection));
@@ -124,6 +127,7 @@ public final class StatusService {
               ClusterVersions.LATEST,
               started,
               closedToClients,
+              tradingDay,
               List.copyOf(groups.values()),
               hosted == null ? List.of() : hosted.getStoredGroupIds(),
               List.copyOf(unreachableShards),

@@ -14,6 +14,11 @@ public interface StatusSource {
     return List.of();
   }
 
+  /** Returns the day that a gateway's loop announces to its clients. */
+  default int getTradingDay() {
+    return 0;
+  }
+
   default boolean isStarted() {
     return true;
   }

@@ -145,7 +145,7 @@ class ClusterStatusTest {
       }
     }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(1, 2, true, false, List.of(groups), List.of(), List.of(), activity)
+    new NodeStatus(1, 2, true, false, 0, List.of(groups), List.of(), List.of(), activity)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
