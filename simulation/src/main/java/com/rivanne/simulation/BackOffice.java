@@ -85,8 +85,10 @@ final class BackOffice {
 
   /** Checks the closes, the statements, and each archive after a power loss. */
   void checkResults(TradingCalendar calendar) {
-    DayChecker.checkExpiry(
-        reference.reports(), calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList());
+    List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
+    DayChecker.checkExpiry(reference.reports(), closeEpochs);
+    DayChecker.checkResultDays(
+        run.history().getTradingDays().getResults(), reference.reports(), closeEpochs);
     statements.forEach(
         statement -> DayChecker.checkStatement(statement, reference.nets(), source::getAssetName));
     disk.losePower();

@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 
 /** A client process that records its report stream, and can resume it from a stored cursor. */
 final class SimulatedClient implements SessionListener {
@@ -34,7 +33,7 @@ final class SimulatedClient implements SessionListener {
   private final Subscription subscription;
   private final ClientOptions options;
   private final SessionGroup sessions;
-  private final Map<Long, ObjLongConsumer<Reason>> callbackByCorrelationId = new HashMap<>();
+  private final Map<Long, ResultCallback> callbackByCorrelationId = new HashMap<>();
   private final long[] openEpochByShard;
   private ClientSession session;
   private ReportCursor storedCursor = ReportCursor.OLDEST;
@@ -49,6 +48,12 @@ final class SimulatedClient implements SessionListener {
   private final long[] replayedSequenceByShard;
   private Set<Report> reportsBeforeReplay = Set.of();
   private int receivedNetCount;
+
+  /** Receives the arguments of {@link SessionListener#onResult}. */
+  @FunctionalInterface
+  interface ResultCallback {
+    void onResult(Reason reason, long orderId, int tradingDay);
+  }
 
   SimulatedClient(
       SimulatedCluster cluster, History history, Subscription subscription, ClientOptions options) {
@@ -94,12 +99,12 @@ final class SimulatedClient implements SessionListener {
     return hasNets && hasReports;
   }
 
-  /** Calls back once with the reason and the order ID. */
-  void submitRequest(OrderRequest request, long correlationId, ObjLongConsumer<Reason> callback) {
+  /** Calls back once. */
+  void submitRequest(OrderRequest request, long correlationId, ResultCallback callback) {
     callbackByCorrelationId.put(correlationId, callback);
     Reason refusal = session.submitRequest(request, correlationId);
     if (refusal != null) {
-      onResult(correlationId, refusal, OrderIds.NONE);
+      onResult(correlationId, refusal, OrderIds.NONE, 0);
     }
   }
 
@@ -155,10 +160,10 @@ final class SimulatedClient implements SessionListener {
   }
 
   @Override
-  public void onResult(long correlationId, Reason reason, long orderId) {
+  public void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
     Objects.requireNonNull(
             callbackByCorrelationId.remove(correlationId), "second result of one submission")
-        .accept(reason, orderId);
+        .onResult(reason, orderId, tradingDay);
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.rivanne.client.MassCancel;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -15,6 +16,7 @@ import com.rivanne.simulation.history.BulkCancel;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Lookup;
 import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.Submission;
 
 /** Sends requests and queries through one client, and records them with their answers. */
@@ -55,10 +57,13 @@ final class Trader {
     long seenFillEpoch = client.getSeenFillEpoch();
     unansweredCount++;
     client.submitRequest(
-        request.toOrderRequest().setTradingDay(assignTradingDay(request)),
+        stampDay(request.toOrderRequest(), assignTradingDay(request), selectSource(request.key())),
         number,
-        (reason, orderId) -> {
+        (reason, orderId, day) -> {
           unansweredCount--;
+          if (reason.getStatus().isFinal()) {
+            history.getTradingDays().addResult(request, reason, day);
+          }
           run.coverage().countEvent("result " + reason.getStatus() + " " + reason);
           history.addSubmission(
               new Submission(
@@ -77,9 +82,15 @@ final class Trader {
   void cancelOrders(MassCancel massCancel) {
     for (OrderRequest request : massCancel.toShardRequests(getReferenceData())) {
       int shard = getReferenceData().findShard(request);
+      String key = massCancel.clientOrderId() + " on shard " + shard;
+      DaySource source = RequestDays.selectSource(key);
+      if (source == DaySource.CALLER && history.getTradingDays().reuseKey(key, getCurrentDay())) {
+        run.coverage().countEvent("ID of an earlier day used again");
+      }
+      int firstDay = assignTradingDay(key);
       BulkCancel cancel =
           history.startBulkCancel(
-              massCancel + " on shard " + shard,
+              massCancel + " of day " + firstDay + " on shard " + shard,
               CancelCause.MASS_CANCEL,
               order ->
                   order.firm() == massCancel.firm()
@@ -90,15 +101,31 @@ final class Trader {
               run.getTimeNs());
       unansweredCount++;
       client.submitRequest(
-          request.setTradingDay(assignTradingDay(massCancel.clientOrderId())),
+          stampDay(request, firstDay, source),
           ++submissionCount,
-          (reason, cancelledCount) -> {
+          (reason, cancelledCount, day) -> {
             unansweredCount--;
             if (reason == Reason.NONE) {
               cancel.addCompletion(run.getTimeNs(), cancelledCount);
+              history.getTradingDays().finishKey(key, firstDay, day);
             }
           });
     }
+  }
+
+  /** A probe must execute although its ID may be below an archived one. */
+  private static DaySource selectSource(Request.Key key) {
+    return key.clientOrderId().equals(RequestGenerator.PROBE_ID)
+        ? DaySource.CALLER
+        : RequestDays.selectSource(key);
+  }
+
+  private static OrderRequest stampDay(OrderRequest request, int firstDay, DaySource source) {
+    return request.setTradingDay(source == DaySource.UNKNOWN ? 0 : firstDay, source);
+  }
+
+  private int getCurrentDay() {
+    return client.getSession().getLogon().tradingDay();
   }
 
   private int assignTradingDay(Request request) {
@@ -112,13 +139,20 @@ final class Trader {
   }
 
   private int assignTradingDay(Object key) {
-    return history.getTradingDays().assignDay(key, client.getSession().getLogon().tradingDay());
+    return history.getTradingDays().assignDay(key, getCurrentDay());
   }
 
   /** The refusal of an archived day leaves open whether an earlier attempt was applied. */
   private Reason interpretReason(Request.Key key, Reason reason) {
     checkRule(
         reason != Reason.TRADING_DAY_NOT_OPEN, "every shard has opened the day of a logon", key);
+    if (reason == Reason.TRADING_DAY_REQUIRED) {
+      checkRule(
+          selectSource(key) == DaySource.UNKNOWN && history.getTradingDays().mayHaveArchivedDay(),
+          "only a request of an unknown day is asked for it, and only after an archiving",
+          key);
+      return Reason.TIMEOUT;
+    }
     if (reason != Reason.TRADING_DAY_ARCHIVED) {
       return reason;
     }

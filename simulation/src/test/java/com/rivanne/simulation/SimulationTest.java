@@ -28,6 +28,8 @@ class SimulationTest {
             "result REJECTED INSTRUMENT_HALTED",
             "result REJECTED FIRM_QUANTITY_LIMIT",
             "result REJECTED FIRM_VALUE_LIMIT",
+            "result REJECTED TRADING_DAY_REQUIRED",
+            "ID of an earlier day used again",
             "result BUSY RATE_LIMITED",
             "cancelled SELF_TRADE",
             "cancelled MASS_CANCEL",

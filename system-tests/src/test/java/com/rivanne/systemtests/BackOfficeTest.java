@@ -74,7 +74,7 @@ class BackOfficeTest extends UpFixture {
         commands.runInProcess("instrument add --tick-size 1", symbol).assertSuccess();
         String rows =
             "1,a,new,%1$s,buy,limit,day,1,1,\n2,a,new,%1$s,sell,limit,day,1,1,\n".formatted(symbol);
-        commands.runInProcess("replay", writeOrderFile(rows)).assertSuccess();
+        commands.runInProcess("replay --trading-day 2", writeOrderFile(rows)).assertSuccess();
         Polling.waitUntil(
             "the fill of " + symbol + " is printed", () -> contentOf(output).contains(symbol));
       }

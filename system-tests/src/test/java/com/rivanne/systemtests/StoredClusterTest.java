@@ -9,6 +9,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Starts each cluster directory that {@code scripts/write-stored-cluster} has stored. */
 class StoredClusterTest extends UpFixture {
+  // The upgrade steps of CHANGELOG.md. The IDs of new.csv are not above the archived ones.
+  private static final Map<String, String> UPGRADED_COMMANDS =
+      Map.of("replay CLUSTER/new.csv", "replay CLUSTER/new.csv --trading-day 3");
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final Pattern ANSWER = Pattern.compile("\\$ (?<command>.*)\n(?<stdout>[^$]*)");
 
@@ -42,7 +46,9 @@ class StoredClusterTest extends UpFixture {
     assertThat(answers).isNotEmpty();
     for (MatchResult answer : answers) {
       String command = answer.group("command");
-      assertThat(runRecordedCommand(command)).as(command).isEqualTo(answer.group("stdout"));
+      assertThat(runRecordedCommand(UPGRADED_COMMANDS.getOrDefault(command, command)))
+          .as(command)
+          .isEqualTo(answer.group("stdout"));
     }
     commands.assertAuditPasses();
     Path archives = commands.clusterDirectory().resolve("archives");

@@ -6,6 +6,8 @@ import com.rivanne.operator.statement.Statement;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.simulation.history.Net;
 import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.RequestDays.DatedResult;
 import com.rivanne.simulation.history.Subscription;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -46,6 +48,31 @@ public final class DayChecker {
           "no order outlives its day",
           acceptance,
           closes);
+    }
+  }
+
+  /** Checks each result's day, and that no refusal hides a result which is not archived. */
+  public static void checkResultDays(
+      List<DatedResult> results, List<Report> reports, List<Long> closeEpochs) {
+    NavigableSet<Long> closes = new TreeSet<>(closeEpochs);
+    Map<Request.Key, Report> confirmations = new ReportIndex(reports).getConfirmations();
+    for (DatedResult result : results) {
+      Report report = confirmations.get(result.request().key());
+      if (report == null || !RequestChecker.confirmsRequest(report, result.request())) {
+        continue;
+      }
+      int day = 1 + closes.headSet(report.epoch()).size();
+      switch (result.reason()) {
+        case NONE ->
+            checkRule(result.day() == day, "a result has the day that recorded it", result, report);
+        case TRADING_DAY_ARCHIVED, TRADING_DAY_REQUIRED ->
+            checkRule(
+                day <= result.archivableDay(),
+                "a retry gets the first result until the day that recorded it is archived",
+                result,
+                report);
+        default -> {}
+      }
     }
   }
 

@@ -112,7 +112,7 @@ final class RequestChecker {
     }
   }
 
-  private static boolean confirmsRequest(Report report, Request request) {
+  static boolean confirmsRequest(Report report, Request request) {
     return request.action() == (report.kind() == ReportKind.ACCEPTED ? Action.NEW : Action.REPLACE)
         && request.side() == report.side()
         && request.price() == report.price()

@@ -1,19 +1,68 @@
 package com.rivanne.simulation.history;
 
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.Reason;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** The trading day on which each client order ID was first used, which every retry must carry. */
+/** The trading day on which each client order ID was first used, and the days of its results. */
 public final class RequestDays {
+  /**
+   * A final result with its day.
+   *
+   * @param archivableDay the last day that can have been archived when the result arrived
+   */
+  public record DatedResult(Request request, Reason reason, int day, int archivableDay) {}
+
   private final Map<Object, Integer> firstDayByKey = new HashMap<>();
+  private final Map<Object, Integer> resultDayByKey = new HashMap<>();
+  private final List<DatedResult> results = new ArrayList<>();
   private int lastArchivableDay;
+
+  /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
+  public static DaySource selectSource(Object key) {
+    return DaySource.fromCode(Math.floorMod(key.hashCode(), DaySource.values().length));
+  }
 
   public int assignDay(Object key, int currentDay) {
     return firstDayByKey.computeIfAbsent(key, _ -> currentDay);
   }
 
+  /**
+   * Gives {@code key} to a new request, and returns true, if an earlier day recorded its result.
+   */
+  public boolean reuseKey(Object key, int currentDay) {
+    if (resultDayByKey.getOrDefault(key, currentDay) >= currentDay) {
+      return false;
+    }
+    resultDayByKey.remove(key);
+    firstDayByKey.put(key, currentDay);
+    return true;
+  }
+
+  /** Lets {@link #reuseKey} free {@code key}, unless a request after {@code firstDay} has it. */
+  public void finishKey(Object key, int firstDay, int resultDay) {
+    if (assignDay(key, firstDay) == firstDay) {
+      resultDayByKey.put(key, resultDay);
+    }
+  }
+
+  public void addResult(Request request, Reason reason, int day) {
+    results.add(new DatedResult(request, reason, day, lastArchivableDay));
+  }
+
+  public List<DatedResult> getResults() {
+    return results;
+  }
+
   public void allowArchiving(int day) {
     lastArchivableDay = day;
+  }
+
+  public boolean mayHaveArchivedDay() {
+    return lastArchivableDay > 0;
   }
 
   /** Returns whether the venue may have forgotten {@code key}. */

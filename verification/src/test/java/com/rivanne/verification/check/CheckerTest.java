@@ -88,6 +88,14 @@ class CheckerTest {
     assertViolated(Promise.CANCELLATIONS);
   }
 
+  @Test
+  void shouldDetectYesterdaysOrderLabelledAsTodays() {
+    closeDayWithExpiryIn(5);
+    record.queryOrders(
+        SELL_QUERY, new OrderState(SYMBOL, 1, OrderStatus.CANCELLED, Reason.NONE, 0, 2));
+    assertViolated(Promise.LINEARIZABILITY);
+  }
+
   private void closeDayWithExpiryIn(long epoch) {
     record.acceptOrder(SELL);
     record.epoch = epoch;
