@@ -68,6 +68,7 @@ Start with the [baseline](baseline.md).
 - [System tests and the demo](system-tests.md)
 - [From one million requests a second toward three](three-million.md)
 - [Closing and archiving a trading day](trading-day.md)
+- [Client order IDs across trading days](ids-across-days.md)
 - [Transport and its simulator](transport.md)
 - [Recovery while a replica is down](unattended-recovery.md)
 - [The shared write-ahead log](write-ahead-log.md)

@@ -70,5 +70,6 @@ requests, which are the only answer to a refused retry.
 - All shards expire at once. With 1M resting orders, requests waited 1 to 2 s on a busy machine. Without spare
   CPU, a close also causes [refusals](feature-costs.md#the-close-of-a-day).
 - An application that resends an old request as new, after its day is archived, gets a second order. The
-  venue cannot tell, which is why the day is part of the client interfaces.
+  venue cannot tell, which is why the day is part of the client interfaces. [IDs across days](ids-across-days.md)
+  closes this for the CLI and HTTP.
 - The memory of each firm's highest ID is kept across days. It is bounded by the firm count.
