@@ -15,7 +15,7 @@ Start with the [baseline](baseline.md).
 - [Repairing corrupt files, and full disks](corruption-repair.md)
 - [Lost snapshots, read errors and the simulated full disk](lost-snapshots-and-read-errors.md)
 - [Changing credentials and certificates without a restart](credential-distribution.md)
-- [Formulas and unknown columns in CSV](csv-formulas.md)
+- [Formulas, unknown columns and bulk exports in CSV](csv-formulas.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)
 - [The code against the specifications of what it relies on](dependency-assumptions.md)
 - [Design review](design-review.md)

@@ -1,4 +1,4 @@
-# Formulas and unknown columns in CSV
+# Formulas, unknown columns and bulk exports in CSV
 
 ## Formulas
 
@@ -35,3 +35,16 @@ cluster's stored instrument file still ignores extra columns, so that every stor
 
 Of 122 generated variants of an order file and an instrument file, none was misread. The only ordinary
 form that is refused is the added column `Remarks`, which is the price of this rule.
+
+## Exporting every firm
+
+One firm's export took 0.8 s and scanned the whole day, so 40,000 would take 9 hours. Three designs
+scan once, and only the last was built:
+
+- One file with a `firm` column cannot be handed to a firm.
+- Appending to each firm's file during the scan needs 40,000 descriptors, or as many opens for each flush.
+- Grouping the fills in one temporary file, with a chunk for each firm in each 64 MiB, lets the code of
+  the single export write and reconcile each firm.
+
+One run exported 36,302 firms with 593,000 fills in 19 s, at a load average of 54 on 32 cores. The kernel
+took 45 of its 66 CPU seconds; each firm has three files and seven syncs.

@@ -34,3 +34,5 @@ Paging through the window costs as much as the firm has fills. A backward scan o
 request type for one panel. Chosen: the page reads disjoint ranges backward, four times as far each time,
 and bisects one that has over 100 fills in several pages. It pages through a single epoch. After 20 s it
 names the epoch at which it stopped, and never claims that there are no fills.
+For the busiest firm of a burst that had ended 6,000 epochs earlier, with 106,000 fills, it took 13 requests
+and 0.3 s.

@@ -43,9 +43,11 @@ class BackOfficeTest extends UpFixture {
 
     closeFirstDay();
     exportStatement();
+    exportAllStatements();
     Path archives = directory.resolve("archives");
     archiveFirstDay(archives, orders);
     followFillsOfAddedInstrument();
+    exportFirmWhoseFillsOffset();
     commands.runInProcess("down").assertSuccess();
     readArchiveOffline(archives);
     restoreBackup(backup, orders);
@@ -112,6 +114,34 @@ class BackOfficeTest extends UpFixture {
             Stream.of("fill_rows", "bought_quantity", "sold_quantity", "cash_paid", "cash_received")
                 .map(control::getText))
         .containsExactly("3", "65", "5", "625.0000", "10.0000");
+  }
+
+  private void exportAllStatements() throws IOException {
+    Path export = directory.resolve("export-all");
+    commands.runInProcess("statement --day 1 --output-directory", export).assertSuccess();
+
+    assertThat(export.toFile().list()).containsExactlyInAnyOrder("firm-1", "firm-7", "control.csv");
+    for (String name : List.of("statement.csv", "fills.csv", "control.csv")) {
+      assertThat(export.resolve("firm-7").resolve(name))
+          .hasSameBinaryContentAs(directory.resolve("export").resolve(name));
+    }
+    assertThat(CsvRow.parseRows(Files.readString(export.resolve("control.csv"))))
+        .extracting(row -> row.getText("cash_received"))
+        .containsExactly("615.0000", "10.0000");
+    commands.runInProcess("statement --day 1 --output-directory", export).assertExitCode(2);
+  }
+
+  private void exportFirmWhoseFillsOffset() throws IOException {
+    String rows = "3,b,new,RV0003,buy,limit,day,1,1,\n3,s,new,RV0003,sell,limit,day,1,1,\n";
+    commands.runInProcess("replay --trading-day 2", writeOrderFile(rows)).assertSuccess();
+    long epoch = readRows("fills --firm 3").getFirst().getLong("epoch");
+    Path export = directory.resolve("export-open-day");
+    commands
+        .runInProcess("statement --to-epoch " + epoch + " --output-directory", export)
+        .assertSuccess();
+
+    assertThat(Files.readAllLines(export.resolve("firm-3/statement.csv"))).hasSize(1);
+    assertThat(Files.readAllLines(export.resolve("firm-3/fills.csv"))).hasSize(3);
   }
 
   private void archiveFirstDay(Path archives, Path orders)

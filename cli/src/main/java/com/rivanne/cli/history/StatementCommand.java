@@ -30,7 +30,9 @@ public final class StatementCommand extends ClusterCommand {
   @Option(
       names = "--output-directory",
       paramLabel = "DIRECTORY",
-      description = "Write the firm's statement.csv, fills.csv and control.csv here instead.")
+      description =
+          "Write statement.csv, fills.csv and control.csv here instead. Without --firm,"
+              + " each firm gets a subdirectory.")
   @Nullable Path outputDirectory;
 
   @Mixin FirmOption firmOption = new FirmOption();
@@ -41,8 +43,8 @@ public final class StatementCommand extends ClusterCommand {
   @Override
   public Integer call() throws IOException {
     rangeOptions.validateOptions();
-    if (firmOption.firm == null && (listsFills || outputDirectory != null)) {
-      throw new InputException("--fills and --output-directory need --firm");
+    if (firmOption.firm == null && listsFills && outputDirectory == null) {
+      throw new InputException("--fills needs --firm or --output-directory");
     }
     sourceOptions.runTask(getClusterDirectory(), rangeOptions, this::printStatement);
     return ExitCode.SUCCESS;
@@ -63,14 +65,24 @@ public final class StatementCommand extends ClusterCommand {
       }
     }
     getErr().println("Epochs " + range.firstEpoch() + " to " + range.lastEpoch() + ".");
-    var printer = new StatementPrinter(source, outputThread);
+    var printer = new StatementPrinter(source, outputThread, null);
+    if (firm.isEmpty() && outputDirectory != null) {
+      int firmCount =
+          new VenueExport(source, outputThread, outputDirectory, format.getFormat())
+              .writeFiles(range);
+      getErr()
+          .println("Wrote the statements of " + firmCount + " firms to " + outputDirectory + ".");
+      return;
+    }
     if (firm.isEmpty()) {
       printer.printAllStatements(range, format.getFormat(), getOut());
       return;
     }
     Statement statement = new StatementReader(source).readStatement(firm.get(), range).join();
     if (outputDirectory != null) {
-      new StatementExport(printer, outputDirectory, format.getFormat()).writeFiles(statement);
+      new StatementExport(
+              printer, outputDirectory, StatementExport.selectFormat(format.getFormat()))
+          .writeFiles(statement);
       getErr()
           .println("Wrote statement.csv, fills.csv and control.csv to " + outputDirectory + ".");
     } else if (listsFills) {

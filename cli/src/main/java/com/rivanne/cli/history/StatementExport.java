@@ -3,6 +3,7 @@ package com.rivanne.cli.history;
 import com.rivanne.codec.Sha256;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.OutputFormat;
+import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.DurableFiles;
 import com.rivanne.operator.statement.ControlTotals;
 import com.rivanne.operator.statement.Statement;
@@ -14,52 +15,86 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Collection;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** Writes a statement as CSV files. The control file comes last, so it marks a complete export. */
 final class StatementExport {
+  private static final String[] CONTROL_COLUMNS = {
+    "firm",
+    "from_epoch",
+    "to_epoch",
+    "statement_rows",
+    "fill_rows",
+    "bought_quantity",
+    "sold_quantity",
+    "cash_paid",
+    "cash_received",
+    "statement_sha256",
+    "fills_sha256"
+  };
+
   private final StatementPrinter printer;
   private final Path directory;
   private final OutputFormat format;
 
-  StatementExport(StatementPrinter printer, Path directory, OutputFormat requestedFormat) {
+  StatementExport(StatementPrinter printer, Path directory, OutputFormat format) {
+    this.printer = printer;
+    this.directory = directory.toAbsolutePath();
+    this.format = format;
+  }
+
+  /** Returns the format of an export's files for the value of {@code --format}. */
+  static OutputFormat selectFormat(OutputFormat requestedFormat) {
     if (requestedFormat == OutputFormat.JSON) {
       throw new InputException("--output-directory writes CSV, so --format cannot be json");
     }
-    this.printer = printer;
-    this.directory = directory.toAbsolutePath();
-    format = requestedFormat == OutputFormat.TABLE ? OutputFormat.SPREADSHEET : requestedFormat;
+    return requestedFormat == OutputFormat.TABLE ? OutputFormat.SPREADSHEET : requestedFormat;
   }
 
-  void writeFiles(Statement statement) throws IOException {
+  /** Returns the row of the control file. */
+  List<Object> writeFiles(Statement statement) throws IOException {
     DurableFiles.createDirectories(directory);
     if (Files.exists(directory.resolve("control.csv"))) {
       throw new InputException("--output-directory " + directory + " already holds an export");
     }
-    Map<String, Object> control = new LinkedHashMap<>();
-    control.put("firm", statement.firm());
-    control.put("from_epoch", statement.range().firstEpoch());
-    control.put("to_epoch", statement.range().lastEpoch());
-    control.put("statement_rows", statement.lines().size());
-    Path linesFile = writeFile("statement.csv", out -> printer.printLines(statement, format, out));
-    Path fillsFile =
-        writeFile(
-            "fills.csv", out -> addTotals(control, printer.printFills(statement, format, out)));
-    control.put("statement_sha256", computeSha256(linesFile));
-    control.put("fills_sha256", computeSha256(fillsFile));
-    // Programs compare the digests, so they get no apostrophe.
-    writeFile("control.csv", out -> OutputFormat.CSV.printRecord(out, control));
+    Path linesFile = directory.resolve("statement.csv");
+    Path fillsFile = directory.resolve("fills.csv");
+    writeFile(linesFile, out -> printer.printLines(statement, format, out));
+    AtomicReference<ControlTotals> totalsReference = new AtomicReference<>();
+    writeFile(fillsFile, out -> totalsReference.set(printer.printFills(statement, format, out)));
+    ControlTotals totals = Objects.requireNonNull(totalsReference.get());
+    List<Object> controlRow =
+        List.of(
+            statement.firm(),
+            statement.range().firstEpoch(),
+            statement.range().lastEpoch(),
+            statement.lines().size(),
+            totals.legCount(),
+            totals.boughtQuantity(),
+            totals.soldQuantity(),
+            totals.cashPaid(),
+            totals.cashReceived(),
+            computeSha256(linesFile),
+            computeSha256(fillsFile));
+    writeControlFile(directory, List.of(controlRow));
+    return controlRow;
   }
 
-  private static void addTotals(Map<String, Object> control, ControlTotals totals) {
-    control.put("fill_rows", totals.legCount());
-    control.put("bought_quantity", totals.boughtQuantity());
-    control.put("sold_quantity", totals.soldQuantity());
-    control.put("cash_paid", totals.cashPaid());
-    control.put("cash_received", totals.cashReceived());
+  /** Always writes plain CSV, because programs compare the digests. */
+  static void writeControlFile(Path directory, Collection<List<Object>> controlRows)
+      throws IOException {
+    writeFile(
+        directory.resolve("control.csv"),
+        out -> {
+          try (RowWriter rows = OutputFormat.CSV.openRowWriter(out, CONTROL_COLUMNS)) {
+            controlRows.forEach(row -> rows.writeRow(row.toArray()));
+          }
+        });
   }
 
   private static String computeSha256(Path file) throws IOException {
@@ -68,9 +103,8 @@ final class StatementExport {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  private Path writeFile(String fileName, Consumer<PrintWriter> content) throws IOException {
-    Path file = directory.resolve(fileName);
-    Path temporary = directory.resolve(fileName + ".tmp");
+  private static void writeFile(Path file, Consumer<PrintWriter> content) throws IOException {
+    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(temporary));
         FileChannel channel = FileChannel.open(temporary)) {
       content.accept(out);
@@ -80,6 +114,5 @@ final class StatementExport {
       channel.force(false);
     }
     DurableFiles.moveFile(temporary, file);
-    return file;
   }
 }

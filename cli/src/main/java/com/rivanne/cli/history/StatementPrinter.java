@@ -13,12 +13,15 @@ import com.rivanne.operator.statement.StatementReader;
 import java.io.PrintWriter;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prints statements and their fills. No document is closed after a failure, so that partial JSON
  * does not parse as a complete list.
+ *
+ * @param fills the fills of the statements, or null to read them from {@code source}
  */
-record StatementPrinter(HistorySource source, Executor outputThread) {
+record StatementPrinter(HistorySource source, Executor outputThread, @Nullable FillsByFirm fills) {
   void printLines(Statement statement, OutputFormat format, PrintWriter out) {
     RowWriter rows = format.openRowWriter(out, "asset", "opening", "change", "closing");
     for (Statement.Line line : statement.lines()) {
@@ -66,7 +69,13 @@ record StatementPrinter(HistorySource source, Executor outputThread) {
                 leg.quantity(),
                 leg.getCashChange());
     ControlTotals totals =
-        StatementFills.readLegs(source, statement, outputThread, consumer).join();
+        fills == null
+            ? StatementFills.readLegs(source, statement, outputThread, consumer).join()
+            : StatementFills.reconcileLegs(
+                source,
+                statement,
+                listener -> fills.readFills(statement.firm(), listener),
+                consumer);
     rows.close();
     return totals;
   }

@@ -47,6 +47,17 @@ public final class StatementFills implements FillStream.Listener {
         .thenApply(_ -> listener.verifyTotals());
   }
 
+  /** As {@link #readLegs}, with {@code fillReader} passing on fills that were read beforehand. */
+  public static ControlTotals reconcileLegs(
+      HistorySource source,
+      Statement statement,
+      Consumer<Consumer<Fill>> fillReader,
+      Consumer<FillLeg> consumer) {
+    var listener = new StatementFills(source, statement, consumer);
+    fillReader.accept(listener::onFill);
+    return listener.verifyTotals();
+  }
+
   @Override
   public void onFill(Fill fill) {
     FillLeg.extractLegs(fill, statement.firm(), source, this::addLeg);
