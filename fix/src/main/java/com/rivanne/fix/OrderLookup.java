@@ -45,6 +45,7 @@ final class OrderLookup {
   // For each recent cancel or replace that failed, the first ID of the chain that it continued. A
   // shard has no record of those that were refused, or that the gateway rejected.
   private final SequencedMap<RequestKey, RequestKey> originalKeys = new LinkedHashMap<>();
+  private int originalKeysDay;
 
   OrderLookup(ClientSession client) {
     this.client = client;
@@ -52,6 +53,7 @@ final class OrderLookup {
 
   /** Notes that the request {@code failed}, which named {@code original}, changed nothing. */
   void addFailedRequest(RequestKey failed, RequestKey original) {
+    forgetEarlierDays();
     originalKeys.put(failed, originalKeys.getOrDefault(original, original));
     if (originalKeys.size() > MAX_FAILED_REQUESTS) {
       originalKeys.pollFirstEntry();
@@ -90,6 +92,7 @@ final class OrderLookup {
     if (!idUnknown) {
       queries.add(createQuery(reference, reference.key()));
     }
+    forgetEarlierDays();
     RequestKey original = originalKeys.get(reference.key());
     if (original != null) {
       queries.add(createQuery(reference, original));
@@ -99,6 +102,15 @@ final class OrderLookup {
       queries.add(createQuery(reference, reference.orderId()));
     }
     queryUntilFound(reference, queries, callback);
+  }
+
+  /** Firms use their IDs again on the next day. */
+  private void forgetEarlierDays() {
+    int tradingDay = client.getLogon().tradingDay();
+    if (tradingDay != originalKeysDay) {
+      originalKeysDay = tradingDay;
+      originalKeys.clear();
+    }
   }
 
   private void queryUntilFound(

@@ -83,6 +83,16 @@ class FixOrderTest extends FixScenario {
   }
 
   @Test
+  void shouldNotFollowARejectedReplaceOfAnEarlierDay() {
+    enterOrder();
+    assertAnswers(buyer, "35=G|11=b|41=a|" + TERMS + "|111=1", "35=9|39=0");
+    closeFirstDay(/* archives= */ false);
+    enterOrder();
+
+    assertAnswers(buyer, "35=F|11=c|41=b|" + BUY, "35=9|37=NONE");
+  }
+
+  @Test
   void shouldFindOrderBehindReplaceThatAnotherSessionHadRejected() {
     String orderId = enterOrder();
     assertAnswers(buyer, "35=G|11=b|41=a|" + TERMS + "|" + OFF_TICK, "35=9");
