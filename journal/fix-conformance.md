@@ -55,6 +55,15 @@ Closing it means flagged repeats after ordinary disconnects, which `FixFailoverT
 - Tag 532 is required in a rejection, but QuickFIX/J's dictionary types it as one character, so "other" (99) fails a
   stock initiator's validation. The gateway sends 0 and names the cause in `Text`.
 
+## The stalled first Logon
+
+With stock QuickFIX/J 2.3.1 (MINA 2.1.4), 10 of 10 new processes took 12 s to log on, against 2 to 3 s with MINA 2.1.13,
+which our tests use. The client's TLS log showed the cause. BoringSSL sends its session tickets together with the first
+application data, here the Logon's answer. The client decrypted the tickets, and the answer only when the first Heartbeat
+arrived 10 s later. The defect is the client's, but tickets gain little for connections that last a day, so the FIX port
+sends none. On a busier machine, 10 of 10 then took 3.7 to 5.6 s with MINA 2.1.4, and 3.8 to 4.6 s with 2.1.13, library
+start-up included. QuickFIX/J 2.3.2 logs on with its own MINA 2.2.4.
+
 ## QuickFIX's acceptance scripts
 
 The 59 FIX 4.4 server scripts of QuickFIX (commit 214d9ffe) ran over TLS against a real cluster. The runner was not kept

@@ -4,6 +4,7 @@ import com.rivanne.transport.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,7 +70,9 @@ public final class StreamPort {
         channel,
         loop,
         () -> {
-          channel.pipeline().addFirst(TlsContexts.createHandler(tlsContext, channel));
+          SslHandler handler = TlsContexts.createHandler(tlsContext, channel);
+          TlsContexts.disableSessionTickets(handler);
+          channel.pipeline().addFirst(handler);
           channel.config().setAutoRead(true);
           initializer.accept(loop, channel);
         });

@@ -4,9 +4,11 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
@@ -46,6 +48,16 @@ public final class TlsContexts {
     handler.setHandshakeTimeoutMillis(0);
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_FLUSH_TIMEOUT_MS);
     return handler;
+  }
+
+  /**
+   * BoringSSL sends session tickets together with its first application data. MINA 2.1.4, which
+   * QuickFIX/J 2.3.1 uses, stops decrypting after a ticket until more input arrives.
+   */
+  static void disableSessionTickets(SslHandler handler) {
+    if (handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+      SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
+    }
   }
 
   private static SslContextBuilder createDialerBuilder(X509Certificate authority) {
