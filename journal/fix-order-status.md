@@ -35,8 +35,10 @@ Separately, a list of forbidden tags let `167=OPT` or `15=EUR` trade as a plain 
 Neither side knows enough alone. The shard's history has the original ID of each request that it
 rejected, but none that the gateway rejected or refused. A connection knows those, but nothing from
 before its Logon. So both follow the chain: the shard for 16 IDs, and the connection for its last 2,048
-failed requests. `OrderID` is the last resort. After a reconnect, a cancel without `OrderID` that names a
-replace which the gateway rejected gets "unknown order", as that ID does on every interface.
+failed requests. `OrderID` is the last resort. The stored session keeps the last 32 failed replaces, or
+a cancel without `OrderID` would get "unknown order" after a reconnect. They are saved with the inbound
+sequence, so each is either stored or requested again. Recording them in the shard instead would use up
+their IDs, and is impossible for a refused one.
 
 ## Ordering
 
@@ -57,19 +59,26 @@ applied sequence, not the delivered one, and a possibly repeated report releases
 
 | Option | Cost |
 |---|---|
-| Check in the shard | A new rule and new fields in the log and history, for FIX alone. The other interfaces document that a cancel ignores its side. Not built. |
+| Check in the shard | A new rule and new fields in the log and history, for FIX alone. The other interfaces document that a cancel ignores its side. Rejected at first; see below. |
 | Query before every cancel | Queries ran at 900 to 1,700 a second in [an earlier measurement](fix-order-totals.md). Not built. |
-| **Check against the connection's reports and pending requests; otherwise query** | One query for an order from before the Logon, during which that shard's later requests wait. |
+| First design: check against the connection's reports and pending requests; otherwise query | One query for an order from before the Logon, during which that shard's later requests wait. |
 
 Three alternating runs of 2,000 cancels in batches of 200, from a Python initiator on 4 shards at a load
 average near 40, took 0.60, 0.50 and 0.46 s for known orders, and 0.81, 0.66 and 0.96 s after a new Logon.
 The second figures include the query for each report's totals, which was needed before too.
 
-An order's side and ID never change, so the check cannot go stale. Two cases escape it, and only a check
-in the shard would close them: an order that another connection enters between the query and the cancel,
-and a cancel pipelined behind a new order that reuses, with the other side, the ID of a live order which
-this connection has not seen. Waiting for each pending order's result would close the second, at one round
-trip for every pipelined cancel.
+**Wrong guess: "the check cannot go stale."** Two cases escaped it: an order that another connection
+enters between the query and the cancel, and a cancel pipelined behind a request that reuses the ID of a
+live order which this connection has not seen. The second design, which is the current one:
+
+| Field | Check | Cost |
+|---|---|---|
+| `Side` | In the shard, through the option bit that a mass cancel already had. `6b81d4e` cleared it in every cancel, so its entries replay unchanged. | One byte in the log and history for a FIX cancel, and no query any more |
+| `OrderID` | In the gateway, which submits only once a report or a query has shown that order under `OrigClOrdID`. Within a day no other order can get that ID. | A request with an `OrderID` waits for the pending request that it names, and for a query. Not measured. |
+
+An `OrderID` in the shard would add a field to every binary request. Without it, one case remains: a day
+closes, another connection gives the `ClOrdID` to a new order of the same side, and the request either has a
+resend flag or is checked against reports that do not show the expiry yet.
 
 ## Fields
 

@@ -56,6 +56,6 @@ public record MassCancel(
         .setAction(Action.MASS_CANCEL)
         .setFirm(firm)
         .setInstrumentId(instrumentId)
-        .setMassCancelSide(side);
+        .setCancelSide(side);
   }
 }

@@ -320,6 +320,7 @@ final class ActiveSession implements FixEngine.Listener {
         nextOutboundSequence,
         Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
         historyId,
+        orderEntry.listFailedReplaces(),
         delivery.getConfirmedPoints(),
         unconfirmedReports);
   }

@@ -27,15 +27,21 @@ final class DirectAnswers {
   private final ReportRelay relay;
   private final AnswerSequencer sequencer;
   private final OrderLookup lookup;
+  private final FailedRequests failedRequests;
   // The MsgSeqNums of the requests that are neither accepted nor answered.
   private final NavigableSet<Integer> pendingSequences = new TreeSet<>();
 
   DirectAnswers(
-      DeliveryTracker delivery, ReportRelay relay, AnswerSequencer sequencer, OrderLookup lookup) {
+      DeliveryTracker delivery,
+      ReportRelay relay,
+      AnswerSequencer sequencer,
+      OrderLookup lookup,
+      FailedRequests failedRequests) {
     this.delivery = delivery;
     this.relay = relay;
     this.sequencer = sequencer;
     this.lookup = lookup;
+    this.failedRequests = failedRequests;
   }
 
   int getPendingCount() {
@@ -79,7 +85,8 @@ final class DirectAnswers {
   /** Notes that a cancel or replace changes nothing, before a later request names its ClOrdID. */
   void noteFailure(OpenRequest open) {
     if (!open.isNewOrder()) {
-      lookup.addFailedRequest(open.getOwnKey(), open.order().key());
+      boolean replace = open.request().getType().equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST);
+      failedRequests.addRequest(open.getOwnKey(), open.order().key(), replace);
     }
   }
 

@@ -36,6 +36,7 @@ final class OrderEntry implements ReportRelay.Gate {
   private final OrderSubmitter submitter;
   private final RequestParser parser;
   private final ReportRelay relay;
+  private final FailedRequests failedRequests;
   private final OrderLookup lookup;
   private final AnswerSequencer sequencer;
   private final DirectAnswers answers;
@@ -49,10 +50,11 @@ final class OrderEntry implements ReportRelay.Gate {
     submitter = venue.getSubmitter();
     parser = new RequestParser(client, venue.getFirms(), venue.getOptions().selfTradePrevention());
     relay = venue.getRelay();
+    failedRequests = new FailedRequests(client, venue.getLoadedState().failedReplaces());
     int shardCount = client.getLogon().referenceData().getShardCount();
-    lookup = new OrderLookup(client);
+    lookup = new OrderLookup(client, failedRequests);
     sequencer = new AnswerSequencer(relay, shardCount);
-    answers = new DirectAnswers(delivery, relay, sequencer, lookup);
+    answers = new DirectAnswers(delivery, relay, sequencer, lookup, failedRequests);
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
@@ -67,6 +69,10 @@ final class OrderEntry implements ReportRelay.Gate {
 
   int getOldestPendingSequence() {
     return answers.getOldestPendingSequence();
+  }
+
+  List<FailedReplace> listFailedReplaces() {
+    return failedRequests.listRecentReplaces();
   }
 
   void handleRequest(FixRequest request) throws FieldNotFound, UnsupportedMessageType {
@@ -141,17 +147,15 @@ final class OrderEntry implements ReportRelay.Gate {
     OpenRequest open = answers.openRequest(request, named);
     UnreportedRequest tracked = new UnreportedRequest(open);
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
-    // A shard compares a replace's side with its order's, but not a cancel's, and no order ID.
-    boolean needsCheck =
-        action == Action.CANCEL || (action == Action.REPLACE && named.orderId() != OrderIds.NONE);
-    if (needsCheck && !isKnownToMatch(named)) {
+    // A shard compares the side with that of the order, but does not receive the OrderID.
+    if (action != Action.NEW && named.orderId() != OrderIds.NONE && !isKnownToMatch(named)) {
       findNamedOrder(
           open, result -> submission.runInOrder(() -> submitIfMatching(tracked, order, result)));
     } else {
       submission.runInOrder(() -> submitOrder(tracked, order));
     }
     if (!tracked.finished && (!request.resent() || action == Action.CANCEL)) {
-      tracked.reusesId = unreportedRequests.put(open.getOwnKey(), tracked) != null;
+      unreportedRequests.put(open.getOwnKey(), tracked);
     }
   }
 
@@ -177,16 +181,13 @@ final class OrderEntry implements ReportRelay.Gate {
         });
   }
 
-  /** Returns whether this connection's reports and requests confirm {@code named}. */
+  /** Returns whether this connection's reports show a live order that matches {@code named}. */
   private boolean isKnownToMatch(OrderReference named) {
     TrackedOrder reported = relay.findOrder(named.key());
-    UnreportedRequest unreported = unreportedRequests.get(named.key());
-    if (unreported != null && unreported.reusesId) {
-      return false;
-    }
-    return (reported != null || unreported != null)
-        && (reported == null || named.findMismatch(reported) == null)
-        && (unreported == null || named.isImpliedBy(unreported.open.order()));
+    return reported != null
+        && reported.isLive()
+        && named.findMismatch(reported) == null
+        && !unreportedRequests.containsKey(named.key());
   }
 
   private void findNamedOrder(OpenRequest open, Consumer<OrderLookup.Result> callback) {
@@ -206,11 +207,27 @@ final class OrderEntry implements ReportRelay.Gate {
   private void submitIfMatching(
       UnreportedRequest tracked, OrderRequest order, OrderLookup.Result result) {
     OpenRequest open = tracked.open;
-    InvalidFieldException mismatch =
-        result.found() == null ? null : open.order().findMismatch(result.found().order());
+    OrderLookup.FoundOrder found = result.found();
     if (!result.isAnswered()) {
       finishOrder(tracked, result.reason(), OrderIds.NONE);
-    } else if (mismatch == null) {
+      return;
+    }
+    if (found == null) {
+      // If it were submitted, it could change an order that has arrived since the lookup.
+      Reason reason =
+          result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
+      answers.rejectRequest(open, reason, DayNotes.appendNote(reason.getLabel(), result.dayNote()));
+      recordResult(tracked, OrderIds.NONE);
+      return;
+    }
+    InvalidFieldException mismatch = open.order().findMismatch(found.order());
+    if (mismatch == null
+        && found.tradingDay() < order.getTradingDay()
+        && !open.request().isPossibleDuplicate()) {
+      // The order has ended, and the current day can give its ClOrdID to another one.
+      mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
+    }
+    if (mismatch == null) {
       submitOrder(tracked, order);
     } else {
       answers.noteFailure(open);
@@ -289,7 +306,6 @@ final class OrderEntry implements ReportRelay.Gate {
   private static final class UnreportedRequest {
     private final OpenRequest open;
     private final List<Runnable> resultActions = new ArrayList<>(0);
-    private boolean reusesId;
     private boolean finished;
     private long orderId = OrderIds.NONE;
     private long acceptedAtNs;

@@ -9,18 +9,14 @@ import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a shard for the order that a request names. Owned by the event loop. */
 final class OrderLookup {
-  private static final int MAX_FAILED_REQUESTS = 2048;
-
   /** An order's state, which reflects none of its reports after {@code reportSequence}. */
-  record FoundOrder(TrackedOrder order, long reportSequence) {}
+  record FoundOrder(TrackedOrder order, long reportSequence, int tradingDay) {}
 
   /**
    * The outcome of a lookup.
@@ -42,22 +38,11 @@ final class OrderLookup {
   }
 
   private final ClientSession client;
-  // For each recent cancel or replace that failed, the first ID of the chain that it continued. A
-  // shard has no record of those that were refused, or that the gateway rejected.
-  private final SequencedMap<RequestKey, RequestKey> originalKeys = new LinkedHashMap<>();
-  private int originalKeysDay;
+  private final FailedRequests failedRequests;
 
-  OrderLookup(ClientSession client) {
+  OrderLookup(ClientSession client, FailedRequests failedRequests) {
     this.client = client;
-  }
-
-  /** Notes that the request {@code failed}, which named {@code original}, changed nothing. */
-  void addFailedRequest(RequestKey failed, RequestKey original) {
-    forgetEarlierDays();
-    originalKeys.put(failed, originalKeys.getOrDefault(original, original));
-    if (originalKeys.size() > MAX_FAILED_REQUESTS) {
-      originalKeys.pollFirstEntry();
-    }
+    this.failedRequests = failedRequests;
   }
 
   /** Finds the order that has had the client order ID of {@code reference}. */
@@ -92,8 +77,7 @@ final class OrderLookup {
     if (!idUnknown) {
       queries.add(createQuery(reference, reference.key()));
     }
-    forgetEarlierDays();
-    RequestKey original = originalKeys.get(reference.key());
+    RequestKey original = failedRequests.findOriginal(reference.key());
     if (original != null) {
       queries.add(createQuery(reference, original));
     }
@@ -102,15 +86,6 @@ final class OrderLookup {
       queries.add(createQuery(reference, reference.orderId()));
     }
     queryUntilFound(reference, queries, callback);
-  }
-
-  /** Firms use their IDs again on the next day. */
-  private void forgetEarlierDays() {
-    int tradingDay = client.getLogon().tradingDay();
-    if (tradingDay != originalKeysDay) {
-      originalKeysDay = tradingDay;
-      originalKeys.clear();
-    }
   }
 
   private void queryUntilFound(
@@ -148,7 +123,9 @@ final class OrderLookup {
       if (match.details() != null && match.instrumentId() == reference.instrumentId()) {
         RequestKey key = reference.key();
         TrackedOrder order = TrackedOrder.fromMatch(match, key.firm(), key.symbol());
-        return new Result(Reason.NONE, new FoundOrder(order, match.details().reportSequence()));
+        return new Result(
+            Reason.NONE,
+            new FoundOrder(order, match.details().reportSequence(), match.tradingDay()));
       }
     }
     return Result.NOT_FOUND;

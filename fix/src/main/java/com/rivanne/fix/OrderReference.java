@@ -27,9 +27,4 @@ record OrderReference(
         ? null
         : new InvalidFieldException(Reason.SIDE_MISMATCH, Reason.SIDE_MISMATCH.getLabel());
   }
-
-  /** Returns whether every order that agrees with {@code other} also agrees with this reference. */
-  boolean isImpliedBy(OrderReference other) {
-    return side == other.side && (orderId == OrderIds.NONE || orderId == other.orderId);
-  }
 }

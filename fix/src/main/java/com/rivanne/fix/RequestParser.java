@@ -78,7 +78,9 @@ final class RequestParser {
     if (action != Action.NEW) {
       request.getOriginalClientOrderId().setText(named.key().clientOrderId());
     }
-    if (action != Action.CANCEL) {
+    if (action == Action.CANCEL) {
+      request.setCancelSide(request.getSide());
+    } else {
       parseTerms(message, request);
     }
     return request.clearIgnoredFields();

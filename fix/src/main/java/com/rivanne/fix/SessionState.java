@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save
  * @param historyId the history to which the positions belong
+ * @param failedReplaces the latest ones, oldest first, whose ClOrdIDs a later request may name
  * @param resumePoints the latest is the position through which the initiator has its reports
  * @param unconfirmedReports every report that was sent after that position, or null if not known
  */
@@ -25,13 +26,14 @@ record SessionState(
     int nextOutboundSequence,
     long highestFillEpoch,
     long historyId,
+    List<FailedReplace> failedReplaces,
     ResumePoints resumePoints,
     @Nullable List<SentReport> unconfirmedReports) {
   static final SessionState INITIAL =
-      new SessionState(1, 0, 1, 0, 0, ResumePoints.of(new long[0]), List.of());
+      new SessionState(1, 0, 1, 0, 0, List.of(), ResumePoints.of(new long[0]), List.of());
 
   private static final int FORMAT_VERSION = 3;
-  // Has no history ID, and the confirmed position as its only resume point.
+  // Has no history ID or failed replaces, and the confirmed position as its only resume point.
   private static final int OLDEST_FORMAT_VERSION = 2;
 
   /** A report, and the MsgSeqNum under which it was sent. */
@@ -45,6 +47,10 @@ record SessionState(
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
     long historyId = version > OLDEST_FORMAT_VERSION ? reader.readVarLong() : 0;
+    FailedReplace[] replaces =
+        new FailedReplace[version > OLDEST_FORMAT_VERSION ? reader.readCount() : 0];
+    Arrays.setAll(replaces, _ -> FailedReplace.readFrom(reader));
+    List<FailedReplace> failedReplaces = List.of(replaces);
     long[] sequences = new long[reader.readCount()];
     Arrays.setAll(sequences, _ -> reader.readSignedVarLong());
     ResumePoints points =
@@ -65,6 +71,7 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        failedReplaces,
         points,
         reports);
   }
@@ -76,6 +83,8 @@ record SessionState(
     writer.writeVarInt(nextOutboundSequence);
     writer.writeVarLong(highestFillEpoch);
     writer.writeVarLong(historyId);
+    writer.writeVarInt(failedReplaces.size());
+    failedReplaces.forEach(replace -> replace.writeTo(writer));
     long[] oldestSequences = resumePoints.getOldestReportSequences();
     writer.writeVarInt(oldestSequences.length);
     Arrays.stream(oldestSequences).forEach(writer::writeSignedVarLong);
@@ -110,6 +119,7 @@ record SessionState(
         1,
         highestFillEpoch,
         historyId,
+        failedReplaces,
         ResumePoints.of(resumePoints.getReportSequences()),
         allConfirmed ? List.of() : null);
   }
@@ -121,6 +131,7 @@ record SessionState(
         sequence,
         highestFillEpoch,
         historyId,
+        failedReplaces,
         resumePoints,
         unconfirmedReports);
   }
@@ -133,6 +144,7 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        failedReplaces,
         ResumePoints.of(sequences),
         mayRepeatReports ? null : List.of());
   }
@@ -144,14 +156,25 @@ record SessionState(
         : this;
   }
 
-  /** Returns a shorter state that can only repeat more reports, or null if there is none. */
+  /** Returns a shorter state that loses no report, or null if there is none. */
   @Nullable SessionState shrinkState() {
     if (unconfirmedReports != null) {
       return withOnlyResumePoints(resumePoints);
     }
-    return resumePoints.hasInteriorPoint()
-        ? withOnlyResumePoints(resumePoints.withoutInteriorPoint())
-        : null;
+    if (resumePoints.hasInteriorPoint()) {
+      return withOnlyResumePoints(resumePoints.withoutInteriorPoint());
+    }
+    return failedReplaces.isEmpty()
+        ? null
+        : new SessionState(
+            nextInboundSequence,
+            inboundDay,
+            nextOutboundSequence,
+            highestFillEpoch,
+            historyId,
+            failedReplaces.subList(1, failedReplaces.size()),
+            resumePoints,
+            null);
   }
 
   private SessionState withOnlyResumePoints(ResumePoints points) {
@@ -161,6 +184,7 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        failedReplaces,
         points,
         null);
   }

@@ -192,6 +192,7 @@ final class VenueSession implements StateStore.Listener {
             options.chooseOutboundSequence(loadedState) + ActiveSession.RESERVED_SEQUENCES,
             loadedState.highestFillEpoch(),
             getHistoryId(),
+            loadedState.failedReplaces(),
             loadedState.resumePoints(),
             null));
   }

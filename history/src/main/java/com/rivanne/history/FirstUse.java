@@ -100,7 +100,11 @@ final class FirstUse {
             || retry.getOriginalClientOrderId().equals(request.getOriginalClientOrderId());
     boolean hasSameTerms =
         retry.getAction() == Action.CANCEL
-            || (retry.getAttributes() == request.getAttributes()
+            // Only some interfaces state a side, and a retry may use another interface.
+            ? retry.getCancelSide() == null
+                || request.getCancelSide() == null
+                || retry.getSide() == request.getSide()
+            : (retry.getAttributes() == request.getAttributes()
                 && retry.getOptions() == request.getOptions()
                 && retry.getPrice() == request.getPrice()
                 && retry.getQuantity() == request.getQuantity());

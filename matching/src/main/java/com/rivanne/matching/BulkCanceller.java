@@ -131,7 +131,7 @@ final class BulkCanceller {
     private int selectedCount;
 
     MassCancelJob(OrderRequest request) {
-      Side side = request.getMassCancelSide();
+      Side side = request.getCancelSide();
       firm = request.getFirm();
       sides = side == null ? List.of(Side.BUY, Side.SELL) : List.of(side);
       instrumentIds =

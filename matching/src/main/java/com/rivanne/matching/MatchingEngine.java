@@ -146,6 +146,11 @@ final class MatchingEngine implements FillListener {
   }
 
   private void cancelOrder(int order, ResultListener results) {
+    Side side = request.getCancelSide();
+    if (side != null && side != orders.getSide(order)) {
+      rejectRequest(Reason.SIDE_MISMATCH, results);
+      return;
+    }
     long orderId = orders.getOrderId(order);
     canceller.cancelOrder(order, request, CancelCause.REQUESTED);
     sendResult(results, Reason.NONE, orderId);

@@ -130,7 +130,7 @@ class ControlsTest {
 
     assertThat(submitOrders(4, _ -> createMassCancel("all")))
         .containsOnly(new Result(Reason.NONE, count));
-    assertThat(getReason(createMassCancel("all").setMassCancelSide(Side.BUY)))
+    assertThat(getReason(createMassCancel("all").setCancelSide(Side.BUY)))
         .isEqualTo(Reason.DUPLICATE_CLIENT_ORDER_ID);
     assertThat(shard.submitRequest(createMassCancel("again")).orderId()).isEqualTo(3000);
     submitOrders(count, index -> createBuy("last" + index, 1, 100));

@@ -12,6 +12,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult.Match;
@@ -115,6 +116,8 @@ class MatchingRulesTest {
     assertRejected(createMarketBuy("e", 1).setPrice(100), Reason.CONFLICTING_OPTIONS);
     assertRejected(createReplace("live", createMarketBuy("f", 1)), Reason.CONFLICTING_OPTIONS);
     assertRejected(createReplace("live", createSell("g", 5, 100)), Reason.SIDE_MISMATCH);
+    assertRejected(createCancel("h", "live").setCancelSide(Side.SELL), Reason.SIDE_MISMATCH);
+    assertAccepted(createCancel("i", "live").setCancelSide(Side.BUY));
   }
 
   @ParameterizedTest

@@ -153,7 +153,7 @@ final class NaiveVenue {
     int scope = massCancel.getInstrumentId();
     return order.key.firm() == massCancel.getFirm()
         && (scope == order.key.instrumentId() || scope == TestShard.ALL_INSTRUMENTS)
-        && massCancel.getMassCancelSide() != order.terms.getSide().getOpposite();
+        && massCancel.getCancelSide() != order.terms.getSide().getOpposite();
   }
 
   private Reason checkControls(OrderRequest request) {

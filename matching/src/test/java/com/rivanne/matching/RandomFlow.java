@@ -66,7 +66,7 @@ final class RandomFlow {
           .setFirm(earlier.getFirm())
           .setInstrumentId(
               random.nextBoolean() ? earlier.getInstrumentId() : TestShard.ALL_INSTRUMENTS)
-          .setMassCancelSide(random.nextBoolean() ? earlier.getSide() : null);
+          .setCancelSide(random.nextBoolean() ? earlier.getSide() : null);
     }
     if (earlier.getInstrumentId() == TestShard.ALL_INSTRUMENTS) {
       return earlier;

@@ -165,12 +165,12 @@ public final class OrderRequest {
     return setBits(SELF_TRADE_MASK, value.getCode() << OPTIONS_SHIFT);
   }
 
-  /** Returns the side to which a mass cancel is restricted, or null for both sides. */
-  public @Nullable Side getMassCancelSide() {
+  /** Returns the side to which a cancel or mass cancel is restricted, or null for both sides. */
+  public @Nullable Side getCancelSide() {
     return (attributes & ONE_SIDE) == 0 ? null : getSide();
   }
 
-  public OrderRequest setMassCancelSide(@Nullable Side value) {
+  public OrderRequest setCancelSide(@Nullable Side value) {
     return setBits(ONE_SIDE | SELL, value == null ? 0 : ONE_SIDE | (value.getCode() * SELL));
   }
 
@@ -222,7 +222,7 @@ public final class OrderRequest {
     return this;
   }
 
-  /** Packs self-trade prevention (bits 0 and 1), and whether a mass cancel has a side (2). */
+  /** Packs self-trade prevention (bits 0 and 1), and whether it has a cancel side (2). */
   public int getOptions() {
     return attributes >> OPTIONS_SHIFT;
   }
@@ -267,7 +267,7 @@ public final class OrderRequest {
     if (hasTerms()) {
       attributes &= ~ONE_SIDE;
     } else {
-      boolean keepsSide = getAction() == Action.MASS_CANCEL && getMassCancelSide() != null;
+      boolean keepsSide = getCancelSide() != null;
       attributes &= keepsSide ? ACTION_MASK | ONE_SIDE | SELL : ACTION_MASK;
       price = Prices.NONE;
       quantity = 0;

@@ -9,6 +9,7 @@ import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.Role;
 import com.rivanne.protocol.OrderStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -207,13 +208,67 @@ class FixOrderTest extends FixScenario {
   }
 
   @Test
-  void shouldKeepSendOrderBehindCancelThatNeedsLookup() {
+  void shouldRejectCancelBehindOrderThatReusesUnseenIdWithOtherSide() {
+    String orderId = enterOrder();
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    other.sendMessage(ORDER + "|54=2");
+    assertAnswers(
+        other,
+        "35=F|11=b|41=a|55=SIM0|54=2",
+        "150=8|103=6",
+        "35=9|39=0|58=side_mismatch|37=" + orderId);
+    assertAnswers(other, "35=F|11=b|41=a|" + BUY, "35=9|39=0|102=6");
+    assertStatus("0", OrderStatus.LIVE);
+  }
+
+  @Test
+  void shouldRejectCancelBehindReplaceThatReusesUnseenId() {
     enterOrder();
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    assertAnswers(other, "35=D|11=b|" + TERMS, "150=0");
+    String fields = "|37=" + getField(other.received.getLast(), 37) + "|";
+    other.sendMessage("35=G|11=a|41=b" + fields + TERMS);
+    assertAnswers(other, "35=F|11=c|41=a" + fields + BUY, "35=9|11=a|102=6", "35=9|11=c");
+    assertStatus("0", OrderStatus.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"55=SIM0|54=2", BUY + "|37=7"})
+  void shouldNotExecuteContradictingCancelThatRacesWithOrderOfOtherSession(String fields) {
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    for (int index = 0; index < 60; index++) {
+      other.sendMessage("35=F|11=c" + index + "|41=a" + index + "|" + fields);
+      run.simulator().runFor(Duration.ofNanos(index * 20_000L));
+      buyer.sendMessage("35=D|11=a" + index + "|" + TERMS);
+      run.simulator().runFor(Duration.ofMillis(100));
+    }
+    assertThat(other.received).filteredOn(message -> getField(message, 35).equals("9")).hasSize(60);
+    assertThat(buyer.received).hasSize(60).noneMatch(message -> getField(message, 150).equals("4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldFindOrderBehindInvalidReplaceAfterReconnect(boolean gatewaysFail) {
+    String orderId = enterOrder();
+    assertAnswers(buyer, "35=G|11=b|41=a|" + TERMS + "|111=1", "35=9");
+    if (gatewaysFail) {
+      cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::killProcess);
+      cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::restartProcess);
+    }
+    buyer.dropConnection(true);
+    runFor(10);
+
+    assertAnswers(buyer, "35=F|11=c|41=b|" + BUY, "35=9|39=0|102=99|37=" + orderId);
+  }
+
+  @Test
+  void shouldKeepSendOrderBehindCancelThatNeedsLookup() {
+    String orderId = enterOrder();
     var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
     expectMessages(
         buyer,
         () -> {
-          other.sendMessage("35=F|11=b|41=a|" + BUY);
+          other.sendMessage("35=F|11=b|41=a|37=" + orderId + "|" + BUY);
           other.sendMessage("35=D|11=c|" + TERMS + "|54=2");
           other.sendMessage("35=q|11=d|530=7");
         },
@@ -224,10 +279,10 @@ class FixOrderTest extends FixScenario {
 
   @Test
   void shouldExecuteCancelThatPrecedesLogout() {
-    enterOrder();
+    String orderId = enterOrder();
     var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
     other.setConnecting(false);
-    other.sendMessage("35=F|11=b|41=a|" + BUY);
+    other.sendMessage("35=F|11=b|41=a|37=" + orderId + "|" + BUY);
     expectMessages(buyer, other.session::generateLogout, "150=4");
   }
 
