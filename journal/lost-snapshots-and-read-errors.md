@@ -29,8 +29,15 @@ snapshots back failed: Raft writes its term and resets an empty log at every sta
 `DeferredSnapshotLoss` now stores the term without the damaged mark and postpones that reset.
 
 The dry run of `recover` would have deleted the files as well. Without a snapshot it now answers epoch
-0 and runs nothing. With a snapshot but no log it still truncates to the manifest, because such a
-replica can be the best copy, and no checksum covers the later bytes.
+0 and runs nothing. With a snapshot but no log it first still truncated to the manifest, because such a
+replica can be the best copy. That could lose the last copy of settled fills: they lie beyond the manifest
+exactly when `recover` refuses, and it refuses only after the dry run.
+
+| Option | Verdict |
+|---|---|
+| Decode the position from the snapshot alone | A second decoder for each state machine, and it ignores entries that a leader has sent since the loss. |
+| Copy the files | Needs the space of the history again. |
+| **Run on `OverlayDirectory`, which hides the later bytes and keeps writes in memory** | Chosen. The replica returns to `Preserving`, and only the step that forces its leadership truncates. |
 
 On ten real nodes with four shards, I emptied all 12 shard snapshots after a load run. The 129,533,979
 bytes of retained files had the same checksum after `up`, a refused `recover` and `down`. With the

@@ -9,13 +9,14 @@ package com.rivanne.replication;
  * Running     -> Saving, Preparing, Stopped
  * Saving      -> Running, Preparing, Stopped
  * DryRunning  -> Preparing, Stopped
- * Preparing   -> Restoring, Downloading
+ * Preparing   -> Restoring, Downloading, Preserving
  * Downloading -> Restoring, Preserving
  * </pre>
  *
  * <p>Invariants: the workers of a state machine change the replica's files only in an {@link
  * Active} state and while they drain after it. The file worker changes them only after that, in a
- * {@link Replacing} state. Nothing changes them in {@link Preserving}.
+ * {@link Replacing} state. Nothing changes them in {@link Preserving}, or in a dry run that starts
+ * from it.
  */
 sealed interface LifecycleState {
   /** Why the state machine is being replaced. */
@@ -44,7 +45,8 @@ sealed interface LifecycleState {
 
   /**
    * The replica has lost its snapshot or its log, so restoring a state machine would delete bytes
-   * that it cannot rebuild. It waits until a leader shows that the group can replace them.
+   * that it cannot rebuild. It waits until a leader shows that the group can replace them, or the
+   * operator accepts their loss.
    */
   record Preserving() implements LifecycleState {}
 

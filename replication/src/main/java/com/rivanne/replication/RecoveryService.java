@@ -81,17 +81,22 @@ final class RecoveryService implements ConnectionHandler {
           leaderless && !lifecycle.isInDryRun() && raft.fenceTerms(request.getFenceTerm())
               ? SettlementPosition.NONE
               : null;
-      case FORCE_LEADERSHIP ->
-          driver == null
-              ? null
-              : runIf(
-                  leaderless
-                      && !lifecycle.isInDryRun()
-                      && raft.getTerm() == request.getFenceTerm()
-                      && raft.getLastIndex() == request.lastLogIndex()
-                      && raft.getEntryTerm(raft.getLastIndex()) == request.lastLogTerm()
-                      && lifecycle.pollDryRun() != null,
-                  () -> forceLeadership(request, raft, lifecycle, driver.getMachine()));
+      case FORCE_LEADERSHIP -> {
+        if (!leaderless
+            || lifecycle.isInDryRun()
+            || raft.getTerm() != request.getFenceTerm()
+            || raft.getLastIndex() != request.lastLogIndex()
+            || raft.getEntryTerm(raft.getLastIndex()) != request.lastLogTerm()
+            || lifecycle.pollDryRun() == null) {
+          yield null;
+        }
+        if (driver == null) {
+          lifecycle.acceptLogLoss();
+          yield null;
+        }
+        forceLeadership(request, raft, lifecycle, driver.getMachine());
+        yield SettlementPosition.NONE;
+      }
     };
   }
 

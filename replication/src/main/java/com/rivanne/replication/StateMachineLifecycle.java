@@ -18,6 +18,7 @@ import com.rivanne.replication.LifecycleState.Running;
 import com.rivanne.replication.LifecycleState.Saving;
 import com.rivanne.replication.LifecycleState.Stopped;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.ManifestEntry;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.WorkerKind;
@@ -51,6 +52,9 @@ final class StateMachineLifecycle {
   // Changes the replica's files while no state machine runs.
   private final Executor fileWorker;
   private LifecycleState state = new Preserving();
+  // Whether the files may hold the last copy of bytes beyond the snapshot. Outlasts Preserving
+  // during a dry run, a repair or a download.
+  private boolean filesPreserved;
   private long snapshotIndex;
   private long snapshotTimeNs;
   private long downloadRequestTimeNs;
@@ -69,9 +73,8 @@ final class StateMachineLifecycle {
     backupPin = new BackupPin(binding, store);
     logRetention = new LogRetention(raft, binding.getContext().config().snapshotLogBytes());
     snapshotIndex = raft.getCommitIndex();
-    if (lossAtStart == StorageLoss.NONE) {
-      restoreMachine(Reason.START);
-    }
+    filesPreserved = lossAtStart != StorageLoss.NONE;
+    restoreMachine(Reason.START);
   }
 
   /** Returns the driver of the running state machine, or null while there is none. */
@@ -171,13 +174,20 @@ final class StateMachineLifecycle {
       return dryRunResult.position();
     }
     if (state instanceof Preserving && lossAtStart == StorageLoss.SNAPSHOT) {
-      // The replica has no state to continue from, and a dry run would delete its files.
+      // The replica has no state to continue from.
       return SettlementPosition.NONE;
     }
     if (state instanceof Running || state instanceof Saving || state instanceof Preserving) {
       restartMachine(Reason.DRY_RUN);
     }
     return null;
+  }
+
+  /** Starts a state machine from the snapshot, although the bytes beyond it are then lost. */
+  void acceptLogLoss() {
+    if (state instanceof Preserving && lossAtStart == StorageLoss.LOG) {
+      releaseFiles();
+    }
   }
 
   /** Calls {@link DryRunResult#findIndexOfFill} on the result of the finished dry run. */
@@ -210,7 +220,7 @@ final class StateMachineLifecycle {
   /** Makes the transitions that depend on time or on Raft's progress. Call periodically. */
   void pollTransitions() {
     if (state instanceof Preserving && isLogContinuedByLeader()) {
-      restoreMachine(Reason.START);
+      releaseFiles();
     } else if (state instanceof Downloading(Reason reason, SnapshotDownload download)
         && reason != Reason.REPAIR
         && download.hasExhaustedPeers()
@@ -218,11 +228,7 @@ final class StateMachineLifecycle {
       // No peer serves the download, and no leader asks for it any more. The local files may now be
       // the only ones from which the group can recover, so the replica returns to them.
       download.endAttempt();
-      if (reason == Reason.REPLACE_PRESERVED) {
-        state = new Preserving();
-      } else {
-        restoreMachine(Reason.START);
-      }
+      restoreMachine(Reason.START);
     }
   }
 
@@ -230,6 +236,11 @@ final class StateMachineLifecycle {
   void stopReplica(Runnable onStopped) {
     backupPin.releasePin();
     closeMachine(new Stopped(), () -> binding.execute(onStopped));
+  }
+
+  private void releaseFiles() {
+    filesPreserved = false;
+    restoreMachine(Reason.START);
   }
 
   private boolean isReplacingFor(Reason reason) {
@@ -339,13 +350,19 @@ final class StateMachineLifecycle {
 
   private void onSnapshotInstalled(Reason reason, Snapshot snapshot) {
     LOGGER.info("Restoring {} from a verified snapshot at index {}", groupName, snapshot.index());
+    filesPreserved &= snapshot.index() == snapshotIndex;
     raft.onSnapshotInstalled(snapshot.index(), snapshot.term());
     releaseLog(snapshot.index(), () -> {});
     restoreMachine(reason);
   }
 
   private void restoreMachine(Reason reason) {
+    if (filesPreserved && reason != Reason.DRY_RUN) {
+      state = new Preserving();
+      return;
+    }
     state = new Restoring(reason);
+    boolean usesOverlay = filesPreserved;
     long expectedIndex = snapshotIndex;
     StateMachineFactory factory = binding.getContext().factory();
     var handle =
@@ -354,7 +371,7 @@ final class StateMachineLifecycle {
     fileWorker.execute(
         () -> {
           try {
-            StateMachine machine = readMachine(factory, handle, expectedIndex);
+            StateMachine machine = readMachine(factory, handle, expectedIndex, usesOverlay);
             binding.execute(() -> startMachine(reason, machine, handle));
           } catch (CorruptDataException e) {
             LOGGER.warn("Repairing {}: {}", groupName, e.getMessage());
@@ -365,15 +382,19 @@ final class StateMachineLifecycle {
 
   /** Runs on the file worker. */
   private StateMachine readMachine(
-      StateMachineFactory factory, ReplicaHandle handle, long expectedIndex) {
+      StateMachineFactory factory, ReplicaHandle handle, long expectedIndex, boolean usesOverlay) {
     Snapshot snapshot = store.loadSnapshot();
     long index = snapshot == null ? 0 : snapshot.index();
     if (index != expectedIndex) {
       throw new CorruptDataException(
           "snapshot", "index is " + index + ", expected " + expectedIndex);
     }
-    store.restoreFiles(snapshot == null ? List.of() : snapshot.files());
+    List<ManifestEntry> manifest = snapshot == null ? List.of() : snapshot.files();
     ByteReader encodedState = snapshot == null ? null : new ByteReader(snapshot.state());
+    if (usesOverlay) {
+      return factory.restoreMachine(handle, store.openOverlay(manifest), encodedState);
+    }
+    store.restoreFiles(manifest);
     return factory.restoreMachine(handle, store.getFilesDirectory(), encodedState);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.archive.DayCommands;
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.operator.OperatorSession;
@@ -16,6 +17,7 @@ import com.rivanne.simulation.history.Report;
 import com.rivanne.testkit.disk.FileDamage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +136,25 @@ class LostMajorityTest {
         .contains("is down and may hold newer data");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, ClusterConfig.LEDGER_GROUP_ID})
+  void shouldChangeNoFileInThePlanForReplicasThatLostTheirLogs(int groupId) {
+    Scenario scenario = new Scenario(1);
+    scenario.runFor(Duration.ofSeconds(10));
+    List<SimulatedNode> members = scenario.getMembers(groupId);
+    members.forEach(SimulatedNode::killProcess);
+    members.forEach(LostMajorityTest::deleteLog);
+    var expected = members.stream().map(node -> hashRetainedFiles(node, groupId)).toList();
+    members.forEach(SimulatedNode::restartProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    RecoveryPlan plan = createRecovery(scenario).createPlan();
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(plan.refusals()).anyMatch(text -> text.matches(".* ends after epoch [1-9].*"));
+    assertThat(members.stream().map(node -> hashRetainedFiles(node, groupId))).isEqualTo(expected);
+  }
+
   @Test
   void shouldLeaveAGroupWithAnIntactMajorityAlone() {
     Scenario scenario = new Scenario(1);
@@ -224,9 +245,7 @@ class LostMajorityTest {
     stopSettlement.run();
     scenario.runFor(Duration.ofSeconds(4));
     third.losePower();
-    third.getDisk().listPaths().stream()
-        .filter(path -> path.endsWith(".wal"))
-        .forEach(path -> FileDamage.DELETE.applyTo(third.getDisk(), path));
+    deleteLog(third);
     scenario.run.schedule(Duration.ZERO, stopSettlement);
     scenario.wipeNodes(members.subList(1, 2));
     RecoveryPlan plan = createRecovery(scenario).createPlan();
@@ -301,6 +320,19 @@ class LostMajorityTest {
         .extracting(Report::orderId)
         .doesNotHaveDuplicates();
     return history.size() == received.size() ? Outcome.LOST_NOTHING : Outcome.LOST_REPORTS;
+  }
+
+  private static void deleteLog(SimulatedNode node) {
+    node.getDisk().listPaths().stream()
+        .filter(path -> path.endsWith(".wal"))
+        .forEach(path -> FileDamage.DELETE.applyTo(node.getDisk(), path));
+  }
+
+  private static Map<String, Integer> hashRetainedFiles(SimulatedNode node, int groupId) {
+    return node.getDisk().captureImage().contentsByPath().entrySet().stream()
+        .filter(file -> SimulatedNode.isRetainedFile(file.getKey()))
+        .filter(file -> file.getKey().contains(GroupNames.getDirectoryName(groupId) + "/"))
+        .collect(Collectors.toMap(Map.Entry::getKey, file -> Arrays.hashCode(file.getValue())));
   }
 
   private static void partitionNodes(

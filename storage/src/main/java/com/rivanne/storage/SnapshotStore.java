@@ -115,6 +115,16 @@ public final class SnapshotStore {
     }
   }
 
+  /**
+   * Returns the files as {@link #restoreFiles} would leave them, in a directory whose changes stay
+   * in memory.
+   *
+   * @throws CorruptDataException as {@link #restoreFiles}
+   */
+  public Directory openOverlay(List<ManifestEntry> manifest) {
+    return new OverlayDirectory(filesDirectory, manifest);
+  }
+
   /** Returns whether {@link #restoreFiles} would delete bytes for {@code manifest}. */
   public boolean hasBytesBeyond(List<ManifestEntry> manifest) {
     Map<String, Long> lengthsByName =
