@@ -8,6 +8,7 @@ import com.rivanne.testkit.disk.MemoryDisk;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Checks that replicas computed the same bytes. Their snapshots at one log index must hold the same
@@ -29,10 +30,9 @@ final class ReplicaComparison {
 
   void compareReplicas() {
     for (SimulatedNode node : cluster.getNodes()) {
-      node.getBackups()
-          .forEach(image -> compareSnapshots(node.getName(), image, /* isFinalImage= */ false));
+      node.getBackups().forEach(image -> compareSnapshots(node, image, /* isFinalImage= */ false));
       node.takeBackup();
-      compareSnapshots(node.getName(), node.getBackups().getLast(), /* isFinalImage= */ true);
+      compareSnapshots(node, node.getBackups().getLast(), /* isFinalImage= */ true);
       // Earlier backups can hold torn suffixes, which a restart had not truncated yet.
       for (var file : node.getBackups().getLast().contentsByPath().entrySet()) {
         if (SimulatedNode.isRetainedFile(file.getKey())) {
@@ -42,19 +42,19 @@ final class ReplicaComparison {
     }
   }
 
-  private void compareSnapshots(String nodeName, MemoryDisk.Image image, boolean isFinalImage) {
+  private void compareSnapshots(SimulatedNode node, MemoryDisk.Image image, boolean isFinalImage) {
     MemoryDisk disk = new MemoryDisk(0);
     disk.restoreImage(image);
     for (String path : image.contentsByPath().keySet()) {
-      if (path.endsWith("/snapshot")) {
+      // A replica keeps a damaged snapshot until it has a new one, so a backup may hold one.
+      if (SimulatedNode.isSnapshotFile(path)
+          && (isFinalImage || !node.isInjectedDamage(path, image.contentsByPath().get(path)))) {
         String groupName = path.substring(0, path.indexOf('/'));
         var store = new SnapshotStore(disk.getRoot().openSubdirectory(groupName));
-        // A replica keeps a corrupt snapshot until it has a new one, so a backup may hold one.
-        Snapshot snapshot = isFinalImage ? store.loadSnapshot() : store.findIntactSnapshot();
-        if (snapshot != null) {
-          compareState(
-              groupName + " at index " + snapshot.index(), new Copy(nodeName, snapshot.state()));
-        }
+        Snapshot snapshot = Objects.requireNonNull(store.loadSnapshot());
+        compareState(
+            groupName + " at index " + snapshot.index(),
+            new Copy(node.getName(), snapshot.state()));
       }
     }
   }

@@ -16,8 +16,12 @@ import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,6 +36,7 @@ final class SimulatedNode {
   private final NodeConfig config;
   private final Choices choices;
   private final MemoryDisk disk;
+  private final Set<Map.Entry<String, ByteBuffer>> damagedSnapshots = new HashSet<>();
   private final List<MemoryDisk.Image> backups = new ArrayList<>();
   private final List<BitFlip> bitFlips = new ArrayList<>();
   // This machine's copy, which may trail the operator's.
@@ -240,6 +245,7 @@ final class SimulatedNode {
     recordDataLoss();
     MemoryDisk.Image before = disk.captureImage();
     flip.run();
+    recordDamagedSnapshots(before);
     BitFlip.findChange(this, before, run.getTimeNs()).ifPresent(bitFlips::add);
   }
 
@@ -258,9 +264,22 @@ final class SimulatedNode {
     recordDataLoss();
     // Cancels a pending crash or sync failure, which is meant for the node's own operations.
     disk.restartProcess();
+    MemoryDisk.Image before = disk.captureImage();
     disk.listPaths().stream()
-        .filter(path -> path.endsWith("/snapshot"))
+        .filter(SimulatedNode::isSnapshotFile)
         .forEach(path -> FileDamage.EMPTY.applyTo(disk, path));
+    recordDamagedSnapshots(before);
+  }
+
+  /**
+   * Returns whether an injected fault has left {@code contents} in the snapshot at {@code path}.
+   */
+  boolean isInjectedDamage(String path, byte[] contents) {
+    return damagedSnapshots.contains(Map.entry(path, ByteBuffer.wrap(contents)));
+  }
+
+  static boolean isSnapshotFile(String path) {
+    return path.endsWith("/snapshot");
   }
 
   static boolean isRetainedFile(String path) {
@@ -313,6 +332,16 @@ final class SimulatedNode {
   private void removeSpaceLimits() {
     disk.setCapacityBytes(Long.MAX_VALUE);
     disk.setQuotaBytes(Long.MAX_VALUE);
+  }
+
+  private void recordDamagedSnapshots(MemoryDisk.Image before) {
+    for (var file : disk.captureImage().contentsByPath().entrySet()) {
+      String path = file.getKey();
+      if (isSnapshotFile(path)
+          && !Arrays.equals(file.getValue(), before.contentsByPath().get(path))) {
+        damagedSnapshots.add(Map.entry(path, ByteBuffer.wrap(file.getValue())));
+      }
+    }
   }
 
   private void recordDataLoss() {

@@ -39,6 +39,16 @@ class FixSequenceTest {
     assertMessages(buyer.exchangeMessage(ORDER), "150=0");
   }
 
+  @Test
+  void shouldRefuseOtherFixVersionInLogonAndInSession() {
+    var other = new ScriptedInitiator(run, "OTHER", 1);
+    other.beginString = "FIX.4.2";
+    buyer.beginString = "FIX.4.2";
+
+    assertMessages(other.logOn(gateway), "35=5|58=BeginString (8) must be FIX.4.4");
+    assertMessages(buyer.exchangeMessage(ORDER.replace("11=a", "11=b")), "35=5");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void shouldDeliverFillThatIsRequestedAfterHeartbeat(int logonCount) {

@@ -71,6 +71,15 @@ class LostMajorityTest {
   }
 
   @Test
+  void shouldNeverReviseAnEpochWhenStalledSealReportsArriveAfterTheLoss() {
+    runSeeds(
+        scenario -> {
+          scenario.wipeNodes(stallSealReports(scenario));
+          return recoverAndCheck(scenario);
+        });
+  }
+
+  @Test
   void shouldNotReuseSequencesForTheUncommittedEntriesOfADeposedLeader() {
     assertThat(runSeeds(LostMajorityTest::loseSuccessorsOfDeposedLeader))
         .containsKey(Outcome.LOST_REPORTS);
@@ -151,8 +160,11 @@ class LostMajorityTest {
     RecoveryPlan plan = createRecovery(scenario).createPlan();
     scenario.runFor(Duration.ofSeconds(2));
 
-    assertThat(plan.refusals()).anyMatch(text -> text.matches(".* ends after epoch [1-9].*"));
+    assertThat(plan.survivors())
+        .isNotEmpty()
+        .allMatch(survivor -> survivor.state().position().settledEpoch() > 0);
     assertThat(members.stream().map(node -> hashRetainedFiles(node, groupId))).isEqualTo(expected);
+    assertThat(recoverAndCheck(scenario) == Outcome.REFUSED).isEqualTo(!plan.refusals().isEmpty());
   }
 
   @Test
@@ -259,13 +271,19 @@ class LostMajorityTest {
   }
 
   /** Stops settlement, and returns the replicas of shard 0 that trade on without the leader. */
-  private static List<SimulatedNode> partitionPreferredLeader(Scenario scenario) {
+  private static List<SimulatedNode> stallSealReports(Scenario scenario) {
     List<SimulatedNode> members = scenario.getMembers(0);
     partitionNodes(scenario, scenario.getMembers(LEDGER), members);
     scenario.runFor(Duration.ofMillis(500));
     partitionNodes(scenario, members.subList(0, 1), members.subList(1, 3));
     scenario.runFor(Duration.ofSeconds(3));
-    // Seal reports that the partition has stalled would otherwise settle epochs once it heals.
+    return members.subList(1, 3);
+  }
+
+  /** Also drops the stalled seal reports, which would settle epochs once the partition heals. */
+  private static List<SimulatedNode> partitionPreferredLeader(Scenario scenario) {
+    List<SimulatedNode> lost = stallSealReports(scenario);
+    List<SimulatedNode> members = scenario.getMembers(0);
     for (SimulatedNode ledgerNode : scenario.getMembers(LEDGER)) {
       members.forEach(
           member ->
@@ -275,7 +293,7 @@ class LostMajorityTest {
                   .getNetwork()
                   .resetConnections(ledgerNode.getId(), member.getId()));
     }
-    return members.subList(1, 3);
+    return lost;
   }
 
   /** With four matching nodes, another shard loses its quorum and holds up settlement. */

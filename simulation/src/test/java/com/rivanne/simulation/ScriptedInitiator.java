@@ -25,6 +25,7 @@ final class ScriptedInitiator {
       assertDoesNotThrow(() -> new DataDictionary("FIX44.xml"));
   private static final Duration EXCHANGE_DURATION = Duration.ofMillis(1500);
 
+  String beginString = "FIX.4.4";
   int nextSequence = 1;
   int nextExpectedSequence = 1;
   boolean answersTestRequests = true;
@@ -65,7 +66,8 @@ final class ScriptedInitiator {
   void sendMessage(String fields) {
     String header = "|34=%d|49=%s|56=RIVANNE|".formatted(nextSequence++, sender);
     String body = fields + (fields.matches("35=[DFGq]\\|.*") ? "|60=20270101-00:00:00|" : "|");
-    String text = FixText.encodeMessage(body.replace("||", "|").replaceFirst("\\|", header));
+    String text =
+        FixText.encodeMessage(beginString, body.replace("||", "|").replaceFirst("\\|", header));
     Link current = link;
     current.loop.execute(() -> current.acceptor.onMessage(text));
   }

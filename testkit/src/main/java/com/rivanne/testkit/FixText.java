@@ -14,9 +14,14 @@ public final class FixText {
 
   /** Adds the framing and a SendingTime to {@code fields}, such as {@code 35=0|34=2|}. */
   public static String encodeMessage(String fields) {
+    return encodeMessage("FIX.4.4", fields);
+  }
+
+  /** As {@link #encodeMessage(String)}, with another BeginString. */
+  public static String encodeMessage(String beginString, String fields) {
     String time = TIME_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC));
     String body = fields.replaceFirst("\\|", "|52=" + time + "|");
-    String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\u0001');
+    String text = ("8=" + beginString + "|9=" + body.length() + "|" + body).replace('|', '\u0001');
     return text + String.format(Locale.ROOT, "10=%03d\u0001", text.chars().sum() % 256);
   }
 }
