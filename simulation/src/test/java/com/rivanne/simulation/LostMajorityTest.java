@@ -153,6 +153,8 @@ class LostMajorityTest {
     List<SimulatedNode> members = scenario.getMembers(groupId);
     members.forEach(SimulatedNode::killProcess);
     members.forEach(LostMajorityTest::deleteLog);
+    // The files exceed the snapshot even if it is recent.
+    members.forEach(node -> appendToRetainedFile(node, groupId));
     var expected = members.stream().map(node -> hashRetainedFiles(node, groupId)).toList();
     members.forEach(SimulatedNode::restartProcess);
     scenario.runFor(Duration.ofSeconds(5));
@@ -344,6 +346,14 @@ class LostMajorityTest {
     node.getDisk().listPaths().stream()
         .filter(path -> path.endsWith(".wal"))
         .forEach(path -> FileDamage.DELETE.applyTo(node.getDisk(), path));
+  }
+
+  private static void appendToRetainedFile(SimulatedNode node, int groupId) {
+    var replica = node.getDisk().getRoot().openSubdirectory(GroupNames.getDirectoryName(groupId));
+    var files = replica.openSubdirectory("files");
+    try (var file = files.openFile(files.listFiles().getLast())) {
+      file.write(file.getLength(), new byte[1], 0, 1);
+    }
   }
 
   private static Map<String, Integer> hashRetainedFiles(SimulatedNode node, int groupId) {
