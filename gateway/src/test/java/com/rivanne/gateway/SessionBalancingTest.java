@@ -12,14 +12,22 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
 class SessionBalancingTest {
   private static final int CLIENT_COUNT = 6;
   private static final int ORDER_COUNT = 400;
 
-  private final GatewayFixture fixture = new GatewayFixture(1, 2, GatewayLimits.SMALL);
+  private final GatewayFixture fixture;
   // Client i acts for firm i + 1.
   private final List<TestClient> clients = new ArrayList<>();
+
+  SessionBalancingTest(long seed) {
+    fixture = new GatewayFixture(seed, 2, GatewayLimits.SMALL);
+  }
 
   @BeforeEach
   void connectClientsToFirstLoop() {

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionTest {
   private static final FirmSet FIRM_ONE = FirmSet.of(1);
@@ -58,11 +60,12 @@ class SubscriptionTest {
     assertThat(client.getReportSequences(0)).containsExactly(1L);
   }
 
-  @Test
-  void shouldCatchUpWithFeedThatIsFasterThanPages() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void shouldCatchUpWithFeedThatIsFasterThanPages(long seed) {
     GatewayFixture smallPages =
         new GatewayFixture(
-            1,
+            seed,
             1,
             new GatewayLimits(8, 8, 8, 8, 8, 8, 1 << 20, 1 << 20, 512, 4, CredentialLimits.SMALL));
     TestClient reader = smallPages.logOn("firm-1");
@@ -74,6 +77,8 @@ class SubscriptionTest {
       if (round == 0) {
         smallPages.runForMs(5);
         reader.sendSubscribe(FIRM_ONE, ReportTopic.FILLS.getMask(), 0, 0, 0);
+        // Otherwise the history to read would depend on the latency of the subscription.
+        smallPages.runUntil(() -> smallPages.shards.get(0).pageCount > 0);
       }
       smallPages.simulator.runFor(Duration.ofNanos(500_000));
     }

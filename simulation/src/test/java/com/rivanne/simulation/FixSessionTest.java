@@ -7,6 +7,8 @@ import com.rivanne.cluster.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -250,14 +252,28 @@ class FixSessionTest extends FixScenario {
     String order = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=5";
     String massCancel = "35=q|11=b|530=7";
     assertAnswers(buyer, order, "150=0");
-    assertAnswers(buyer, massCancel, "150=4", "35=r|533=1");
+    assertMassCancelAnswers(massCancel, "533=1", "150=4");
     closeFirstDay(false);
 
     assertAnswers(buyer, order + "|97=Y", "150=I|39=4|58=trading_day 1");
     assertAnswers(buyer, order, "150=0");
     assertAnswers(buyer, order.replace("11=a", "11=c"), "150=0");
     assertAnswers(buyer, massCancel + "|97=Y", "35=r|533=1|58=trading_day 1");
-    assertAnswers(buyer, massCancel, "150=4", "150=4", "35=r|533=2|58=");
+    assertMassCancelAnswers(massCancel, "533=2|58=", "150=4", "150=4");
+  }
+
+  /** The OrderMassCancelReport has no fixed position among the ExecutionReports. */
+  private void assertMassCancelAnswers(String request, String summary, String... executionReports) {
+    int start = buyer.received.size();
+    buyer.sendMessage(request);
+    runFor(3);
+    var answers =
+        buyer.received.stream()
+            .skip(start)
+            .collect(
+                Collectors.partitioningBy(message -> selectFields(message, "35=").equals("35=r")));
+    assertMessages(Objects.requireNonNull(answers.get(true)), summary);
+    assertMessages(Objects.requireNonNull(answers.get(false)), executionReports);
   }
 
   @Test

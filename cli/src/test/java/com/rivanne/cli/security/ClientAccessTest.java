@@ -151,7 +151,8 @@ class ClientAccessTest {
     for (Request request :
         List.of(ORDER, ORDER.toCancel("forged"), ORDER.toReplace("forged", BigDecimal.ONE, 1))) {
       assertThat(client.submitRequest(request).get())
-          .isEqualTo(new Result(request, Reason.NOT_AUTHORIZED, OrderIds.NONE));
+          .isEqualTo(
+              new Result(request, Reason.NOT_AUTHORIZED, OrderIds.NONE, /* tradingDay= */ 1));
     }
     assertThat(
             client.submitRequest(Request.createCancel(2, "cancel", "RV", "secret")).get().reason())
