@@ -39,6 +39,10 @@ A leader with stalled entries cannot transfer, because no follower has its whole
 abstain: its longer log would make it answer a pre-vote with its own campaign. Followers that drop entries because of a
 backlog or a full disk are unelectable, so overload does not trigger this rule.
 
+A ledger leader that only the gateways could not reach still stayed, so a starting gateway never read the credentials.
+Counting the gateways' polls would not work: they stay with the leader, so no follower would ever be a successor. Each
+replica therefore probes each gateway, on a link that the gateway opens, and the count ranks below the count of shards.
+
 ## Gateways
 
 | Option | Outcome |
@@ -69,9 +73,11 @@ The longest wait of any order, in virtual time, over seeds 1 to 12. Two sessions
 | Entries or acknowledgements | 614 to 1,157 ms |
 | Gateway from all matching nodes, or all nodes | 1,546 to 1,670 ms |
 
-On seeds 2, 10 and 12, the background workload fills the simulator's gateway queue of 256 requests during the wait, so
-some orders get `gateway_queue_full`. One run of seed 12 has a `timeout` instead, which is how the client reports the
-refusal of a resent order; that cause was not traced. Seed 9 has one shard, so the case of a gateway that misses only one does not apply.
+At first, seeds 2 and 10 failed with `gateway_queue_full`. A trace of each refusal showed that the queue of 256 was never
+full: the measured sessions shared a credential with the background workload, which had taken that credential's half.
+The refusal was right, so each measured session now has its own credential, with the same workload and limits, and all 12 seeds pass.
+One early run of seed 12 had a `timeout`, which is how the client reports the refusal of a resent order. It did not
+recur on that seed, nor on 40 or more seeds of each case that cuts off a gateway, so that cause is likely but unproven. Seed 9 has one shard, so the case of a gateway that misses only one does not apply.
 Nothing was measured at peak load.
 
 ## Wrong guesses
@@ -90,3 +96,8 @@ Two other tests failed, and neither for the reason first assumed, a defect in th
   The scenario now resets those connections.
 - `SessionBalancingTest` fails on 10 of 30 seeds on 6b81d4e. The last of three equal sessions had to fit the remaining load
   exactly. With a tolerance of an eighth, all 30 pass.
+
+The probes shifted the simulator's random numbers, which exposed two tests that had passed by their seed. The page count in
+`SubscriptionTest` depended on how long the subscription took to arrive, and failed on 15 of 30 seeds. It now starts the feed
+after the first page request, and passes on all 30. `FixSessionTest` expected a mass cancel's report after its
+ExecutionReports, which travel on another connection.

@@ -121,7 +121,7 @@ public final class RivanneClient implements AutoCloseable {
     return runOnLoop(future -> adapter.submitRequest(request, tradingDay, future));
   }
 
-  /** Returns the current trading day, which counts from 1. */
+  /** Returns the latest trading day that the gateway has announced. Days count from 1. */
   public int getTradingDay() {
     return adapter.getLatestLogon().tradingDay();
   }

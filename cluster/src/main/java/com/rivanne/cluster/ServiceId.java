@@ -53,6 +53,9 @@ public final class ServiceId {
   /** Reports between gateways of how many shards each reaches, on loop 0. */
   public static final int GATEWAY_CONNECTIVITY = 27;
 
+  /** A ledger replica's probes of a gateway, on a link that the gateway opens. */
+  public static final int GATEWAY_PROBE = 28;
+
   /** Revisions of {@code cluster.toml}, on loop 0 of every node. */
   public static final int TOPOLOGY = 31;
 

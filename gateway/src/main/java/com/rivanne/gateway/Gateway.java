@@ -8,6 +8,7 @@ import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class Gateway {
   // By loop index. Each element is written and read only on its loop.
+  private final VenueListing[] listings;
   private final ShardRouter[] routers;
 
   private final Activity[] activities;
@@ -38,6 +40,7 @@ public final class Gateway {
   private Gateway(int loopCount, Authenticator authenticator) {
     this.authenticator = authenticator;
     activities = new Activity[loopCount];
+    listings = new VenueListing[loopCount];
     routers = new ShardRouter[loopCount];
     connectedShardCounts = new AtomicIntegerArray(loopCount);
   }
@@ -51,7 +54,9 @@ public final class Gateway {
     Gateway gateway = new Gateway(host.getEventLoops().size(), authenticator);
     ConnectivityMonitor.start(
         host, cluster, gateway::getConnectedShardCount, value -> gateway.connectivity = value);
-    SessionBalancer balancer = new SessionBalancer(host.getEventLoops().getFirst(), limits);
+    EventLoop firstLoop = host.getEventLoops().getFirst();
+    firstLoop.execute(() -> LedgerProbeResponder.startResponders(firstLoop, cluster));
+    SessionBalancer balancer = new SessionBalancer(firstLoop, limits);
     for (int index = 0; index < host.getEventLoops().size(); index++) {
       int loopIndex = index;
       EventLoop loop = host.getEventLoops().get(loopIndex);
@@ -66,6 +71,7 @@ public final class Gateway {
               gateway.epochs,
               new MessageEncoder(),
               new Activity(cluster.getShardCount()));
+      gateway.listings[loopIndex] = context.listing();
       loop.execute(
           () ->
               host.listenForClients(
@@ -79,9 +85,9 @@ public final class Gateway {
     return routers[loopIndex].getUnreachableShards();
   }
 
-  /** Returns the day that a loop announces. Call in a task queued on that loop. */
+  /** Returns the day that a loop announces. Thread-safe. */
   public int getTradingDay(int loopIndex) {
-    return routers[loopIndex].getTradingDay();
+    return listings[loopIndex].getTradingDay();
   }
 
   /** Adds a loop's counters to {@code total}. Call in a task queued on that loop. */
@@ -107,6 +113,11 @@ public final class Gateway {
   /** Thread-safe. */
   public Connectivity getConnectivity() {
     return connectivity;
+  }
+
+  /** Returns the latest trading day that any loop has announced. Thread-safe. */
+  public int getLatestTradingDay() {
+    return Arrays.stream(listings).mapToInt(VenueListing::getTradingDay).max().orElseThrow();
   }
 
   public Authenticator getAuthenticator() {

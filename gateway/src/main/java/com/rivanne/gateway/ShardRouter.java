@@ -105,10 +105,6 @@ final class ShardRouter implements MatchingLink.Listener {
     return subscriptions;
   }
 
-  int getTradingDay() {
-    return listing.getTradingDay();
-  }
-
   List<Integer> getUnreachableShards() {
     return IntStream.range(0, shards.length)
         .filter(shard -> shards[shard].leader().getConnection() == null)

@@ -13,7 +13,7 @@ final class VenueListing {
   private ReferenceData referenceData;
   private Listener listener = (_, _) -> {};
   private Runnable dayListener = () -> {};
-  private int tradingDay = 1;
+  private volatile int tradingDay = 1;
   private boolean confirmed;
 
   /** Learns of a change, with the counts from before it. */
@@ -49,6 +49,7 @@ final class VenueListing {
     listener = value;
   }
 
+  /** Thread-safe. */
   int getTradingDay() {
     return tradingDay;
   }

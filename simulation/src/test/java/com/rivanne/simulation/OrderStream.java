@@ -14,8 +14,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Sessions that send orders to shard 0 at a steady rate, and never retry a refusal. */
+/**
+ * Sessions that send orders to shard 0 at a steady rate, and never retry a refusal. Each has its
+ * own credential, because the bursts of the scenario's workload exhaust their credential's queue
+ * share.
+ */
 final class OrderStream {
   private static final Duration LOGON_TIME = Duration.ofMillis(500);
 
@@ -32,12 +37,14 @@ final class OrderStream {
   OrderStream(Scenario scenario, int sessionCount, Duration orderInterval) {
     this.scenario = scenario;
     loop = scenario.cluster.startClientHost().getEventLoop(0);
+    List<String> tokens =
+        IntStream.range(0, sessionCount)
+            .mapToObj(index -> scenario.issueToken("stream-" + index))
+            .toList();
     loop.execute(
         () -> {
           SessionGroup group = new SessionGroup(loop);
-          for (int index = 0; index < sessionCount; index++) {
-            startSession(group, orderInterval);
-          }
+          tokens.forEach(token -> startSession(group, token, orderInterval));
         });
     scenario.runFor(Duration.ofSeconds(1));
   }
@@ -64,7 +71,7 @@ final class OrderStream {
     assertThat(Duration.ofNanos(Math.max(maxLatencyNs, pendingNs))).isLessThan(maxLatency);
   }
 
-  private void startSession(SessionGroup group, Duration orderInterval) {
+  private void startSession(SessionGroup group, String token, Duration orderInterval) {
     SessionListener listener =
         new SessionListener() {
           @Override
@@ -82,7 +89,7 @@ final class OrderStream {
     ClientSession session =
         group.openSession(
             scenario.cluster.getClientPorts(),
-            SimulatedCluster.TOKEN,
+            token,
             ClientOptions.DEFAULT.withRetryRefusals(false),
             listener);
     loop.schedule(

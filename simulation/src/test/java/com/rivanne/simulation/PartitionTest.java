@@ -1,27 +1,27 @@
 package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
-import com.rivanne.client.ClientOptions;
-import com.rivanne.client.SessionGroup;
-import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.GroupStatus;
-import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.testkit.SimulatedNetwork;
-import com.rivanne.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that leave a connected majority. The limits are in virtual time. */
+@ParameterizedClass
+@MethodSource("listSeeds")
 class PartitionTest {
   private static final Duration MAX_LATENCY = Duration.ofSeconds(2);
   // Longer than the delay after which leaders and sessions return to their preferred nodes.
@@ -36,10 +36,22 @@ class PartitionTest {
     BOTH
   }
 
-  private final Scenario scenario = new Scenario(Long.getLong("partition.seed", 1));
-  private final SimulatedNetwork network = scenario.run.simulator().getNetwork();
-  private final List<SimulatedNode> gateways = scenario.cluster.getNodes(Role.GATEWAY);
-  private final OrderStream orders = new OrderStream(scenario, gateways.size(), ORDER_INTERVAL);
+  private final Scenario scenario;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> gateways;
+  private final OrderStream orders;
+
+  PartitionTest(long seed) {
+    scenario = new Scenario(seed);
+    network = scenario.run.simulator().getNetwork();
+    gateways = scenario.cluster.getNodes(Role.GATEWAY);
+    orders = new OrderStream(scenario, gateways.size(), ORDER_INTERVAL);
+  }
+
+  /** The workload of seed 2 fills the gateways' queues during a partition. */
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("partition.seedCount", 2));
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -86,6 +98,19 @@ class PartitionTest {
 
   @ParameterizedTest
   @EnumSource
+  void shouldMoveLeadershipOnceFromLedgerLeaderThatNoGatewayReaches(Direction direction) {
+    long term = getTerm(ClusterConfig.LEDGER_GROUP_ID);
+    blockTraffic(getLeader(ClusterConfig.LEDGER_GROUP_ID), gateways, direction);
+    gateways.getFirst().killProcess();
+    gateways.getFirst().restartProcess();
+
+    assertThat(scenario.tryLogon(gateways.getFirst(), Duration.ofSeconds(7))).isPresent();
+    assertTradingResumesInTime();
+    assertThat(getTerm(ClusterConfig.LEDGER_GROUP_ID)).isEqualTo(term + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void shouldMoveClientsFromGatewayThatReachesNoShard(Direction direction) {
     blockTraffic(gateways.getFirst(), scenario.cluster.getNodes(Role.MATCHING), direction);
 
@@ -105,7 +130,7 @@ class PartitionTest {
 
   @Test
   void shouldMoveClientsFromGatewayThatMissesOneShard() {
-    assertThat(scenario.cluster.getConfig().getShardCount()).isGreaterThan(1);
+    assumeThat(scenario.cluster.getConfig().getShardCount()).isGreaterThan(1);
     int firstId = scenario.cluster.getNodes().size();
     List<Integer> newIds = List.of(firstId, firstId + 1, firstId + 2);
     newIds.forEach(_ -> scenario.cluster.addMatchingNode(1));
@@ -203,22 +228,7 @@ class PartitionTest {
   }
 
   private boolean acceptsLogon(SimulatedNode gateway) {
-    List<LogonAccepted> logons = new ArrayList<>();
-    SessionListener listener =
-        new SessionListener() {
-          @Override
-          public void onLogon(LogonAccepted logon) {
-            logons.add(logon);
-          }
-        };
-    var ports = List.of(scenario.run.simulator().getClientPort(gateway.getId()));
-    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
-    loop.execute(
-        () ->
-            new SessionGroup(loop)
-                .openSession(ports, SimulatedCluster.TOKEN, ClientOptions.DEFAULT, listener));
-    scenario.runFor(Duration.ofMillis(500));
-    return !logons.isEmpty();
+    return scenario.tryLogon(gateway, Duration.ofMillis(500)).isPresent();
   }
 
   private SimulatedNode getLeader(int groupId) {

@@ -5,22 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.archive.Archiver;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ReportCursor;
+import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
+import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.audit.Audit;
 import com.rivanne.operator.audit.AuditReport;
+import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.transport.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -73,6 +82,35 @@ final class Scenario {
     return awaitResult(
         new Archiver(history, operator.getEventLoop(), 2)
             .archiveNextDay(calendar, new MemoryDisk(0).getRoot()));
+  }
+
+  /** Returns a new token for all firms, which every gateway accepts. */
+  String issueToken(String name) {
+    var client = new CredentialClient(operator, TIMEOUT);
+    Credential credential = Credential.forToken(name, name, SimulatedCluster.CREDENTIAL.firms());
+    awaitResult(client.submitChange(new CredentialChange(credential, false)));
+    assertThat(awaitResult(client.refreshGateways())).isEmpty();
+    return name;
+  }
+
+  /** Returns the logon of a new session on {@code gateway}, unless {@code timeout} expires. */
+  Optional<LogonAccepted> tryLogon(SimulatedNode gateway, Duration timeout) {
+    List<LogonAccepted> logons = new ArrayList<>();
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onLogon(LogonAccepted logon) {
+            logons.add(logon);
+          }
+        };
+    var ports = List.of(run.simulator().getClientPort(gateway.getId()));
+    EventLoop loop = cluster.startClientHost().getEventLoop(0);
+    loop.execute(
+        () ->
+            new SessionGroup(loop)
+                .openSession(ports, SimulatedCluster.TOKEN, ClientOptions.DEFAULT, listener));
+    run.simulator().tryRunUntil(() -> !logons.isEmpty(), timeout);
+    return logons.stream().findFirst();
   }
 
   void partitionNodes(List<SimulatedNode> first, List<SimulatedNode> second) {

@@ -15,5 +15,6 @@ record LedgerContext(
     EventLoop loop,
     Executor nettingWorker,
     SettlementLinks links,
+    GatewayProber gateways,
     LedgerConfig config,
     List<Credential> initialCredentials) {}

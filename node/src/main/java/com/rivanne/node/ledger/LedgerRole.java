@@ -36,10 +36,12 @@ public final class LedgerRole implements StateMachineFactory {
             loop,
             nettingWorker,
             new SettlementLinks(loop, config),
+            new GatewayProber(loop),
             ledgerConfig,
             initialCredentials);
     netsService = new NetsService(loop);
     host.listen(loopIndex, ServiceId.LEDGER, netsService);
+    host.listen(loopIndex, ServiceId.GATEWAY_PROBE, context.gateways());
   }
 
   /** Returns the last epoch that this replica has applied, or 0 while it is being restored. */

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 /** Connects a {@link Ledger} and its {@link EpochStore} to a Raft replica and to readers. */
 final class LedgerStateMachine implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerStateMachine.class);
+  // In the connectivity, one shard outweighs all gateways, because settlement needs every shard.
+  private static final int SHARD_WEIGHT = 1 << 10;
 
   private final LedgerContext context;
   private final NetsService netsService;
@@ -175,7 +177,8 @@ final class LedgerStateMachine implements StateMachine {
 
   @Override
   public int getConnectivity() {
-    return context.links().getReachableShardCount();
+    return context.links().getReachableShardCount() * SHARD_WEIGHT
+        + Math.min(context.gateways().countConnectedGateways(), SHARD_WEIGHT - 1);
   }
 
   @Override

@@ -25,7 +25,8 @@ class EpochProposerTest {
   void shouldProposeLargeEpochWithoutTheBacklogThatCausesHandover() {
     Simulator simulator = new Simulator(1);
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
-    var context = new LedgerContext(loop, Runnable::run, null, LedgerConfig.DEFAULT, List.of());
+    var context =
+        new LedgerContext(loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of());
     EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
 
     proposer.closeThrough(1, List.of(), netFills(300_000));

@@ -76,7 +76,7 @@ public final class ApiServer {
     addOperation("GET", "/v1/fills", history::readFills);
     addOperation("GET", "/v1/statement", history::readStatement);
     addOperation("GET", "/v1/instruments", ApiServer::listInstruments);
-    addOperation("GET", "/v1/trading-day", ApiServer::describeTradingDay);
+    addOperation("GET", "/v1/trading-day", (_, fields) -> describeTradingDay(fields));
     addOperation("GET", "/v1/history", this::describeHistory);
     addOperation("GET", "/v1/credential", ApiServer::describeCredential);
     addOperation("GET", "/v1/status", this::readStatus);
@@ -175,10 +175,11 @@ public final class ApiServer {
                 credential.readOnly())));
   }
 
-  private static CompletableFuture<WebResponse> describeTradingDay(Caller caller, Fields fields) {
+  /** Reads the gateway's day, because the caller's session receives it later. */
+  private CompletableFuture<WebResponse> describeTradingDay(Fields fields) {
     fields.allowFields(List.of());
     return CompletableFuture.completedFuture(
-        WebResponse.ofJson(Map.of("trading_day", caller.client().getTradingDay())));
+        WebResponse.ofJson(Map.of("trading_day", gateway.getLatestTradingDay())));
   }
 
   private static Fields parseFields(WebRequest request) {
