@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
@@ -24,6 +25,7 @@ final class PendingBatch {
   private int shard;
   private long creationTick;
   private long creationTimeNs;
+  private long sendTimeNs;
   private int requestCount;
   private int answeredCount;
   private boolean possiblyApplied;
@@ -105,11 +107,16 @@ final class PendingBatch {
     session.addRequestCount(shard, -1);
   }
 
+  void recordSendTime() {
+    sendTimeNs = context.loop().getTimeNs();
+  }
+
   /** Counts this batch as answered by its shard now. */
   void recordLatency() {
-    context
-        .activity()
-        .recordBatch(shard, requestCount, context.loop().getTimeNs() - creationTimeNs);
+    long nowNs = context.loop().getTimeNs();
+    context.activity().recordBatch(shard, requestCount, nowNs - creationTimeNs);
+    context.activity().recordHop(Hop.GATEWAY_QUEUE, sendTimeNs - creationTimeNs, requestCount);
+    context.activity().recordHop(Hop.SHARD_ROUND_TRIP, nowNs - sendTimeNs, requestCount);
   }
 
   void answerRemainingRequests(Reason reason) {

@@ -195,6 +195,7 @@ final class RequestQueue {
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();
+      batch.recordSendTime();
       inFlightBatches.addLast(batch);
       inFlightRequestCount += batch.getRequestCount();
       RequestBatch.send(

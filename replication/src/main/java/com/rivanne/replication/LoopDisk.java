@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.status.DiskCondition;
+import com.rivanne.cluster.status.DurationHistogram;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.StoredState;
@@ -31,6 +32,7 @@ final class LoopDisk {
   private final WalAppender appender;
   private final long stallTimeoutNs;
   private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
+  private final DurationHistogram syncDurations = new DurationHistogram();
   private List<Runnable> completions = new ArrayList<>();
   private boolean spaceLow;
   private boolean reserveExhausted;
@@ -112,9 +114,19 @@ final class LoopDisk {
     if (!completions.isEmpty()) {
       unsyncedSubmissions.add(new Submission(loop.getTimeNs(), completions));
       completions = new ArrayList<>();
-      appender.submitRecords(
-          () -> unsyncedSubmissions.remove().completions().forEach(Runnable::run));
+      appender.submitRecords(this::completeSubmission);
     }
+  }
+
+  /** Returns the time from each submission to its completion on this loop. */
+  DurationHistogram getSyncDurations() {
+    return syncDurations;
+  }
+
+  private void completeSubmission() {
+    Submission submission = unsyncedSubmissions.remove();
+    syncDurations.recordDuration(loop.getTimeNs() - submission.timeNs(), 1);
+    submission.completions().forEach(Runnable::run);
   }
 
   /** Returns whether so many bytes await a sync that no more entries may be appended. */

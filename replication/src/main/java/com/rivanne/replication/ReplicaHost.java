@@ -2,6 +2,8 @@ package com.rivanne.replication;
 
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.raft.Message;
 import com.rivanne.replication.DataDirectory.StoredReplica;
 import com.rivanne.transport.DeferredTask;
@@ -78,6 +80,10 @@ public final class ReplicaHost {
     if (config.trustRestartedDisk()) {
       trustDisk();
     }
+  }
+
+  public void collectActivity(Activity total) {
+    total.getHop(Hop.LOG_SYNC).addHistogram(context.disk().getSyncDurations());
   }
 
   public List<ReplicaStatus> getStatuses() {

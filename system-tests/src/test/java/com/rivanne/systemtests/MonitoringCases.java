@@ -41,6 +41,11 @@ abstract class MonitoringCases {
         count -> count == earlierRequestCount + 2);
     assertThat(sumSamples(SplitCluster.REMOTE_GATEWAY, "rivanne_gateway_ack_latency_seconds_count"))
         .isEqualTo(earlierRequestCount + 2);
+    for (String hop : List.of("gateway_queue", "shard_round_trip")) {
+      assertThat(sumSamples(SplitCluster.REMOTE_GATEWAY, formatHopCountName(hop)))
+          .isEqualTo(earlierRequestCount + 2);
+    }
+    assertThat(sumSamples("matching-1", formatHopCountName("log_sync"))).isPositive();
     int fillCount = cluster.commands.readFills().size();
     Polling.waitForValue(
         "every fill is counted",
@@ -77,6 +82,10 @@ abstract class MonitoringCases {
     assertThat(findMetricNames(Files.readString(Path.of("../monitoring/alerts.yml"))))
         .isNotEmpty()
         .isSubsetOf(exportedNames);
+  }
+
+  private static String formatHopCountName(String hop) {
+    return "rivanne_hop_latency_seconds_count{hop=\"" + hop + "\"}";
   }
 
   private double sumSamples(String nodeName, String metricName) {

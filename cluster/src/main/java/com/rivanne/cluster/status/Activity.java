@@ -7,43 +7,34 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Counters for monitoring. Each event loop writes its own instance with plain stores, and a status
  * request adds them up as it visits the loops. Not thread-safe.
  */
 public final class Activity {
-  /** The inclusive upper bounds of the latency buckets. One more bucket has no bound. */
-  private static final long[] LATENCY_BOUNDS_US = {
-    250, 500, 750, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000,
-    50_000, 75_000, 100_000, 150_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000
-  };
-
   private static final int REASON_CODE_COUNT = 128;
 
   private final long[] answerCountsByShard;
   private final long[] fillCountsByShard;
   private final long[] lagEpochsByShard;
   private final long[] refusalCountsByCode = new long[REASON_CODE_COUNT];
-  private final long[] latencyCounts = new long[LATENCY_BOUNDS_US.length + 1];
-  private long latencySumUs;
+  private final DurationHistogram latency = new DurationHistogram();
+  private final DurationHistogram[] hops = new DurationHistogram[Hop.values().length];
   private long sessionCount;
 
   public Activity(int shardCount) {
     answerCountsByShard = new long[shardCount];
     fillCountsByShard = new long[shardCount];
     lagEpochsByShard = new long[shardCount];
-  }
-
-  public static long[] getLatencyBoundsUs() {
-    return LATENCY_BOUNDS_US.clone();
+    Arrays.setAll(hops, _ -> new DurationHistogram());
   }
 
   static Activity readFrom(ByteReader reader) {
     Activity activity = new Activity(reader.readCount());
     activity.listArrays().forEach(counts -> Arrays.setAll(counts, _ -> reader.readVarLong()));
-    activity.latencySumUs = reader.readVarLong();
+    activity.latency.readFrom(reader);
+    Arrays.stream(activity.hops).forEach(hop -> hop.readFrom(reader));
     activity.sessionCount = reader.readVarLong();
     return activity;
   }
@@ -51,17 +42,20 @@ public final class Activity {
   void writeTo(ByteWriter writer) {
     writer.writeVarInt(getShardCount());
     listArrays().forEach(counts -> Arrays.stream(counts).forEach(writer::writeVarLong));
-    writer.writeVarLong(latencySumUs);
+    latency.writeTo(writer);
+    Arrays.stream(hops).forEach(hop -> hop.writeTo(writer));
     writer.writeVarLong(sessionCount);
   }
 
   /** Counts a batch that {@code shard} has answered, at the latency of its oldest request. */
   public void recordBatch(int shard, int requestCount, long latencyNs) {
-    long latencyUs = TimeUnit.NANOSECONDS.toMicros(latencyNs);
-    int index = Arrays.binarySearch(LATENCY_BOUNDS_US, latencyUs);
-    latencyCounts[index < 0 ? -index - 1 : index] += requestCount;
-    latencySumUs += latencyUs * requestCount;
+    latency.recordDuration(latencyNs, requestCount);
     answerCountsByShard[shard] += requestCount;
+  }
+
+  /** Counts {@code requestCount} requests that each spent {@code durationNs} in {@code hop}. */
+  public void recordHop(Hop hop, long durationNs, int requestCount) {
+    getHop(hop).recordDuration(durationNs, requestCount);
   }
 
   /** Counts a result. Only those that are not final are reported. */
@@ -87,8 +81,10 @@ public final class Activity {
     }
     Arrays.setAll(
         refusalCountsByCode, code -> refusalCountsByCode[code] + other.refusalCountsByCode[code]);
-    Arrays.setAll(latencyCounts, index -> latencyCounts[index] + other.latencyCounts[index]);
-    latencySumUs += other.latencySumUs;
+    latency.addHistogram(other.latency);
+    for (Hop hop : Hop.values()) {
+      getHop(hop).addHistogram(other.getHop(hop));
+    }
     sessionCount += other.sessionCount;
   }
 
@@ -121,15 +117,13 @@ public final class Activity {
     return counts;
   }
 
-  /**
-   * Returns the number of requests in each bucket of {@link #getLatencyBoundsUs}, not cumulative.
-   */
-  public long[] getLatencyCounts() {
-    return latencyCounts.clone();
+  /** Returns the time from the arrival of requests at a gateway to the shard's answer. */
+  public DurationHistogram getLatency() {
+    return latency;
   }
 
-  public long getLatencySumUs() {
-    return latencySumUs;
+  public DurationHistogram getHop(Hop hop) {
+    return hops[hop.ordinal()];
   }
 
   public long getSessionCount() {
@@ -137,11 +131,6 @@ public final class Activity {
   }
 
   private List<long[]> listArrays() {
-    return List.of(
-        answerCountsByShard,
-        fillCountsByShard,
-        lagEpochsByShard,
-        refusalCountsByCode,
-        latencyCounts);
+    return List.of(answerCountsByShard, fillCountsByShard, lagEpochsByShard, refusalCountsByCode);
   }
 }

@@ -1,6 +1,7 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.status.Activity;
 import com.rivanne.history.RetryCache;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
@@ -22,4 +23,5 @@ record MatchingContext(
     OperatorServices operatorServices,
     RetryCache retryCache,
     RecordWindow recordWindow,
+    Activity activity,
     Map<Integer, ShardState> startedShards) {}

@@ -54,6 +54,7 @@ public final class MatchingRole implements StateMachineFactory {
             operatorServices,
             retryCache,
             new RecordWindow(),
+            new Activity(0),
             new HashMap<>());
     loop.scheduleRepeating(RetryCache.EVICTION_INTERVAL.toNanos(), retryCache::evictOldGeneration);
     loop.scheduleRepeating(
@@ -68,6 +69,7 @@ public final class MatchingRole implements StateMachineFactory {
   }
 
   public void collectActivity(Activity total) {
+    total.addActivity(context.activity());
     context
         .startedShards()
         .forEach(

@@ -3,6 +3,8 @@ package com.rivanne.node.matching;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
@@ -33,6 +35,7 @@ final class RequestPipeline implements ResultListener {
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
+  private final Activity activity;
   private final Replica replica;
   private final MatchingConfig config;
   private final BooleanSupplier ledgerSpaceLow;
@@ -45,30 +48,39 @@ final class RequestPipeline implements ResultListener {
   private long openFillEpoch;
 
   private final ArrayDeque<byte[]> unproposedEntries = new ArrayDeque<>();
-  private final ArrayDeque<Long> proposedIndexes = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final FlowControl flowControl;
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private int pendingRequestCount;
-  // When the oldest of proposedIndexes became the oldest.
+  // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
   // The results so far of the oldest pending batch.
   private final ByteWriter results = new ByteWriter();
   private int resultCount;
 
+  // Of the oldest proposal.
+  private boolean applyStarted;
+  private long applyStartTimeNs;
+  private int appliedRequestCount;
+
   private boolean retryScheduled;
   private boolean stopped;
+
+  private record Proposal(long index, long timeNs) {}
 
   private record PendingBatch(
       GatewayChannel channel, long batchNumber, int requestCount, long arrivalTimeNs) {}
 
   RequestPipeline(
       EventLoop loop,
+      Activity activity,
       Replica replica,
       BooleanSupplier ledgerSpaceLow,
       IntSupplier clusterVersion,
       MatchingConfig config) {
     this.loop = loop;
+    this.activity = activity;
     this.replica = replica;
     this.config = config;
     this.ledgerSpaceLow = ledgerSpaceLow;
@@ -84,7 +96,7 @@ final class RequestPipeline implements ResultListener {
 
   /** Returns whether a proposal is overdue while every quorum lacks disk space. */
   boolean isBlockedByFullDisk() {
-    return !proposedIndexes.isEmpty()
+    return !proposals.isEmpty()
         && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
         && replica.isDiskSpaceLow();
   }
@@ -100,7 +112,7 @@ final class RequestPipeline implements ResultListener {
     pendingRequestCount += batch.getRequestCount();
     if (openRecords.getRecords().getLength() >= config.targetEntryBytes()) {
       addEntry(takeOpenEntry());
-    } else if (proposedIndexes.size() < config.maxEntriesInFlight()) {
+    } else if (proposals.size() < config.maxEntriesInFlight()) {
       proposeTask.requestRun();
     }
   }
@@ -112,7 +124,15 @@ final class RequestPipeline implements ResultListener {
   }
 
   boolean isOldestProposal(long index) {
-    return !proposedIndexes.isEmpty() && proposedIndexes.getFirst() == index;
+    return !proposals.isEmpty() && proposals.getFirst().index() == index;
+  }
+
+  /** Call whenever the oldest proposal is offered to the state machine. */
+  void onApplyAttempt() {
+    if (!applyStarted) {
+      applyStarted = true;
+      applyStartTimeNs = loop.getTimeNs();
+    }
   }
 
   @Override
@@ -122,6 +142,9 @@ final class RequestPipeline implements ResultListener {
     if (resultCount == pendingBatches.getFirst().requestCount()) {
       PendingBatch batch = pendingBatches.removeFirst();
       batch.channel().sendResults(batch.batchNumber(), results);
+      long proposalWaitNs = proposals.getFirst().timeNs() - batch.arrivalTimeNs();
+      activity.recordHop(Hop.PROPOSAL_WAIT, proposalWaitNs, resultCount);
+      appliedRequestCount += resultCount;
       pendingRequestCount -= resultCount;
       results.clear();
       resultCount = 0;
@@ -129,12 +152,16 @@ final class RequestPipeline implements ResultListener {
   }
 
   void onProposalApplied() {
-    long index = proposedIndexes.removeFirst();
+    Proposal proposal = proposals.removeFirst();
     progressTimeNs = loop.getTimeNs();
+    activity.recordHop(Hop.COMMIT, applyStartTimeNs - proposal.timeNs(), appliedRequestCount);
+    activity.recordHop(Hop.APPLY, progressTimeNs - applyStartTimeNs, appliedRequestCount);
+    applyStarted = false;
+    appliedRequestCount = 0;
     flowControl.recordApplied(progressTimeNs);
     if (resultCount != 0) {
       throw new IllegalStateException(
-          "entry " + index + " ended " + resultCount + " results into a batch");
+          "entry " + proposal.index() + " ended " + resultCount + " results into a batch");
     }
     if (!openRecords.isEmpty() || !unproposedEntries.isEmpty()) {
       proposeTask.requestRun();
@@ -158,7 +185,7 @@ final class RequestPipeline implements ResultListener {
       return;
     }
     if (!openRecords.isEmpty()
-        && proposedIndexes.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
+        && proposals.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
       unproposedEntries.add(takeOpenEntry());
     }
     long nowNs = loop.getTimeNs();
@@ -174,10 +201,10 @@ final class RequestPipeline implements ResultListener {
         return;
       }
       flowControl.recordProposal(unproposedEntries.removeFirst().length);
-      if (proposedIndexes.isEmpty()) {
+      if (proposals.isEmpty()) {
         progressTimeNs = nowNs;
       }
-      proposedIndexes.add(index);
+      proposals.add(new Proposal(index, nowNs));
     }
   }
 

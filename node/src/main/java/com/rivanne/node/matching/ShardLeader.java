@@ -12,7 +12,6 @@ import com.rivanne.node.marketdata.MarketPublisher;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
-import java.util.function.BooleanSupplier;
 
 /**
  * Everything that a replica keeps only while it leads a shard in one term on one event loop. None
@@ -38,22 +37,27 @@ final class ShardLeader {
 
   /** Proposes {@code shardConfig} first, if the shard has no configuration yet. */
   ShardLeader(
-      EventLoop loop,
+      MatchingContext context,
       Replica replica,
       long tenure,
-      BooleanSupplier ledgerSpaceLow,
       ShardState state,
-      ShardConfig shardConfig,
-      MatchingConfig config,
-      ReportRouter reportRouter) {
+      ShardConfig shardConfig) {
+    EventLoop loop = context.loop();
+    MatchingConfig config = context.config();
     this.replica = replica;
     this.state = state;
     this.shard = replica.getGroupId();
     this.term = replica.getTerm();
     this.tenure = tenure;
     this.pipeline =
-        new RequestPipeline(loop, replica, ledgerSpaceLow, state::getClusterVersion, config);
-    this.feeds = new ReportFeeds(state, config, reportRouter);
+        new RequestPipeline(
+            loop,
+            context.activity(),
+            replica,
+            context.sealer()::isLedgerSpaceLow,
+            state::getClusterVersion,
+            config);
+    this.feeds = new ReportFeeds(state, config, context.shardService().getReportRouter());
     this.checkpoints = new CheckpointProposer(replica, state.getCheckpoints());
     this.marketPublisher =
         new MarketPublisher(
@@ -130,6 +134,9 @@ final class ShardLeader {
   /** Applies a committed entry as {@link ShardState#applyEntry} does, and sends its output. */
   boolean applyEntry(long index, long entryTerm, byte[] payload) {
     boolean awaited = entryTerm == term && pipeline.isOldestProposal(index);
+    if (awaited) {
+      pipeline.onApplyAttempt();
+    }
     boolean applied = state.applyEntry(index, payload, awaited ? pipeline : ResultListener.DISCARD);
     if (awaited && applied) {
       pipeline.onProposalApplied();

@@ -91,16 +91,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
       ShardConfig shardConfig =
           ShardConfig.forShard(context.cluster(), replica.getGroupId(), context.config().limits());
       lastTenure = LeadershipNotice.getNextTenure(replica.getTerm(), lastTenure);
-      leader =
-          new ShardLeader(
-              context.loop(),
-              replica,
-              lastTenure,
-              context.sealer()::isLedgerSpaceLow,
-              state,
-              shardConfig,
-              context.config(),
-              context.shardService().getReportRouter());
+      leader = new ShardLeader(context, replica, lastTenure, state, shardConfig);
       context.shardService().addLeader(leader);
       context
           .operatorServices()

@@ -34,6 +34,7 @@ public final class ReplicaStatusSource implements StatusSource {
 
   @Override
   public void collectActivity(Activity total) {
+    replicas.collectActivity(total);
     activityCollector.accept(total);
   }
 

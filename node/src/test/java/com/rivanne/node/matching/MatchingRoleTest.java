@@ -15,6 +15,8 @@ import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.ReportSelection;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.matching.RecordingGateway.Reply;
@@ -56,6 +58,7 @@ class MatchingRoleTest {
   private final SimulatedHost matchingHost = simulator.startNode(0, 1);
   private final SimulatedHost gatewayHost = simulator.startNode(1, 1);
   private final ScriptedReplica replica = new ScriptedReplica(matchingHost);
+  private MatchingRole role;
   private StateMachine machine;
   private RecordingGateway gateway;
 
@@ -64,7 +67,7 @@ class MatchingRoleTest {
     runOnHost(
         matchingHost,
         () -> {
-          MatchingRole role =
+          role =
               new MatchingRole(
                   matchingHost,
                   0,
@@ -76,6 +79,24 @@ class MatchingRoleTest {
           machine.onStart();
         });
     gateway = openLink(gatewayHost);
+  }
+
+  @Test
+  void shouldCountEveryRequestOnceInEachHopOfTheLeader() {
+    runOnHost(matchingHost, () -> replica.applyEntries(machine));
+    sendBatch(gateway, 1, 1, 1, 10, 11);
+    sendBatch(gateway, 1, 2, 3, 12);
+    runOnHost(matchingHost, () -> replica.applyEntries(machine));
+
+    var activity = new Activity(1);
+    role.collectActivity(activity);
+
+    for (Hop hop : List.of(Hop.PROPOSAL_WAIT, Hop.COMMIT, Hop.APPLY)) {
+      assertThat(Arrays.stream(activity.getHop(hop).getCounts()).sum()).as("%s", hop).isEqualTo(3);
+    }
+    // Simulated time passes only while the entries wait to be applied.
+    assertThat(activity.getHop(Hop.COMMIT).getSumUs()).isPositive();
+    assertThat(activity.getHop(Hop.APPLY).getSumUs()).isZero();
   }
 
   @Test

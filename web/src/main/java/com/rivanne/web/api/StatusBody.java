@@ -2,6 +2,7 @@ package com.rivanne.web.api;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.DurationHistogram;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
@@ -74,7 +75,7 @@ record StatusBody(
         status.getNodes().stream().map(StatusBody::describeNode).toList(),
         status.getShards().stream().map(shard -> describeShard(shard, total)).toList(),
         status.getLedger().findLeaderName(),
-        Activity.getLatencyBoundsUs(),
+        DurationHistogram.getBoundsUs(),
         gateways);
   }
 
@@ -101,6 +102,6 @@ record StatusBody(
         activity.getSessionCount(),
         IntStream.range(0, activity.getShardCount()).mapToLong(activity::getAnswerCount).toArray(),
         activity.getRefusalCounts(),
-        activity.getLatencyCounts());
+        activity.getLatency().getCounts());
   }
 }

@@ -6,6 +6,7 @@ import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.transport.netty.NodeCredential;
@@ -15,17 +16,14 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.DoubleStream;
 
 /** Defines a node's metrics, as docs/monitoring.md lists them. None names a firm. Thread-safe. */
 final class NodeMetrics {
-  private static final double MICROSECONDS_PER_SECOND = 1e6;
 
   private final Supplier<NodeCredential> certificate;
   private final Path dataDirectory;
@@ -71,6 +69,7 @@ final class NodeMetrics {
       if (node.role() == Role.GATEWAY) {
         addGateway(metrics, status);
       }
+      addHops(metrics, node.role(), status.activity());
     }
     return metrics.toResponse(JvmRegistry.INSTANCE.scrape());
   }
@@ -127,6 +126,22 @@ final class NodeMetrics {
     }
   }
 
+  private static void addHops(MetricSet metrics, Role role, Activity activity) {
+    List<Hop> hops =
+        switch (role) {
+          case GATEWAY -> List.of(Hop.GATEWAY_QUEUE, Hop.SHARD_ROUND_TRIP);
+          case MATCHING -> List.of(Hop.PROPOSAL_WAIT, Hop.COMMIT, Hop.APPLY, Hop.LOG_SYNC);
+          case LEDGER -> List.of(Hop.LOG_SYNC);
+        };
+    for (Hop hop : hops) {
+      metrics.addHistogram(
+          "hop_latency_seconds",
+          "Time spent in one part of the order path.",
+          Labels.of("hop", hop.getLabel()),
+          activity.getHop(hop));
+    }
+  }
+
   private static void addGateway(MetricSet metrics, NodeStatus status) {
     Activity activity = status.activity();
     metrics.addGauge(
@@ -152,16 +167,10 @@ final class NodeMetrics {
                     "Results that are busy, unavailable or unknown.",
                     Labels.of("reason", reason),
                     count));
-    double[] boundsSeconds =
-        DoubleStream.concat(
-                Arrays.stream(Activity.getLatencyBoundsUs())
-                    .mapToDouble(bound -> bound / MICROSECONDS_PER_SECOND),
-                DoubleStream.of(Double.POSITIVE_INFINITY))
-            .toArray();
     metrics.addHistogram(
         "gateway_ack_latency_seconds",
         "Time from a request's arrival to the shard's answer.",
-        ClassicHistogramBuckets.of(boundsSeconds, activity.getLatencyCounts()),
-        activity.getLatencySumUs() / MICROSECONDS_PER_SECOND);
+        Labels.EMPTY,
+        activity.getLatency());
   }
 }
