@@ -9,15 +9,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An upper bound on each firm's archived IDs: the {@link HighestIds} at the close of the last
- * archived day. Owned by the shard's event loop.
+ * An upper bound on each firm's archived IDs: the highest IDs at the close of the last archived
+ * day. Owned by the shard's event loop.
  */
 final class ArchivedIds {
   // The encoded bounds of the last archived day and of each later closed day.
   private final NavigableMap<Integer, byte[]> boundsByDay = new TreeMap<>();
   private int archivedDay;
   // Decoded on first use, because only requests of an unknown day need it.
-  private @Nullable HighestIds archivedBounds;
+  private @Nullable FirmIdTable archivedBounds;
 
   void addDay(int day, byte[] encodedBounds) {
     boundsByDay.put(day, encodedBounds);
@@ -36,10 +36,10 @@ final class ArchivedIds {
       if (encodedBounds == null) {
         return archivedDay > 0;
       }
-      archivedBounds = new HighestIds();
-      archivedBounds.restoreState(new ByteReader(encodedBounds));
+      archivedBounds = new FirmIdTable();
+      archivedBounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
     }
-    return !archivedBounds.isAboveHighest(firm, id);
+    return !archivedBounds.isAbove(FirmIdTable.getCounter(firm, id), id);
   }
 
   Consumer<ByteWriter> captureState() {

@@ -32,6 +32,11 @@ record BlockRange(
     return payloads.getFirst();
   }
 
+  /** Returns one of the blocks as a range in memory. */
+  BlockRange loadBlock(long blockNumber) {
+    return new BlockRange(blockLog, blockNumber, blockNumber, List.of(readBlock(blockNumber)));
+  }
+
   /**
    * Returns the last block of the prefix that satisfies {@code condition}, or else the first block.
    */

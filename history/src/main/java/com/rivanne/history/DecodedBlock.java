@@ -44,13 +44,8 @@ final class DecodedBlock {
   }
 
   void addEvent(Event event, int day) {
-    switch (event.getType()) {
-      case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> {
-        if (!event.request.getClientOrderId().isEmpty()) {
-          addUse(scratchUse.setToOwnId(event, day));
-        }
-      }
-      case FILL, EXPIRED, CONTINUATION, GAP, PADDING -> {}
+    if (event.getType().startsRequest() && !event.request.getClientOrderId().isEmpty()) {
+      addUse(scratchUse.setToOwnId(event, day));
     }
     if (event.consumesOriginalId()) {
       addUse(scratchUse.setToUsedUpId(event, day));

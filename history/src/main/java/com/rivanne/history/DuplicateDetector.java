@@ -35,7 +35,7 @@ final class DuplicateDetector {
   private final KeyIndex index;
   private RetryCache cache;
   private final KeyHasher hasher;
-  private final HighestIds highestIds = new HighestIds();
+  private final RisingIds risingIds;
   private final LatestUses latestUses;
   private final Long2ObjectHashMap<List<PendingSearch>> searchesByHash = new Long2ObjectHashMap<>();
   // In order of release. May hold searches that were discarded from searchesByHash.
@@ -53,7 +53,13 @@ final class DuplicateDetector {
   private int endedIdCredit;
 
   DuplicateDetector(
-      HistoryConfig config, Workers workers, EventLog log, KeyIndex index, RetryCache cache) {
+      HistoryConfig config,
+      Workers workers,
+      EventLog log,
+      KeyIndex index,
+      RisingIds risingIds,
+      RetryCache cache) {
+    this.risingIds = risingIds;
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.workers = workers;
     this.log = log;
@@ -67,8 +73,9 @@ final class DuplicateDetector {
     cache = retryCache;
   }
 
-  HighestIds getHighestIds() {
-    return highestIds;
+  /** Notes that the log has opened a block. */
+  void onBlockStart() {
+    risingIds.onBlockStart();
   }
 
   /** Returns the use behind a {@link Lookup#FOUND}, which is valid until the next call. */
@@ -76,17 +83,29 @@ final class DuplicateDetector {
     return foundUse;
   }
 
-  /** Notes that an event in the open block uses {@code id}, one of the IDs in {@code request}. */
-  void addId(OrderRequest request, ClientOrderId id) {
-    long hash = hashId(request, id);
-    highestIds.addId(request.getFirm(), id);
-    index.addEntry(hash, log.getOpenBlockNumber());
+  /** Notes that an event in the open block uses the request's own ID. */
+  void addOwnId(OrderRequest request) {
+    ClientOrderId id = request.getClientOrderId();
+    addId(request, id, !risingIds.addOwnId(request.getFirm(), id));
+  }
+
+  /** Notes that an event in the open block uses up the ID that the request names. */
+  void addUsedUpId(OrderRequest request) {
+    ClientOrderId id = request.getOriginalClientOrderId();
+    risingIds.addUsedUpId(request.getFirm(), id);
+    addId(request, id, /* indexed= */ true);
+  }
+
+  private void addId(OrderRequest request, ClientOrderId id, boolean indexed) {
+    if (indexed) {
+      index.addEntry(hashId(request, id), log.getOpenBlockNumber());
+    }
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (request.getAction() != Action.NEW) {
       addEndedId(request.getFirm(), request.getInstrumentId(), id);
     }
-    if ((searchedHashMask & getMaskBit(hash)) != 0) {
-      searchesByHash.remove(hash);
+    if (searchedHashMask != 0) {
+      searchesByHash.remove(hashId(request, id));
     }
   }
 
@@ -178,11 +197,13 @@ final class DuplicateDetector {
 
   /** Returns {@link Lookup#PENDING} if only a search can tell. Does not allocate. */
   private Lookup findWithoutSearch(OrderRequest request, ClientOrderId id) {
-    if (highestIds.isAboveHighest(request.getFirm(), id)) {
+    int counter = FirmIdTable.getCounter(request.getFirm(), id);
+    if (risingIds.getHighestIds().isAbove(counter, id)) {
       return Lookup.ABSENT;
     }
     long hash = hashId(request, id);
-    if (!index.mightContain(hash, dayEnds.getFirstBlock(request))) {
+    long firstBlock = dayEnds.getFirstBlock(request);
+    if (!risingIds.mightContain(counter, id, firstBlock) && !index.mightContain(hash, firstBlock)) {
       return Lookup.ABSENT;
     }
     if ((latestUses.findUse(hash, cachedUse) || cache.findUse(cacheOwnerId, hash, cachedUse))
@@ -215,8 +236,8 @@ final class DuplicateDetector {
       searches.addFirst(pending);
     }
     if (!pending.started) {
-      CandidateBlocks candidates = startSearch(pending);
-      if (candidates.searchMemory(pending.search)) {
+      RequestLookup candidates = startSearch(pending);
+      if (candidates.searchMemory()) {
         completeSearch(pending);
       } else {
         searchOnWorker(pending, candidates);
@@ -271,14 +292,18 @@ final class DuplicateDetector {
     }
   }
 
-  private CandidateBlocks startSearch(PendingSearch pending) {
+  private RequestLookup startSearch(PendingSearch pending) {
     pending.started = true;
-    return new CandidateBlocks(
-        log, index, pending.hash, dayEnds.getFirstBlock(pending.search.getScope()));
+    RequestSearch search = pending.search;
+    long firstBlock = dayEnds.getFirstBlock(search.getScope());
+    return new RequestLookup(
+        search,
+        new CandidateBlocks(log, index, pending.hash, firstBlock),
+        risingIds.createSearch(search.getFirm(), search.getId(), firstBlock));
   }
 
-  private void searchOnWorker(PendingSearch pending, CandidateBlocks candidates) {
-    runOnWorker(() -> candidates.searchAll(pending.search), () -> completeSearch(pending));
+  private void searchOnWorker(PendingSearch pending, RequestLookup lookup) {
+    runOnWorker(lookup::searchAll, () -> completeSearch(pending));
   }
 
   private void completeSearch(PendingSearch pending) {

@@ -2,7 +2,6 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -21,7 +20,6 @@ final class EventRecorder {
   private final EventLog log;
   private final KeyIndex index;
   private final DuplicateDetector duplicates;
-  private final KeyHasher hasher;
   private final Event event = new Event();
   private @Nullable ReportGenerator liveReports;
   private SequenceGaps gaps = SequenceGaps.NONE;
@@ -34,7 +32,6 @@ final class EventRecorder {
     this.log = log;
     this.index = index;
     this.duplicates = duplicates;
-    hasher = new KeyHasher(layout.hashSeed());
     event.epoch = 1;
   }
 
@@ -88,6 +85,7 @@ final class EventRecorder {
       publishEvent();
     }
     log.startNextBlock(lastSequence + 1, event.fillCount);
+    duplicates.onBlockStart();
   }
 
   void setLiveReports(@Nullable ReportGenerator generator) {
@@ -98,7 +96,7 @@ final class EventRecorder {
     startRequest(EventType.REJECTED, request);
     event.setRejection(reason, namesEarlierDay);
     if (event.consumesOriginalId()) {
-      duplicates.addId(request, request.getOriginalClientOrderId());
+      duplicates.addUsedUpId(request);
     }
     publishEvent();
   }
@@ -208,7 +206,7 @@ final class EventRecorder {
     startEvent(type);
     event.request.copyFrom(request);
     if (!request.getClientOrderId().isEmpty()) {
-      duplicates.addId(request, request.getClientOrderId());
+      duplicates.addOwnId(request);
       int requestDay = Math.max(1, request.getTradingDay());
       event.lateRequestDay = requestDay < lateBeforeDay ? requestDay : 0;
     }
@@ -228,7 +226,8 @@ final class EventRecorder {
 
   private void startNextBlock() {
     log.startNextBlock(event.sequence, event.fillCount);
-    if (index.isActiveTableFull()) {
+    duplicates.onBlockStart();
+    if (index.isActiveTableFull(log.getOpenBlockNumber())) {
       log.submitCompleteBlocks();
       index.rotateTable(log.getOpenBlockNumber());
     }
@@ -239,9 +238,10 @@ final class EventRecorder {
     }
   }
 
-  /** Lists the open block under the order. The block of its acceptance needs no entry. */
+  /** Lists the open block under the order. */
   private void indexOrder() {
-    index.addEntry(hasher.hashOrderKey(event.orderSequence), log.getOpenBlockNumber());
+    index.addOrderEntry(
+        event.orderSequence, getBlockNumber(event.orderSequence), log.getOpenBlockNumber());
   }
 
   private void publishEvent() {

@@ -27,6 +27,14 @@ enum EventType {
     this.sequenceCount = sequenceCount;
   }
 
+  /** Returns whether the event brings a request of its own, which may have no ID. */
+  boolean startsRequest() {
+    return switch (this) {
+      case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> true;
+      case FILL, EXPIRED, CONTINUATION, GAP, PADDING -> false;
+    };
+  }
+
   long getSequenceCount() {
     return sequenceCount;
   }

@@ -21,6 +21,8 @@ public final class HistoryDays {
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
+  private final SpanLog spans;
+  private final RisingIds risingIds;
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
   private final ArchivedIds archivedIds = new ArchivedIds();
@@ -32,11 +34,15 @@ public final class HistoryDays {
       Workers workers,
       EventLog log,
       KeyIndex index,
+      SpanLog spans,
+      RisingIds risingIds,
       DuplicateDetector duplicates,
       EventRecorder recorder) {
     this.workers = workers;
     this.log = log;
     this.index = index;
+    this.spans = spans;
+    this.risingIds = risingIds;
     this.duplicates = duplicates;
     this.recorder = recorder;
   }
@@ -64,11 +70,11 @@ public final class HistoryDays {
    * Starts to record what tells the uses of one ID on different days apart: the day of each late
    * request, and the highest IDs at each close. Idempotent.
    */
-  public void enableIdReuse() {
+  void enableIdReuse() {
     if (!idReuseEnabled) {
       idReuseEnabled = true;
       // The current highest IDs also bound those of the days that are closed already.
-      byte[] bounds = duplicates.getHighestIds().encodeIds();
+      byte[] bounds = risingIds.getHighestIds().encodeIds();
       dayEnds.getEnds().stream()
           .filter(end -> end.day() > 0)
           .forEach(end -> archivedIds.addDay(end.day(), bounds));
@@ -103,7 +109,7 @@ public final class HistoryDays {
     log.startFileAt(log.getOpenBlockNumber());
     index.startDay(log.getOpenBlockNumber());
     if (idReuseEnabled) {
-      archivedIds.addDay(day, duplicates.getHighestIds().encodeIds());
+      archivedIds.addDay(day, risingIds.getHighestIds().encodeIds());
     }
     setDayEnds(
         dayEnds.withEnd(new DayEnd(day, closeEpoch, lastReportSequence, log.getOpenBlockNumber())));
@@ -133,6 +139,7 @@ public final class HistoryDays {
       workers.awaitQueuedTasks(
           () -> {
             log.dropFilesBefore(endBlock, obsoleteFileNames::addAll);
+            spans.dropFilesBefore(endBlock, obsoleteFileNames::addAll);
             index.dropSegmentsBefore(endBlock, obsoleteFileNames::addAll);
           });
     }
@@ -163,6 +170,7 @@ public final class HistoryDays {
   private void setDayEnds(DayEnds value) {
     dayEnds = value;
     duplicates.setDayEnds(value);
+    spans.startDay(value.getEnds().getLast().endBlock());
     recorder.setLateBeforeDay(idReuseEnabled ? value.getOpenDay() : 0);
   }
 

@@ -28,8 +28,13 @@ final class HistoryReader {
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
+  private final RisingIds risingIds;
   private final EventRecorder recorder;
   private final KeyHasher hasher;
+
+  // A query without an instrument looks one ID up on each, which one search serves.
+  private @Nullable RisingIdSearch sharedSearch;
+  private long sharedSearchSequence;
 
   HistoryReader(
       int shard,
@@ -37,12 +42,14 @@ final class HistoryReader {
       Workers workers,
       EventLog log,
       KeyIndex index,
+      RisingIds risingIds,
       EventRecorder recorder) {
     this.shard = shard;
     this.config = config;
     this.workers = workers;
     this.log = log;
     this.index = index;
+    this.risingIds = risingIds;
     this.recorder = recorder;
     this.hasher = new KeyHasher(config.layout().hashSeed());
   }
@@ -103,11 +110,29 @@ final class HistoryReader {
     CandidateBlocks candidates =
         new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
-    if (candidates.searchMemory(search)) {
+    RequestLookup lookup = new RequestLookup(search, candidates, getRisingIdSearch(firm, id));
+    // Only the worker may run the shared search.
+    if (lookup.unindexed() == null && lookup.searchMemory()) {
       sendResult.run();
     } else {
-      workers.runTask(workers.queryWorker, () -> candidates.searchAll(search), sendResult);
+      workers.runTask(
+          workers.queryWorker,
+          lookup::searchAll,
+          () -> {
+            sharedSearch = null;
+            sendResult.run();
+          });
     }
+  }
+
+  private @Nullable RisingIdSearch getRisingIdSearch(int firm, ClientOrderId id) {
+    if (sharedSearch == null
+        || !sharedSearch.canServe(firm, id, log.getFirstBlockNumber())
+        || sharedSearchSequence != recorder.getLastSequence()) {
+      sharedSearch = risingIds.createSearch(firm, id, 0);
+      sharedSearchSequence = recorder.getLastSequence();
+    }
+    return sharedSearch;
   }
 
   void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
@@ -126,18 +151,28 @@ final class HistoryReader {
     if (OrderIds.getShard(orderId) != shard
         || orderSequence < 1
         || recorder.getBlockNumber(orderSequence) < log.getFirstBlockNumber()
-        || orderSequence > recorder.getLastSequence()) {
+        || orderSequence > recorder.getLastSequence()
+        // The second sequence of a fill can lie beyond the open block.
+        || recorder.getBlockNumber(orderSequence) > log.getOpenBlockNumber()) {
       callback.run();
       return;
     }
     CandidateBlocks laterBlocks =
-        new CandidateBlocks(log, index, hasher.hashOrderKey(orderSequence), 0);
-    BlockRange acceptanceBlock = log.captureRange(getBlockNumber(orderSequence), 1);
+        new CandidateBlocks(
+            log,
+            index,
+            hasher.hashOrderKey(orderSequence),
+            getBlockNumber(orderSequence) + KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
+    BlockRange firstBlocks =
+        log.captureRange(getBlockNumber(orderSequence), KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
     workers.runTask(
         workers.queryWorker,
         () -> {
-          if (!laterBlocks.searchAll(search)) {
-            search.searchBlock(acceptanceBlock);
+          boolean over = laterBlocks.searchAll(search);
+          for (long block = firstBlocks.getEndBlock() - 1;
+              !over && block >= firstBlocks.firstBlock();
+              block--) {
+            over = search.searchBlock(firstBlocks.loadBlock(block));
           }
         },
         callback);

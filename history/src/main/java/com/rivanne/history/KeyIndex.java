@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.IndexSegment;
+import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.index.RecentTable;
 import com.rivanne.history.index.SegmentId;
 import com.rivanne.history.index.SegmentMerge;
@@ -29,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  * snapshot's list of files shows that, never its state.
  */
 final class KeyIndex {
+  /** The blocks from an order's acceptance on that may mention it without being listed. */
+  static final int UNLISTED_ORDER_BLOCK_COUNT = 4;
+
   private static final int MAX_PENDING_MERGE_COUNT = 8;
 
   private final HistoryLayout layout;
   private final Workers workers;
   private final Directory directory;
+  private final KeyHasher hasher;
   // Oldest first. The last is activeTable.
   private final List<RecentTable> tables = new ArrayList<>();
   // Oldest first.
@@ -48,11 +53,13 @@ final class KeyIndex {
   private @Nullable RecentTable spareTable;
   private @Nullable SegmentMerge runningMerge;
   private boolean backlogged;
+  private boolean omissionEnabled;
 
   KeyIndex(HistoryLayout layout, Workers workers, Directory directory) {
     this.layout = layout;
     this.workers = workers;
     this.directory = directory;
+    hasher = new KeyHasher(layout.hashSeed());
     activeTable = new RecentTable(layout.idsPerTableLog2());
     tables.add(activeTable);
   }
@@ -88,8 +95,22 @@ final class KeyIndex {
     return backlogged;
   }
 
-  boolean isActiveTableFull() {
-    return activeTable.isFull();
+  /** Starts to follow the rules of cluster version 2, under which most events have no entry. */
+  void enableOmission() {
+    omissionEnabled = true;
+  }
+
+  /** Returns whether to start a new table at {@code openBlock}. */
+  boolean isActiveTableFull(long openBlock) {
+    return activeTable.isFull()
+        || (omissionEnabled && activeTable.isOversized(openBlock, getTablesPerTopSegment()));
+  }
+
+  /** Lists {@code block} under an order, unless a query reads that block anyway. */
+  void addOrderEntry(long orderSequence, long acceptanceBlock, long block) {
+    if (!omissionEnabled || block >= acceptanceBlock + UNLISTED_ORDER_BLOCK_COUNT) {
+      addEntry(hasher.hashOrderKey(orderSequence), block);
+    }
   }
 
   void addEntry(long hash, long block) {

@@ -10,7 +10,7 @@ import com.rivanne.protocol.OrderRequest;
  * by the shard's event loop.
  */
 final class LookupPreloader {
-  private final HighestIds highestIds;
+  private final FirmIdTable highestIds;
   private final KeyIndex index;
   private final KeyHasher hasher;
   private long[] idReferences = {};
@@ -20,7 +20,7 @@ final class LookupPreloader {
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  LookupPreloader(HighestIds highestIds, KeyIndex index, KeyHasher hasher) {
+  LookupPreloader(FirmIdTable highestIds, KeyIndex index, KeyHasher hasher) {
     this.highestIds = highestIds;
     this.index = index;
     this.hasher = hasher;
@@ -35,7 +35,8 @@ final class LookupPreloader {
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
       idReferences[position] =
-          highestIds.preloadFirm(request.getFirm(), request.getClientOrderId());
+          highestIds.preloadCounter(
+              FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId()));
     }
     for (int position = 0; position < requestCount; position++) {
       sum += highestIds.preloadText(idReferences[position]);
@@ -44,7 +45,7 @@ final class LookupPreloader {
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
       ClientOrderId id = request.getClientOrderId();
-      if (!highestIds.isAboveHighest(request.getFirm(), id)) {
+      if (!highestIds.isAbove(FirmIdTable.getCounter(request.getFirm(), id), id)) {
         hashes[hashCount++] =
             hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
       }

@@ -32,6 +32,18 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
         && requestId.equals(id);
   }
 
+  int getFirm() {
+    return firm;
+  }
+
+  ClientOrderId getId() {
+    return id;
+  }
+
+  int getInstrumentId() {
+    return instrumentId;
+  }
+
   DayScope getScope() {
     return scope;
   }
@@ -53,6 +65,20 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     if (firstUse == null || day < firstUse.getDay()) {
       block.visitEvents(event -> visitEvent(event, block.firstBlock(), day));
     }
+    return isOver();
+  }
+
+  /** Searches a block out of order, and keeps its use only if no other can be selected. */
+  boolean searchDecisiveBlock(BlockRange block) {
+    searchBlock(block);
+    if (firstUse != null && !scope.isDecidedBy(firstUse)) {
+      firstUse = null;
+    }
+    return firstUse != null;
+  }
+
+  /** Returns whether no earlier block can change the result. */
+  boolean isOver() {
     return firstUse != null && scope.endsSearch(firstUse);
   }
 

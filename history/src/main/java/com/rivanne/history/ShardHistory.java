@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHistory {
   private static final int STATE_VERSION = 3;
-  // The format until HistoryDays.enableIdReuse.
+  // The format until enableVersion2.
   private static final int FIRST_STATE_VERSION = 2;
 
   private final int shard;
@@ -49,6 +49,8 @@ public final class ShardHistory {
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
+  private final SpanLog spans;
+  private final RisingIds risingIds;
   private final DuplicateDetector duplicates;
   private final LookupPreloader preloader;
   private final EventRecorder recorder;
@@ -69,12 +71,14 @@ public final class ShardHistory {
     workers = new Workers(replica, loop);
     log = new EventLog(config, workers, directory);
     index = new KeyIndex(layout, workers, directory);
-    duplicates = new DuplicateDetector(config, workers, log, index, retryCache);
+    spans = new SpanLog(layout, workers, directory);
+    risingIds = new RisingIds(log, spans);
+    duplicates = new DuplicateDetector(config, workers, log, index, risingIds, retryCache);
     preloader =
-        new LookupPreloader(duplicates.getHighestIds(), index, new KeyHasher(layout.hashSeed()));
+        new LookupPreloader(risingIds.getHighestIds(), index, new KeyHasher(layout.hashSeed()));
     recorder = new EventRecorder(layout, log, index, duplicates);
-    reader = new HistoryReader(shard, config, workers, log, index, recorder);
-    days = new HistoryDays(workers, log, index, duplicates, recorder);
+    reader = new HistoryReader(shard, config, workers, log, index, risingIds, recorder);
+    days = new HistoryDays(workers, log, index, spans, risingIds, duplicates, recorder);
   }
 
   /** Switches to the cache of the event loop to which the shard has moved. */
@@ -123,6 +127,7 @@ public final class ShardHistory {
   public void closeFiles() {
     log.closeFiles();
     index.closeFiles();
+    spans.closeFiles();
   }
 
   /** Captures a state whose bytes are a pure function of the applied log. */
@@ -130,7 +135,7 @@ public final class ShardHistory {
     log.submitCompleteBlocks();
     Consumer<ByteWriter> counters = recorder.captureState();
     byte[] openBlock = log.copyOpenBlock();
-    Consumer<ByteWriter> highestIds = duplicates.getHighestIds().captureState();
+    Consumer<ByteWriter> highestIds = risingIds.captureState();
     CapturedSnapshot indexSnapshot = index.captureSnapshot();
     Consumer<ByteWriter> dayEnds = days.captureState();
     int version = days.isIdReuseEnabled() ? STATE_VERSION : FIRST_STATE_VERSION;
@@ -144,10 +149,20 @@ public final class ShardHistory {
       highestIds.accept(state);
       CapturedSnapshot.Files indexFiles = indexSnapshot.writeTo(state);
       List<RetainedFile> retained = new ArrayList<>(log.syncFiles());
+      retained.addAll(spans.syncFiles());
       retained.addAll(indexFiles.retained());
       obsolete.addAll(indexFiles.obsolete());
       return new CapturedSnapshot.Files(retained, obsolete);
     };
+  }
+
+  /** Starts to record as cluster version 2 does. Idempotent. */
+  public void enableVersion2() {
+    if (!days.isIdReuseEnabled()) {
+      days.enableIdReuse();
+      risingIds.enableOmission();
+      index.enableOmission();
+    }
   }
 
   public HistoryDays getDays() {
@@ -448,7 +463,10 @@ public final class ShardHistory {
     recorder.restoreState(state);
     days.restoreState(state, version == STATE_VERSION);
     log.restoreOpenBlock(state.readByteArray());
-    duplicates.getHighestIds().restoreState(state);
+    risingIds.restoreState(state, version == STATE_VERSION);
+    if (version == STATE_VERSION) {
+      index.enableOmission();
+    }
     index.restoreState(state);
   }
 

@@ -66,6 +66,10 @@ final class HistoryModel {
         .setOrderType(OrderType.fromCode(random.nextInt(2)));
     request.setPrice(createAmount()).setQuantity(createAmount());
     request.getClientOrderId().copyFrom(createId());
+    if (random.nextBoolean()) {
+      request.setFirm(random.nextInt(5, 9));
+      request.getClientOrderId().copyFrom(createCountedId(request.getFirm()));
+    }
     if (choice < 55) {
       request.setAction(random.nextBoolean() ? Action.CANCEL : Action.REPLACE);
       request.getOriginalClientOrderId().copyFrom(createId());
@@ -77,6 +81,9 @@ final class HistoryModel {
               : pickElement(steps).request();
       request.setFirm(original.getFirm()).setInstrumentId(original.getInstrumentId());
       request.getOriginalClientOrderId().copyFrom(original.getClientOrderId());
+      if (request.getFirm() >= 5 && request.getFirm() < 9) {
+        request.getClientOrderId().copyFrom(createCountedId(request.getFirm()));
+      }
     }
     return request.clearIgnoredFields();
   }
@@ -99,6 +106,13 @@ final class HistoryModel {
       case 3 -> ClientOrderId.of("0" + random.nextInt(30));
       default -> ClientOrderId.of("x".repeat(random.nextInt(1, 35)) + steps.size());
     };
+  }
+
+  /** Firms 5 and 6 count, and 7 and 8 now and then go back, also to an ID of another instrument. */
+  private ClientOrderId createCountedId(int firm) {
+    boolean rising = firm < 7 || random.nextInt(40) > 0;
+    long number = rising ? steps.size() + 1 : random.nextInt(steps.size() + 1) + 1;
+    return firm % 2 == 0 ? ClientOrderId.of(number) : ClientOrderId.of("order-" + number);
   }
 
   private long createAmount() {

@@ -28,7 +28,8 @@ import net.jqwik.api.ShrinkingMode;
 /** Compares a history with {@link HistoryModel} under random task orders, snapshots and crashes. */
 @PropertyDefaults(tries = 15, shrinking = ShrinkingMode.OFF)
 class ShardHistoryModelTest {
-  private static final int STEP_COUNT = 1200;
+  private static final int STEP_COUNT = 1500;
+  private static final int VERSION_1_STEP_COUNT = 150;
 
   @Property(seed = "1")
   void shouldAnswerQueriesOfAnyAge(@ForAll long seed) {
@@ -65,7 +66,7 @@ class ShardHistoryModelTest {
     }
     assertThat(first.readFilesAsHex())
         .isEqualTo(second.readFilesAsHex())
-        .containsKey("ids-000000000000-4.runs");
+        .containsKeys("ids-000000000000-4.runs", "spans-0000000000000004.blocks");
   }
 
   @Property(seed = "3")
@@ -133,7 +134,7 @@ class ShardHistoryModelTest {
 
   private static TestReplica applyWithFaults(HistoryModel model, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed);
+    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed, /* version1= */ true);
     int[] snapshotIndex = {0};
     int taskRate = random.nextInt(1, 6);
     int index = 0;
@@ -143,6 +144,9 @@ class ShardHistoryModelTest {
       replica.history.prefetchResult(laterIndex, laterRequest);
       if (laterRequest.getAction() != Action.NEW) {
         replica.history.prefetchOriginal(laterIndex, laterRequest);
+      }
+      if (index == VERSION_1_STEP_COUNT) {
+        replica.history.enableVersion2();
       }
       model.steps.get(index).applyTo(replica);
       replica.history.releaseLookups(index);

@@ -122,16 +122,36 @@ class ShardHistoryTest {
 
   @Test
   void shouldReportACorruptIndexInsteadOfMissingADuplicate() {
-    assertLookupFindsCorruption(".runs");
+    acceptOrder(replica, createOrder(1000));
+    assertLookupFindsCorruption("ids-", ".runs");
+  }
+
+  @Test
+  void shouldReportACorruptSpanInsteadOfMissingADuplicate() {
+    assertLookupFindsCorruption("spans-", ".blocks");
+  }
+
+  @Test
+  void shouldFindRisingIdsWithoutIndexEntries() {
+    LongStream.rangeClosed(1, 1000).forEach(id -> acceptOrder(replica, createOrder(3 * id)));
+    replica.saveSnapshot();
+    replica.losePower();
+
+    assertThat(replica.disk.listPaths()).noneMatch(path -> path.endsWith(".runs"));
+    for (long id = 1; id <= 1000; id++) {
+      assertThat(findOrderId(3 * id)).isEqualTo(OrderIds.createOrderId(TestReplica.SHARD, id));
+    }
+    LongStream.rangeClosed(1, 1000).forEach(id -> acceptOrder(replica, createOrder(3 * id - 1)));
   }
 
   @Test
   void shouldReportACorruptBlockInsteadOfMissingADuplicate() {
-    assertLookupFindsCorruption(".blocks");
+    assertLookupFindsCorruption("events-", ".blocks");
   }
 
   @Test
   void shouldRefuseToRestoreACorruptIndex() {
+    acceptOrder(replica, createOrder(1000));
     acceptOrders(replica, 1, 300);
     replica.saveSnapshot();
     replica.disk.flipRandomBit(path -> path.endsWith(".runs"));
@@ -172,12 +192,12 @@ class ShardHistoryTest {
     }
   }
 
-  private void assertLookupFindsCorruption(String fileSuffix) {
+  private void assertLookupFindsCorruption(String filePrefix, String fileSuffix) {
     acceptOrders(replica, 1, 300);
     replica.saveSnapshot();
     String path =
         replica.disk.listPaths().stream()
-            .filter(name -> name.endsWith(fileSuffix))
+            .filter(name -> name.contains(filePrefix) && name.endsWith(fileSuffix))
             .sorted()
             .findFirst()
             .orElseThrow();
@@ -185,11 +205,11 @@ class ShardHistoryTest {
     int byteCount = replica.readFilesAsHex().get(fileName).length() / 2;
     IntStream.range(0, byteCount).forEach(position -> replica.disk.flipBit(path, position));
 
-    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.PENDING);
+    assertThat(replica.history.findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
     replica.runAllTasks();
 
     assertThat(replica.corruptFileNames).containsExactly(fileName);
-    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.PENDING);
+    assertThat(replica.history.findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
   }
 
   private Lookup findOriginal(long id) {

@@ -39,6 +39,7 @@ final class TestReplica extends FollowerReplica {
   int suspensionCount;
 
   private final HistoryConfig config;
+  private final boolean version1;
   // Outlives each restore, as it does when a running node installs a snapshot.
   private final RetryCache retryCache;
   private final RandomGenerator random;
@@ -50,7 +51,12 @@ final class TestReplica extends FollowerReplica {
   private boolean resumed;
 
   TestReplica(HistoryConfig config, long seed) {
+    this(config, seed, /* version1= */ false);
+  }
+
+  TestReplica(HistoryConfig config, long seed, boolean version1) {
     super(SHARD);
+    this.version1 = version1;
     this.config = config;
     retryCache = new RetryCache(config.retryCacheCapacity());
     disk = new MemoryDisk(seed);
@@ -152,6 +158,9 @@ final class TestReplica extends FollowerReplica {
         ShardHistory.restore(
             this, queues.getFirst()::add, retryCache, getDirectory(), config, state);
     history.start();
+    if (state == null && !version1) {
+      history.enableVersion2();
+    }
   }
 
   @Override

@@ -241,7 +241,7 @@ public final class ShardState {
   private void raiseVersion(int version) {
     clusterVersion = Math.max(clusterVersion, version);
     if (clusterVersion >= ClusterVersions.V2) {
-      history.getDays().enableIdReuse();
+      history.enableVersion2();
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.Objects;
 final class EntryList {
   private static final int ENTRY_BITS = Long.SIZE - 1;
   private static final int BLOCK_OFFSET_BITS = ENTRY_BITS - KeyHasher.HASH_BITS;
-  private static final long BLOCK_OFFSET_LIMIT = 1L << BLOCK_OFFSET_BITS;
+  static final long BLOCK_OFFSET_LIMIT = 1L << BLOCK_OFFSET_BITS;
   private static final int MIN_GROWTH = 16;
 
   private long[] entries = new long[0];

@@ -10,13 +10,14 @@ import java.util.function.LongConsumer;
  * The index entries of the newest blocks, in a chained hash table. Owned by an event loop; once the
  * table is full, another thread may call {@link #copySortedEntries}.
  *
- * <p>New entries are linked into their buckets in groups, whose cache misses overlap. A bucket
- * holds a small Bloom filter of its chain, so a lookup of an absent hash reads one cache line.
+ * <p>Entries are linked into their buckets only when a key of their kind is next looked up, so a
+ * follower just appends. A bucket holds a small Bloom filter of its chain, so a lookup of an absent
+ * hash reads one cache line.
  */
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
   private static final int NO_LINK = 0;
-  private static final int LINK_GROUP_SIZE = 32;
+  private static final int MAX_UNLINKED_COUNT = 32;
 
   private final int capacity;
   private final int bucketShift;
@@ -24,7 +25,8 @@ public final class RecentTable {
   private final long[] buckets;
   private final EntryList entries = new EntryList(0);
   private int[] nextLinks = new int[0];
-  private int linkedCount;
+  // For request keys and for order keys, the entries below which all of that kind are linked.
+  private final int[] linkedCounts = new int[2];
   private int requestKeyCount;
 
   public RecentTable(int capacityLog2) {
@@ -39,12 +41,18 @@ public final class RecentTable {
     return requestKeyCount >= capacity;
   }
 
+  /**
+   * Returns whether a table that is not full has too many order keys, or so many blocks before
+   * {@code openBlock} that a merge of {@code maxTableCount} tables could not number them.
+   */
+  public boolean isOversized(long openBlock, long maxTableCount) {
+    return entries.getCount() >= 2 * capacity
+        || openBlock - entries.getFirstBlock() >= EntryList.BLOCK_OFFSET_LIMIT / maxTableCount / 2;
+  }
+
   public void addEntry(long hash, long block) {
     entries.addEntry(hash, block);
     requestKeyCount += KeyHasher.isRequestHash(hash) ? 1 : 0;
-    if (entries.getCount() - linkedCount == LINK_GROUP_SIZE) {
-      linkNewEntries();
-    }
   }
 
   /** Reads the buckets of {@code hashes} into the CPU cache, and returns an arbitrary value. */
@@ -57,12 +65,16 @@ public final class RecentTable {
   }
 
   public boolean containsHash(long hash) {
+    // In groups, whose cache misses overlap.
+    if (entries.getCount() - linkedCounts[getKind(hash)] >= MAX_UNLINKED_COUNT) {
+      linkNewEntries(getKind(hash));
+    }
     for (int link = getFirstLink(hash); link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
         return true;
       }
     }
-    for (int index = linkedCount; index < entries.getCount(); index++) {
+    for (int index = linkedCounts[getKind(hash)]; index < entries.getCount(); index++) {
       if (entries.getHash(index) == hash) {
         return true;
       }
@@ -72,7 +84,7 @@ public final class RecentTable {
 
   /** Passes the block of each entry with {@code hash} to {@code blocks}. */
   public void findBlocks(long hash, LongConsumer blocks) {
-    linkNewEntries();
+    linkNewEntries(getKind(hash));
     for (int link = getFirstLink(hash); link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
         blocks.accept(entries.getBlock(link - 1));
@@ -83,7 +95,7 @@ public final class RecentTable {
   /** Empties the table, for blocks from {@code firstBlock} on. */
   public void clear(long firstBlock) {
     Arrays.fill(buckets, NO_LINK);
-    linkedCount = 0;
+    Arrays.fill(linkedCounts, 0);
     entries.clear(firstBlock);
     requestKeyCount = 0;
   }
@@ -113,18 +125,24 @@ public final class RecentTable {
     return entries.copySorted(0);
   }
 
-  private void linkNewEntries() {
+  private static int getKind(long hash) {
+    return KeyHasher.isRequestHash(hash) ? 0 : 1;
+  }
+
+  private void linkNewEntries(int kind) {
     if (nextLinks.length < entries.getCount()) {
       nextLinks = Arrays.copyOf(nextLinks, entries.getCapacity());
     }
-    for (int index = linkedCount; index < entries.getCount(); index++) {
+    for (int index = linkedCounts[kind]; index < entries.getCount(); index++) {
       long hash = entries.getHash(index);
-      long bucket = buckets[getBucket(hash)];
-      nextLinks[index] = (int) bucket;
-      long filter = (bucket >>> Integer.SIZE) | getFilterBits(hash);
-      buckets[getBucket(hash)] = (filter << Integer.SIZE) | (index + 1);
+      if (getKind(hash) == kind) {
+        long bucket = buckets[getBucket(hash)];
+        nextLinks[index] = (int) bucket;
+        long filter = (bucket >>> Integer.SIZE) | getFilterBits(hash);
+        buckets[getBucket(hash)] = (filter << Integer.SIZE) | (index + 1);
+      }
     }
-    linkedCount = entries.getCount();
+    linkedCounts[kind] = entries.getCount();
   }
 
   /** Returns the chain of {@code hash}, or NO_LINK if the bucket's filter excludes the hash. */

@@ -1,0 +1,166 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.pool.ClientOrderIdPool;
+import com.rivanne.protocol.ClientOrderId;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One client order ID and one word for each counter. A firm has two counters, because its numeric
+ * and its text IDs are ranked separately. A counter's ID and word share a cache line. Not
+ * thread-safe.
+ */
+final class FirmIdTable {
+  /** The counter of a firm that is too high for the table. It never has an ID. */
+  static final int NO_COUNTER = -1;
+
+  private static final int FIRM_LIMIT = 1 << 20;
+  private static final int NUMBER = 0;
+  private static final int TEXT = 1;
+  private static final long NO_ID = 0;
+
+  private final ClientOrderIdPool pool;
+  // For each kind of ID, the reference and then the word of each firm.
+  private final long[][] rows;
+  private final ClientOrderId storedId = new ClientOrderId();
+
+  /** Receives a counter that has an ID. */
+  interface CounterVisitor {
+    void visitCounter(int counter, long word);
+  }
+
+  FirmIdTable() {
+    this(new ClientOrderIdPool(), new long[][] {{}, {}});
+  }
+
+  private FirmIdTable(ClientOrderIdPool pool, long[][] rows) {
+    this.pool = pool;
+    this.rows = rows;
+  }
+
+  /** Returns the counter that ranks {@code id}, or {@link #NO_COUNTER}. */
+  static int getCounter(int firm, ClientOrderId id) {
+    return firm < FIRM_LIMIT ? 2 * firm + (id.isNumber() ? NUMBER : TEXT) : NO_COUNTER;
+  }
+
+  static int getFirm(int counter) {
+    return counter >>> 1;
+  }
+
+  /** Reads a counter into the CPU cache, and returns the argument of {@link #preloadText}. */
+  long preloadCounter(int counter) {
+    return getReference(counter);
+  }
+
+  long preloadText(long reference) {
+    return pool.preloadId(reference);
+  }
+
+  /** Compares {@code id} with the counter's ID. Every ID is above a counter that has none. */
+  int compareId(int counter, ClientOrderId id) {
+    long reference = getReference(counter);
+    return reference >= NO_ID
+        ? Long.compare(id.isNumber() ? id.getNumber() : 1, reference)
+        : id.compareTo(pool.loadId(reference, storedId));
+  }
+
+  boolean isAbove(int counter, ClientOrderId id) {
+    return counter != NO_COUNTER && compareId(counter, id) > 0;
+  }
+
+  /** Returns the counter's ID, which must exist, in a holder that the next call overwrites. */
+  ClientOrderId getId(int counter) {
+    return pool.loadId(getReference(counter), storedId);
+  }
+
+  void setId(int counter, ClientOrderId id) {
+    int offset = getOffset(counter);
+    long[] row = rows[getKind(counter)];
+    if (offset >= row.length) {
+      row = Arrays.copyOf(row, offset + 2 + 2 * (offset / 16));
+      rows[getKind(counter)] = row;
+    }
+    pool.releaseId(row[offset]);
+    row[offset] = pool.storeId(id);
+  }
+
+  /** Returns the counter's word, which is 0 at first. */
+  long getWord(int counter) {
+    return getField(counter, 1);
+  }
+
+  /** Sets the word of a counter that has an ID. */
+  void setWord(int counter, long word) {
+    rows[getKind(counter)][getOffset(counter) + 1] = word;
+  }
+
+  /** Visits the numeric counters and then the text counters, each by rising firm. */
+  void visitCounters(CounterVisitor visitor) {
+    for (int kind = NUMBER; kind <= TEXT; kind++) {
+      long[] row = rows[kind];
+      for (int offset = 0; offset < row.length; offset += 2) {
+        if (row[offset] != NO_ID) {
+          visitor.visitCounter(offset + kind, row[offset + 1]);
+        }
+      }
+    }
+  }
+
+  /** Copies the table, and returns its encoder for any thread. */
+  Consumer<ByteWriter> captureState(boolean withWords) {
+    long[][] capturedRows = {rows[NUMBER].clone(), rows[TEXT].clone()};
+    Supplier<ClientOrderIdPool> capturedPool = pool.captureCopy();
+    return state -> new FirmIdTable(capturedPool.get(), capturedRows).writeTo(state, withWords);
+  }
+
+  /** Returns the IDs without their words, as {@link #restoreState} reads them. */
+  byte[] encodeIds() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer, /* withWords= */ false);
+    return writer.toByteArray();
+  }
+
+  void restoreState(ByteReader state, boolean withWords) {
+    ClientOrderId id = new ClientOrderId();
+    for (int remainingCount = state.readCount(); remainingCount > 0; remainingCount--) {
+      int counter = getCounter(state.readVarInt(), id.readFrom(state));
+      setId(counter, id);
+      setWord(counter, withWords ? state.readVarLong() : 0);
+    }
+  }
+
+  private void writeTo(ByteWriter state, boolean withWords) {
+    int[] counterCount = {0};
+    visitCounters((_, _) -> counterCount[0]++);
+    state.writeVarInt(counterCount[0]);
+    visitCounters(
+        (counter, word) -> {
+          state.writeVarInt(getFirm(counter));
+          getId(counter).writeTo(state);
+          if (withWords) {
+            state.writeVarLong(word);
+          }
+        });
+  }
+
+  private long getReference(int counter) {
+    return getField(counter, 0);
+  }
+
+  private long getField(int counter, int field) {
+    long[] row = rows[getKind(counter)];
+    int offset = getOffset(counter);
+    return offset >= 0 && offset < row.length ? row[offset + field] : 0;
+  }
+
+  private static int getKind(int counter) {
+    return counter & 1;
+  }
+
+  private static int getOffset(int counter) {
+    return counter & ~1;
+  }
+}

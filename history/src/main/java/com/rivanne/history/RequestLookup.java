@@ -1,0 +1,37 @@
+package com.rivanne.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link RequestSearch} over the blocks that the index lists and the one that may have the
+ * ID unindexed, as of the moment of construction. Used by one thread at a time.
+ *
+ * @param unindexed null if the ID is certainly not unindexed
+ */
+record RequestLookup(
+    RequestSearch search, CandidateBlocks indexed, @Nullable RisingIdSearch unindexed) {
+  /** Searches as far as possible without blocking, and returns whether the search is over. */
+  boolean searchMemory() {
+    if (unindexed == null) {
+      return indexed.searchMemory(search);
+    }
+    boolean located = unindexed.searchMemory();
+    BlockRange block = unindexed.getBlock(search.getInstrumentId());
+    if (block != null && search.searchDecisiveBlock(block)) {
+      return true;
+    }
+    return indexed.searchMemory(search) && (search.isOver() || (located && block == null));
+  }
+
+  /** Finishes the search. Blocks. */
+  void searchAll() {
+    // An unindexed use is the earliest, and the search takes blocks newest first.
+    if (!indexed.searchAll(search) && unindexed != null) {
+      unindexed.searchAll();
+      BlockRange block = unindexed.getBlock(search.getInstrumentId());
+      if (block != null) {
+        search.searchBlock(block);
+      }
+    }
+  }
+}

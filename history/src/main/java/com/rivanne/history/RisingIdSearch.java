@@ -1,0 +1,134 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the block in which a firm used an ID that {@link RisingIds} may have left unindexed. Such a
+ * use was above all earlier IDs of its counter, so it is the ID's first use on any instrument, and
+ * a binary search finds its span and then its block. Used by one thread at a time.
+ */
+final class RisingIdSearch {
+  private final int firm;
+  private final int counter;
+  private final ClientOrderId id;
+  private final BlockRange range;
+  private final Span.Blocks openBlocks;
+  private final SpanLog.View spans;
+
+  private boolean complete;
+  private @Nullable BlockRange foundBlock;
+  // The instruments on which foundBlock uses the ID.
+  private IntHashSet instrumentIds = new IntHashSet();
+
+  /**
+   * Prepares the search without touching the disk.
+   *
+   * @param range the blocks to search, through the last with an unindexed ID of the counter
+   * @param openBlocks the counter's blocks in the open span
+   */
+  RisingIdSearch(
+      int firm, ClientOrderId id, BlockRange range, Span.Blocks openBlocks, SpanLog.View spans) {
+    this.firm = firm;
+    this.counter = FirmIdTable.getCounter(firm, id);
+    this.id = new ClientOrderId().copyFrom(id);
+    this.range = range;
+    this.openBlocks = openBlocks;
+    this.spans = spans;
+  }
+
+  /** Returns whether this is the search for {@code otherId} from {@code firstBlock} on. */
+  boolean canServe(int otherFirm, ClientOrderId otherId, long firstBlock) {
+    return otherFirm == firm && otherId.equals(id) && firstBlock == range.firstBlock();
+  }
+
+  /** Searches the blocks in memory, and returns whether no other block can be the one. */
+  boolean searchMemory() {
+    LongArrayList blocks = new LongArrayList();
+    for (Span.Row row : spans.findCachedRows(counter, id)) {
+      addBlocks(row.blocks(), range.storedEndBlock(), blocks);
+    }
+    addBlocks(openBlocks, range.storedEndBlock(), blocks);
+    // If the first block's IDs are all lower, so are those of every block on disk.
+    complete = searchBlocks(blocks) > 0;
+    return complete;
+  }
+
+  /** Finishes the search, unless it is over. Blocks. */
+  void searchAll() {
+    if (!complete) {
+      long lastBlock = Math.min(range.getEndBlock(), openBlocks.firstBlock()) - 1;
+      Span.Blocks spanBlocks =
+          lastBlock < range.firstBlock()
+              ? null
+              : spans.findBlocks(counter, id, range.firstBlock(), lastBlock);
+      LongArrayList blocks = new LongArrayList();
+      addBlocks(spanBlocks == null ? openBlocks : spanBlocks, range.firstBlock(), blocks);
+      searchBlocks(blocks);
+      complete = true;
+    }
+  }
+
+  /** Returns the block found so far if it uses the ID on {@code instrumentId}, or else null. */
+  @Nullable BlockRange getBlock(int instrumentId) {
+    return instrumentIds.contains(instrumentId) ? foundBlock : null;
+  }
+
+  private static void addBlocks(Span.Blocks source, long firstBlock, LongArrayList target) {
+    for (long mask = source.mask(); mask != 0; mask &= mask - 1) {
+      long block = source.firstBlock() + Long.numberOfTrailingZeros(mask);
+      if (block >= firstBlock) {
+        target.addLong(block);
+      }
+    }
+  }
+
+  /** Finds the first of {@code blocks} whose IDs reach the sought one, and returns its index. */
+  private int searchBlocks(LongArrayList blocks) {
+    foundBlock = null;
+    instrumentIds = new IntHashSet();
+    int lowIndex = 0;
+    int highIndex = blocks.size();
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (searchBlock(blocks.getLong(middleIndex))) {
+        highIndex = middleIndex;
+      } else {
+        lowIndex = middleIndex + 1;
+      }
+    }
+    return lowIndex;
+  }
+
+  /** Returns whether the block has an ID of the counter at or above the sought one. */
+  private boolean searchBlock(long blockNumber) {
+    BlockRange block = range.loadBlock(blockNumber);
+    IntHashSet matches = new IntHashSet();
+    boolean[] exceeded = {false};
+    block.visitEvents(
+        event -> {
+          OrderRequest request = event.request;
+          ClientOrderId usedId = request.getClientOrderId();
+          if (request.getFirm() == firm
+              && event.getType().startsRequest()
+              && !usedId.isEmpty()
+              && usedId.isNumber() == id.isNumber()) {
+            int order = usedId.compareTo(id);
+            exceeded[0] = order > 0;
+            if (order == 0) {
+              matches.add(request.getInstrumentId());
+            }
+          }
+          return !exceeded[0];
+        });
+    if (!exceeded[0] && matches.isEmpty()) {
+      return false;
+    }
+    foundBlock = block;
+    instrumentIds = matches;
+    return true;
+  }
+}

@@ -1,0 +1,116 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.storage.FileFormat;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates the unindexed IDs of consecutive blocks. Immutable.
+ *
+ * <pre>
+ * page   = version:u8 row*
+ * row    = counterDifference:signed-varint highestId blocks
+ * blocks = (offset + 128)* offset | 127 mask:i64
+ * </pre>
+ *
+ * @param pages the rows by firm modulo their number
+ */
+record Span(long firstBlock, List<byte[]> pages) {
+  static final int MAX_BLOCK_COUNT = 56;
+
+  private static final int VERSION = 1;
+  private static final int HAS_NEXT_OFFSET = 128;
+  private static final int MASK_FOLLOWS = 127;
+
+  /** The blocks with a counter's unindexed IDs: bit {@code n} is block {@code firstBlock + n}. */
+  record Blocks(long firstBlock, long mask) {}
+
+  /** What a span says about a counter, and whether its IDs had reached a sought one by then. */
+  record Row(Blocks blocks, boolean reachesId) {}
+
+  static int getPage(int counter, int pageCount) {
+    return FirmIdTable.getFirm(counter) % pageCount;
+  }
+
+  /** Returns null if the counter has no unindexed ID in the span of {@code page}. */
+  static @Nullable Row findRow(
+      byte[] page, int pageCount, long firstBlock, int counter, ClientOrderId id) {
+    ByteReader reader = new ByteReader(page);
+    FileFormat.verifyVersion(SpanLog.NAME, reader.readByte(), VERSION);
+    ClientOrderId highestId = new ClientOrderId();
+    int soughtRank = getRank(counter, pageCount);
+    long rank = 0;
+    while (reader.hasRemaining()) {
+      rank += reader.readSignedVarLong();
+      highestId.readFrom(reader);
+      long mask = readBlocks(reader);
+      if (rank == soughtRank) {
+        return new Row(new Blocks(firstBlock, mask), highestId.compareTo(id) >= 0);
+      }
+    }
+    return null;
+  }
+
+  /** Numbers the counters of a page densely. */
+  private static int getRank(int counter, int pageCount) {
+    return FirmIdTable.getFirm(counter) / pageCount * 2 + counter % 2;
+  }
+
+  private static long readBlocks(ByteReader reader) {
+    int code = reader.readByte();
+    if (code == MASK_FOLLOWS) {
+      return reader.readLong();
+    }
+    long mask = 0;
+    for (; code >= HAS_NEXT_OFFSET; code = reader.readByte()) {
+      mask |= 1L << (code - HAS_NEXT_OFFSET);
+    }
+    return mask | (1L << code);
+  }
+
+  private static void writeBlocks(ByteWriter writer, long mask) {
+    if (Long.bitCount(mask) > Long.BYTES) {
+      writer.writeByte(MASK_FOLLOWS);
+      writer.writeLong(mask);
+      return;
+    }
+    for (long remaining = mask; remaining != 0; ) {
+      int offset = Long.numberOfTrailingZeros(remaining);
+      remaining &= remaining - 1;
+      writer.writeByte(remaining == 0 ? offset : offset + HAS_NEXT_OFFSET);
+    }
+  }
+
+  /** Collects the rows of one span. Not thread-safe. */
+  static final class Builder {
+    private final ByteWriter[] pages;
+    private final int[] lastRanks;
+
+    Builder(int pageCount) {
+      pages = new ByteWriter[pageCount];
+      lastRanks = new int[pageCount];
+      for (int page = 0; page < pageCount; page++) {
+        pages[page] = new ByteWriter();
+        pages[page].writeByte(VERSION);
+      }
+    }
+
+    void addCounter(int counter, ClientOrderId highestId, long blockMask) {
+      int page = getPage(counter, pages.length);
+      int rank = getRank(counter, pages.length);
+      ByteWriter writer = pages[page];
+      writer.writeSignedVarLong(rank - lastRanks[page]);
+      lastRanks[page] = rank;
+      highestId.writeTo(writer);
+      writeBlocks(writer, blockMask);
+    }
+
+    Span build(long firstBlock) {
+      return new Span(firstBlock, Arrays.stream(pages).map(ByteWriter::toByteArray).toList());
+    }
+  }
+}
