@@ -73,6 +73,7 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Agrona 2 needs an add-opens flag in every application. -->
       <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>

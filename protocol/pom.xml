@@ -19,6 +19,7 @@
       <groupId>com.rivanne</groupId>
       <artifactId>rivanne-codec</artifactId>
     </dependency>
+    <!-- For the collections of the modules that depend on this one. -->
     <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
@@ -27,8 +28,7 @@
 
   <build>
     <plugins>
-      <!-- Generates the codecs. The generator brings its own Agrona; at run time the codecs use
-           1.23.1, because Agrona 2 needs an add-opens flag in every application. -->
+      <!-- Generates the codecs. -->
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
@@ -64,6 +64,27 @@
               <arguments>
                 <argument>${project.basedir}/src/main/resources/rivanne-client-protocol.xml</argument>
               </arguments>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The generator accepts only Agrona's buffer types, which all call sun.misc.Unsafe. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>process-sources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <replaceregexp match="(org\.agrona\.)?\b(Mutable)?DirectBuffer\b" flags="g"
+                               replace="com.rivanne.protocol.wire.WireBuffer">
+                  <fileset dir="${project.build.directory}/generated-sources/sbe"/>
+                </replaceregexp>
+              </target>
             </configuration>
           </execution>
         </executions>

@@ -201,7 +201,9 @@
     <data name="value" id="4" type="bytes"/>
   </sbe:message>
 
-  <sbe:message name="PackedReports" id="18" description="Gateway: packed Reports follow, to the end of the frame"/>
+  <sbe:message name="PackedReports" id="18" description="Gateway: packed Reports and Results follow, to the end of the frame"/>
 
   <sbe:message name="PackedNets" id="19" description="Gateway: packed Nets follow, to the end of the frame"/>
+
+  <sbe:message name="PackedRequests" id="20" sinceVersion="1" description="Client: packed Requests follow, to the end of the frame"/>
 </sbe:messageSchema>

@@ -12,11 +12,13 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.sbe.ResultDecoder;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageType;
 import com.rivanne.protocol.wire.PackedNets;
+import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
@@ -303,19 +305,20 @@ public final class ClientSession {
       MessageType type = decoder.wrap(frame);
       switch (type) {
         case RESULT -> {
-          requests.onAnswer(decoder.readResult());
+          ResultDecoder result = decoder.readResult();
+          requests.onAnswer(
+              result.shard(),
+              result.sequence(),
+              Reason.fromCode(result.reason()),
+              result.orderId(),
+              result.tradingDay());
           reconnectIfDrained();
         }
         case REPORT -> {
           decoder.readReport(resources.report);
           onReport(resources.report);
         }
-        case PACKED_REPORTS -> {
-          // The listener may close the session between two elements.
-          while (frame.hasRemaining() && link.isLoggedOn()) {
-            onReport(resources.packedReport.readFrom(frame).unpackReport());
-          }
-        }
+        case PACKED_REPORTS -> onPackedReports(frame);
         case NET -> {
           decoder.readNet(resources.net);
           onNet(resources.net);
@@ -342,7 +345,13 @@ public final class ClientSession {
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
         case CHECKPOINT -> listener.onCheckpoint(decoder.readCheckpoint());
         case HEARTBEAT -> {}
-        case LOGON, REQUEST, SUBSCRIBE, SUBSCRIBE_MARKET_DATA, SWAP_CHECKPOINT, QUERY ->
+        case LOGON,
+            REQUEST,
+            PACKED_REQUESTS,
+            SUBSCRIBE,
+            SUBSCRIBE_MARKET_DATA,
+            SWAP_CHECKPOINT,
+            QUERY ->
             throw new MalformedDataException("gateway sent the client message " + type);
       }
     }
@@ -388,13 +397,25 @@ public final class ClientSession {
       }
       logon = accepted;
       resources.referenceData = accepted.referenceData();
-      link.markLoggedOn();
+      link.markLoggedOn(resources.decoder.getSchemaVersion());
       requests.forEachSender(ShardSender::onLogon);
       resumeReports();
       if (marketStream != null) {
         marketStream.resumeStream();
       }
       listener.onLogon(accepted);
+    }
+
+    private void onPackedReports(ByteReader frame) {
+      // The listener may close the session between two elements.
+      while (frame.hasRemaining() && link.isLoggedOn()) {
+        if (PackedResults.isResultNext(frame)) {
+          PackedResults.readResult(frame, requests);
+        } else {
+          onReport(resources.packedReport.readFrom(frame).unpackReport());
+        }
+      }
+      reconnectIfDrained();
     }
 
     private void onReport(ExecutionReport report) {

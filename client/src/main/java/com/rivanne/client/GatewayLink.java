@@ -1,6 +1,7 @@
 package com.rivanne.client;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.wire.PackedRequests;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
@@ -52,6 +53,7 @@ final class GatewayLink {
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
+  private boolean acceptsPackedRequests;
   private @Nullable String drainReason;
   private boolean returning;
   private long returnDeadlineNs;
@@ -140,7 +142,12 @@ final class GatewayLink {
     }
   }
 
-  void markLoggedOn() {
+  boolean acceptsPackedRequests() {
+    return acceptsPackedRequests;
+  }
+
+  void markLoggedOn(int gatewaySchemaVersion) {
+    acceptsPackedRequests = gatewaySchemaVersion >= PackedRequests.SINCE_VERSION;
     loggedOn = true;
     loggedOnAtNs = resources.loop.getTimeNs();
     heartbeatSentAtNs = loggedOnAtNs;

@@ -55,12 +55,16 @@ final class InFlightRequests {
     return requestCount + addedCount <= MAX_CAPACITY / 2;
   }
 
-  /** Returns {@code queue} with a copy of {@code request} at its end. There must be space. */
-  long addLast(long queue, OrderRequest request, long correlationId, long deadlineNs) {
+  /**
+   * Returns {@code queue} with a copy of {@code request} at its end. There must be space. {@code
+   * tradingDay} must equal the day of {@code request}, if that has one.
+   */
+  long addLast(
+      long queue, OrderRequest request, int tradingDay, long correlationId, long deadlineNs) {
     int slot = allocateSlot();
     links[LINK_WORDS * slot + CORRELATION_ID] = correlationId;
     links[LINK_WORDS * slot + NEXT] = slot + 1L;
-    storeTerms(slot, request, deadlineNs);
+    storeTerms(slot, request, tradingDay, deadlineNs);
     int size = getSize(queue);
     links[LINK_WORDS * (size == 0 ? slot : getTail(queue)) + NEXT] = slot + 1L;
     return packQueue(size + 1, size == 0 ? slot : getHead(queue), slot);
@@ -109,12 +113,12 @@ final class InFlightRequests {
     return pending;
   }
 
-  private void storeTerms(int slot, OrderRequest request, long deadlineNs) {
+  private void storeTerms(int slot, OrderRequest request, int tradingDay, long deadlineNs) {
     int offset = TERM_WORDS * slot;
     int attributes = request.getAttributes() | (request.getOptions() << Byte.SIZE);
     terms[offset + DEADLINE_NS] = deadlineNs;
     terms[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
-    terms[offset + DAY_AND_ATTRIBUTES] = packInts(request.getDayStamp(), attributes);
+    terms[offset + DAY_AND_ATTRIBUTES] = packInts(request.getDayStamp() | tradingDay, attributes);
     terms[offset + PRICE] = request.getPrice();
     terms[offset + QUANTITY] = request.getQuantity();
     storeId(slot, 0, request.getClientOrderId());

@@ -1,10 +1,12 @@
 package com.rivanne.client;
 
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.sbe.ResultDecoder;
 import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.PackedRequests;
+import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.util.function.Consumer;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * InFlightRequests}. A refusal, a timeout or a disconnect moves them to a {@link ShardSender},
  * until that is steady again.
  */
-final class RequestRouter {
+final class RequestRouter implements PackedResults.Handler {
   // The words of a shard, valid while it has no sender.
   private static final int LAST_SEQUENCE = 0;
   private static final int QUEUE = 1;
@@ -85,12 +87,11 @@ final class RequestRouter {
         && findSender(shard) == null
         && InFlightRequests.getSize(queue) < maxInFlightCount
         && inFlight.hasSpaceFor(1)) {
-      OrderRequest dated =
-          resources.request.copyFrom(request).setTradingDay(tradingDay, request.getDaySource());
-      setQueue(shard, inFlight.addLast(queue, dated, correlationId, deadlineNs));
+      setQueue(shard, inFlight.addLast(queue, request, tradingDay, correlationId, deadlineNs));
       pendingCount++;
       writeRequest(
-          dated,
+          request,
+          tradingDay,
           ++shardWords[SHARD_WORDS * shard + LAST_SEQUENCE],
           options.retryRefusals() && InFlightRequests.getSize(queue) > 0);
       return null;
@@ -100,19 +101,18 @@ final class RequestRouter {
     return submitToSender(getSender(shard), pending);
   }
 
-  void onAnswer(ResultDecoder result) {
-    int shard = result.shard();
+  @Override
+  public void onAnswer(int shard, long sequence, Reason reason, long orderId, int recordedDay) {
     if (SHARD_WORDS * shard >= shardWords.length) {
       return;
     }
     prefetchQueues();
-    Reason reason = Reason.fromCode(result.reason());
     long queue = getQueue(shard);
     if (InFlightRequests.getSize(queue) == 0
-        || result.sequence() != getFirstSequence(shard)
+        || sequence != getFirstSequence(shard)
         || !reason.getStatus().isFinal()) {
       ShardSender sender = getSender(shard);
-      sender.onAnswer(result.sequence(), reason, result.orderId(), result.tradingDay());
+      sender.onAnswer(sequence, reason, orderId, recordedDay);
       removeSenderIfSteady(shard, sender);
       return;
     }
@@ -120,13 +120,13 @@ final class RequestRouter {
       unknownRequests.recordResult(inFlight.copyFirst(queue).request, reason);
     }
     int tradingDay =
-        result.tradingDay() != 0
-            ? result.tradingDay()
+        recordedDay != 0
+            ? recordedDay
             : getUnrecordedDay(inFlight.copyFirst(queue).request, reason);
     long correlationId = inFlight.getFirstCorrelationId(queue);
     setQueue(shard, inFlight.removeFirst(queue));
     pendingCount--;
-    listener.onResult(correlationId, reason, result.orderId(), tradingDay);
+    listener.onResult(correlationId, reason, orderId, tradingDay);
   }
 
   void checkTimeouts(long nowNs) {
@@ -188,9 +188,17 @@ final class RequestRouter {
     return link.canSendRequests();
   }
 
-  void writeRequest(OrderRequest request, long sequence, boolean requiresPredecessor) {
+  void writeRequest(
+      OrderRequest request, int tradingDay, long sequence, boolean requiresPredecessor) {
     Connection connection = link.getConnection();
-    resources.encoder.writeRequest(connection.beginFrame(), request, sequence, requiresPredecessor);
+    if (link.acceptsPackedRequests() && PackedRequests.canPack(request, sequence)) {
+      ByteWriter frame = connection.beginOrExtendFrame(PackedRequests.MESSAGE_HEADER);
+      PackedRequests.writeRequest(frame, request, tradingDay, sequence, requiresPredecessor);
+    } else {
+      OrderRequest dated =
+          resources.request.copyFrom(request).setTradingDay(tradingDay, request.getDaySource());
+      resources.encoder.writeRequest(connection.beginFrame(), dated, sequence, requiresPredecessor);
+    }
     connection.endFrame();
   }
 
@@ -250,7 +258,13 @@ final class RequestRouter {
     long queue = InFlightRequests.EMPTY_QUEUE;
     while (window.getSpan() > 0) {
       PendingRequest pending = window.removeRequest(window.getFirstSequence());
-      queue = inFlight.addLast(queue, pending.request, pending.correlationId, pending.deadlineNs);
+      queue =
+          inFlight.addLast(
+              queue,
+              pending.request,
+              pending.request.getTradingDay(),
+              pending.correlationId,
+              pending.deadlineNs);
     }
     setQueue(shard, queue);
     shardWords[SHARD_WORDS * shard + LAST_SEQUENCE] = window.getEndSequence() - 1;

@@ -225,7 +225,8 @@ final class ShardSender {
     inFlightCount++;
     boolean requiresPredecessor =
         options.retryRefusals() && !pending.lastAttempt && sequence > window.getFirstSequence();
-    router.writeRequest(pending.request, sequence, requiresPredecessor);
+    router.writeRequest(
+        pending.request, pending.request.getTradingDay(), sequence, requiresPredecessor);
   }
 
   private void endAttempt(PendingRequest pending, Reason reason) {

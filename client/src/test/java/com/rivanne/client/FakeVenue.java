@@ -114,7 +114,11 @@ final class FakeVenue {
       switch (decoder.wrap(frame)) {
         case LOGON -> onLogon(decoder.readLogon());
         case HEARTBEAT -> sendMessage(encoder::writeHeartbeat);
-        case REQUEST -> onRequest();
+        case REQUEST, PACKED_REQUESTS -> {
+          do {
+            onRequest();
+          } while (decoder.hasNextRequest());
+        }
         case SUBSCRIBE -> onSubscribe(decoder.readSubscribe());
         case QUERY -> onQuery(decoder.readQuery());
         default -> throw new AssertionError("client sent a gateway message");

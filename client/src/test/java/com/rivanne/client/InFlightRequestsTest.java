@@ -27,7 +27,11 @@ class InFlightRequestsTest {
         expected.add(listFields(pending));
         queues[index] =
             requests.addLast(
-                queues[index], pending.request, pending.correlationId, pending.deadlineNs);
+                queues[index],
+                pending.request,
+                pending.request.getTradingDay(),
+                pending.correlationId,
+                pending.deadlineNs);
       } else {
         assertThat(listFields(requests.copyFirst(queues[index]))).isEqualTo(expected.remove());
         queues[index] = requests.removeFirst(queues[index]);

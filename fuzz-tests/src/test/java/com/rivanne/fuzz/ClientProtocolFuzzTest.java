@@ -201,7 +201,7 @@ class ClientProtocolFuzzTest {
         input,
         frame -> {
           switch (decoder.wrap(frame)) {
-            case REQUEST -> assertLeaderReadsSameRequest(decoder);
+            case REQUEST, PACKED_REQUESTS -> assertLeaderReadsSameRequest(decoder);
             case LOGON -> decoder.readLogon();
             case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
             case SESSION_ERROR -> decoder.readSessionError();

@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Checkpoint;
@@ -11,6 +12,7 @@ import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.PackedNets;
 import com.rivanne.protocol.wire.PackedReport;
+import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Acceptor;
@@ -50,6 +52,7 @@ final class Session {
   private int silentSweepCount;
   private long highestReportEpoch;
   private boolean acceptsPacked;
+  private boolean acceptsPackedResults;
   private Runnable drainListener = () -> {};
   private boolean congested;
   // Reading pauses while one of these three flags is set.
@@ -280,6 +283,15 @@ final class Session {
     acceptsPacked = value;
   }
 
+  /** Accounts for the requests of a frame that {@link #recordFrame} has counted as one message. */
+  void recordPackedRequests(int requestCount) {
+    messageCount += requestCount - 1;
+  }
+
+  void enablePackedResults() {
+    acceptsPackedResults = true;
+  }
+
   void setDrainListener(Runnable listener) {
     drainListener = listener;
   }
@@ -295,7 +307,12 @@ final class Session {
   }
 
   void sendResult(int shard, long sequence, Reason reason, long orderId, int tradingDay) {
-    encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId, tradingDay);
+    if (acceptsPackedResults && PackedResults.canPack(sequence)) {
+      ByteWriter frame = connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER);
+      PackedResults.writeResult(frame, shard, sequence, reason, orderId, tradingDay);
+    } else {
+      encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId, tradingDay);
+    }
     connection.endFrame();
   }
 

@@ -112,9 +112,13 @@ final class SessionProtocol {
 
     @Override
     public void onFrame(Connection connection, ByteReader frame) {
-      session.recordFrame(frame.getRemaining());
+      int frameBytes = frame.getRemaining();
       try {
-        dispatchMessage(decoder.wrap(frame));
+        MessageType type = decoder.wrap(frame);
+        // Packed requests are limited one by one, and have no bytes that the decoder skips.
+        boolean isPacked = type == MessageType.PACKED_REQUESTS;
+        session.recordFrame(isPacked ? frameBytes - frame.getRemaining() : frameBytes);
+        dispatchMessage(type);
       } catch (MalformedDataException e) {
         session.closeWithError(
             SessionError.Code.PROTOCOL_VIOLATION, String.valueOf(e.getMessage()));
@@ -141,6 +145,7 @@ final class SessionProtocol {
       if (session.isLoggedOn()) {
         switch (type) {
           case REQUEST -> handleRequest();
+          case PACKED_REQUESTS -> handlePackedRequests();
           case HEARTBEAT -> {
             session.chargeWork(1);
             session.sendHeartbeat();
@@ -251,6 +256,16 @@ final class SessionProtocol {
         }
       }
       return usage != null;
+    }
+
+    private void handlePackedRequests() {
+      session.enablePackedResults();
+      int requestCount = 0;
+      do {
+        handleRequest();
+        requestCount++;
+      } while (decoder.hasNextRequest() && !session.isClosed());
+      session.recordPackedRequests(requestCount);
     }
 
     private void handleRequest() {

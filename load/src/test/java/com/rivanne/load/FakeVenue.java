@@ -76,7 +76,11 @@ final class FakeVenue {
     switch (decoder.wrap(frame)) {
       case LOGON -> sendMessage(connection, writer -> encoder.writeLogonAccepted(writer, LOGON, 0));
       case SUBSCRIBE -> subscriptions.put(connection, decoder.readSubscribe().firms());
-      case REQUEST -> onRequest(connection, lastSequenceByShard);
+      case REQUEST, PACKED_REQUESTS -> {
+        do {
+          onRequest(connection, lastSequenceByShard);
+        } while (decoder.hasNextRequest());
+      }
       default -> sendMessage(connection, encoder::writeHeartbeat);
     }
   }

@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +52,7 @@ public final class MessageDecoder {
   private static final MessageType[] TYPES = MessageType.values();
   private static final int BODY_OFFSET = MessageHeaderDecoder.ENCODED_LENGTH;
 
-  private final UnsafeBuffer buffer = new UnsafeBuffer();
+  private final WireBuffer buffer = new WireBuffer(new byte[0]);
   private final MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, 0);
   private final RequestDecoder requestDecoder = new RequestDecoder();
   private final ResultDecoder resultDecoder = new ResultDecoder();
@@ -65,6 +64,8 @@ public final class MessageDecoder {
   private ByteReader variablePart = new ByteReader();
   private int blockLength;
   private int version;
+  private boolean hasPackedRequests;
+  private boolean predecessorRequired;
 
   /** The reference data that a client already has. */
   @FunctionalInterface
@@ -89,6 +90,7 @@ public final class MessageDecoder {
     MessageType type = TYPES[templateId - 1];
     checkMinimum("blockLength", blockLength, MinimumLengths.getBlockBytes(type, version));
     frame.skipBytes(blockLength);
+    hasPackedRequests = type == MessageType.PACKED_REQUESTS;
     // A connection reuses its reader, and skipping the store skips the write barrier.
     if (variablePart != frame) {
       variablePart = frame;
@@ -121,8 +123,32 @@ public final class MessageDecoder {
 
   /**
    * Reads a request into {@code request}, with ignored fields cleared, and returns its sequence.
+   * Repeat the call while {@link #hasNextRequest} holds.
    */
   public long readRequest(OrderRequest request) {
+    long sequence;
+    if (hasPackedRequests) {
+      predecessorRequired = PackedRequests.peekPredecessorRequired(variablePart);
+      sequence = PackedRequests.readRequest(variablePart, request);
+    } else {
+      sequence = decodeRequest(request);
+    }
+    if (request.getClientOrderId().isEmpty()) {
+      throw new MalformedDataException("request has no client order ID");
+    }
+    if (request.hasOriginalId() && request.getOriginalClientOrderId().isEmpty()) {
+      throw new MalformedDataException("cancel or replace has no original client order ID");
+    }
+    request.clearIgnoredFields();
+    return checkMinimum("sequence", sequence, 1);
+  }
+
+  /** Returns whether the frame holds a further packed request. */
+  public boolean hasNextRequest() {
+    return hasPackedRequests && variablePart.hasRemaining();
+  }
+
+  private long decodeRequest(OrderRequest request) {
     RequestDecoder decoder = requestDecoder.wrap(buffer, BODY_OFFSET, blockLength, version);
     request
         .setFirm(decoder.firm())
@@ -137,20 +163,15 @@ public final class MessageDecoder {
         .setOptions(decoder.options() & WireBits.REQUEST_OPTIONS_MASK)
         .setPrice(decoder.price())
         .setQuantity(decoder.quantity());
-    if (readId(decoder.clientOrderNumber(), request.getClientOrderId()).isEmpty()) {
-      throw new MalformedDataException("request has no client order ID");
-    }
-    if (readId(decoder.originalOrderNumber(), request.getOriginalClientOrderId()).isEmpty()
-        && request.hasOriginalId()) {
-      throw new MalformedDataException("cancel or replace has no original client order ID");
-    }
-    request.clearIgnoredFields();
-    return checkMinimum("sequence", decoder.sequence(), 1);
+    readId(decoder.clientOrderNumber(), request.getClientOrderId());
+    readId(decoder.originalOrderNumber(), request.getOriginalClientOrderId());
+    predecessorRequired = (decoder.attributes() & WireBits.REQUEST_REQUIRES_PREDECESSOR) != 0;
+    return decoder.sequence();
   }
 
   /** Returns the flag of the request that {@link #readRequest} has just read. */
   public boolean isPredecessorRequired() {
-    return (requestDecoder.attributes() & WireBits.REQUEST_REQUIRES_PREDECESSOR) != 0;
+    return predecessorRequired;
   }
 
   public ResultDecoder readResult() {

@@ -27,7 +27,6 @@ import com.rivanne.protocol.sbe.SubscribeEncoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataEncoder;
 import com.rivanne.protocol.sbe.SwapCheckpointEncoder;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes the client protocol's messages, in both directions. Each method appends one frame's
@@ -43,7 +42,7 @@ public final class MessageEncoder {
   private static final int UNKNOWN_INSTRUMENT_ID = 0xFFFF;
 
   // Messages are built here and copied. Wrapping each writer's array would cost a write barrier.
-  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_FIXED_BYTES]);
+  private final WireBuffer buffer = new WireBuffer(new byte[MAX_FIXED_BYTES]);
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
   private final RequestEncoder requestEncoder = new RequestEncoder();
@@ -127,8 +126,6 @@ public final class MessageEncoder {
       ByteWriter writer, OrderRequest request, long sequence, boolean requiresPredecessor) {
     ClientOrderId id = request.getClientOrderId();
     ClientOrderId originalId = request.getOriginalClientOrderId();
-    int flags = requiresPredecessor ? WireBits.REQUEST_REQUIRES_PREDECESSOR : 0;
-    int daySourceBits = request.getDaySource().getCode() << WireBits.REQUEST_DAY_SOURCE_SHIFT;
     int wildcardShard = ReferenceData.getWildcardShard(request);
     int target = wildcardShard < 0 ? request.getInstrumentId() : wildcardShard;
     requestEncoder
@@ -141,9 +138,9 @@ public final class MessageEncoder {
         .firm(request.getFirm())
         .instrumentId(target == (char) target ? target : UNKNOWN_INSTRUMENT_ID)
         .shardWide((short) (wildcardShard < 0 ? 0 : 1))
-        .options((short) (request.getOptions() | daySourceBits))
+        .options((short) WireBits.packOptions(request))
         .tradingDay(request.getTradingDay())
-        .attributes((short) (request.getAttributes() | flags));
+        .attributes((short) WireBits.packAttributes(request, requiresPredecessor));
     appendMessage(writer, MessageHeaderEncoder.ENCODED_LENGTH + RequestEncoder.BLOCK_LENGTH);
     appendText(writer, id);
     appendText(writer, originalId);
@@ -343,8 +340,8 @@ public final class MessageEncoder {
   /** Grows the buffer, if necessary, for a message with groups or texts of this size. */
   private void ensureCapacity(int maxVariableBytes) {
     int byteCount = MAX_FIXED_BYTES + maxVariableBytes;
-    if (byteCount > buffer.capacity()) {
-      buffer.wrap(new byte[byteCount]);
+    if (byteCount > buffer.getArray().length) {
+      buffer.wrap(new byte[byteCount], 0, byteCount);
     }
   }
 
@@ -357,6 +354,6 @@ public final class MessageEncoder {
   }
 
   private void appendMessage(ByteWriter writer, int byteCount) {
-    writer.writeBytes(buffer.byteArray(), 0, byteCount);
+    writer.writeBytes(buffer.getArray(), 0, byteCount);
   }
 }

@@ -53,7 +53,7 @@ final class MinimumLengths {
       case MARKET_DATA -> original ? 10 : MarketDataDecoder.BLOCK_LENGTH;
       case SWAP_CHECKPOINT -> original ? 8 : SwapCheckpointDecoder.BLOCK_LENGTH;
       case CHECKPOINT -> original ? 9 : CheckpointDecoder.BLOCK_LENGTH;
-      case HEARTBEAT, PACKED_REPORTS, PACKED_NETS -> 0;
+      case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }
 }

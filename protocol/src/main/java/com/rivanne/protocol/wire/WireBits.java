@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 
 /** Bit positions in the {@code attributes} fields of the schema. */
@@ -13,6 +14,14 @@ final class WireBits {
   static final int SUBSCRIBE_ACCEPTS_PACKED = 1 << 7;
 
   private WireBits() {}
+
+  static int packAttributes(OrderRequest request, boolean requiresPredecessor) {
+    return request.getAttributes() | (requiresPredecessor ? REQUEST_REQUIRES_PREDECESSOR : 0);
+  }
+
+  static int packOptions(OrderRequest request) {
+    return request.getOptions() | (request.getDaySource().getCode() << REQUEST_DAY_SOURCE_SHIFT);
+  }
 
   /** Returns the header of a message without a block, as a little-endian word. */
   static long packEmptyHeader(int templateId) {

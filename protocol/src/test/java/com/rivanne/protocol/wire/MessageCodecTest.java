@@ -21,6 +21,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.MessageHeaderDecoder;
@@ -33,7 +34,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -108,7 +108,7 @@ class MessageCodecTest {
     shortened.writeBytes(frame, 0, headerBytes + blockLength);
     shortened.writeBytes(frame, blockEnd, frame.length - blockEnd);
     byte[] original = shortened.toByteArray();
-    var header = new MessageHeaderEncoder().wrap(new UnsafeBuffer(original), 0);
+    var header = new MessageHeaderEncoder().wrap(new WireBuffer(original), 0);
     header.blockLength(blockLength).version(0);
 
     assertThatCode(() -> decodeFrame(original)).doesNotThrowAnyException();
@@ -155,14 +155,62 @@ class MessageCodecTest {
   }
 
   @Test
+  void shouldPackRequestsUpToTheLimitOfEachField() {
+    long maxSequence = (1L << 48) - 1;
+    OrderRequest request = createRequest().setInstrumentId(0xFFFF).setFirm(Integer.MAX_VALUE);
+    request.setPrice((1L << 34) - 1).setQuantity((1L << 30) - 1).setTradingDay(0xFFFF);
+    request.setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
+
+    ByteWriter writer = new ByteWriter();
+    writer.writeLong(PackedRequests.MESSAGE_HEADER);
+    PackedRequests.writeRequest(writer, request, 0xFFFF, maxSequence, false);
+    PackedRequests.writeRequest(writer, createRequest(), 3, 1, true);
+
+    assertThat(PackedRequests.canPack(request, maxSequence)).isTrue();
+    assertThat(decodeFrame(writer.toByteArray()))
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(maxSequence, false, request));
+    assertThat(decoder.hasNextRequest()).isTrue();
+    assertThat(decoder.readRequest(request)).isEqualTo(1);
+    assertThat(decoder.hasNextRequest()).isFalse();
+    assertThat(PackedRequests.canPack(createRequest(), maxSequence + 1)).isFalse();
+    assertThat(
+            List.of(
+                createRequest().setPrice(1L << 34),
+                createRequest().setPrice(-1),
+                createRequest().setQuantity(1L << 30),
+                createRequest().setQuantity(-1),
+                createRequest().setInstrumentId(ReferenceData.getWildcardId(0))))
+        .noneMatch(each -> PackedRequests.canPack(each, 1));
+  }
+
+  @Test
+  void shouldTellAPackedResultFromAPackedReport() {
+    ByteWriter writer = new ByteWriter();
+    PackedResults.writeResult(writer, 0xFFFF, (1L << 48) - 1, Reason.TIMEOUT, -2, 0xFFFE);
+    PackedReport.writeReport(writer, createReport());
+    ByteReader reader = new ByteReader(writer.toByteArray());
+    List<Object> fields = new ArrayList<>();
+
+    assertThat(PackedResults.isResultNext(reader)).isTrue();
+    PackedResults.readResult(
+        reader,
+        (shard, sequence, reason, orderId, day) ->
+            fields.addAll(List.of(shard, sequence, reason, orderId, day)));
+
+    assertThat(fields).containsExactly(0xFFFF, (1L << 48) - 1, Reason.TIMEOUT, -2L, 0xFFFE);
+    assertThat(PackedResults.isResultNext(reader)).isFalse();
+    assertThat(PackedResults.canPack(1L << 48)).isFalse();
+  }
+
+  @Test
   void shouldLayOutMarketEventsAsSchemaDoes() {
     ByteWriter frame = new ByteWriter();
     writeMarketData(frame);
 
     var generated =
         new MarketDataDecoder()
-            .wrapAndApplyHeader(
-                new UnsafeBuffer(frame.toByteArray()), 0, new MessageHeaderDecoder());
+            .wrapAndApplyHeader(new WireBuffer(frame.toByteArray()), 0, new MessageHeaderDecoder());
     var event = generated.events().next();
 
     assertThat(List.of(event.sequence(), event.price(), event.quantity()))
@@ -195,26 +243,15 @@ class MessageCodecTest {
       case REQUEST ->
           new Sample(
               List.of(9L, true, request), writer -> encoder.writeRequest(writer, request, 9, true));
+      case PACKED_REQUESTS -> createPackedSample(List.of(9L, true, request), PackedRequests.MESSAGE_HEADER, writer -> PackedRequests.writeRequest(writer, request, 3, 9, true));
       case RESULT ->
           new Sample(
               List.of(3, 4L, Reason.NO_LEADER, 5L),
               writer -> encoder.writeResult(writer, 3, 4, Reason.NO_LEADER, 5, 6));
       case SUBSCRIBE -> new Sample(subscribe, writer -> encoder.writeSubscribe(writer, subscribe));
       case REPORT -> new Sample(report, writer -> encoder.writeReport(writer, report));
-      case PACKED_REPORTS ->
-          new Sample(
-              report,
-              writer -> {
-                writer.writeLong(PackedReport.MESSAGE_HEADER);
-                PackedReport.writeReport(writer, report);
-              });
-      case PACKED_NETS ->
-          new Sample(
-              List.of(8L, 9, NetChange.CASH, BigInteger.valueOf(-300)),
-              writer -> {
-                writer.writeLong(PackedNets.MESSAGE_HEADER);
-                PackedNets.writeNet(writer, 8, 9, NetChange.CASH, -300);
-              });
+      case PACKED_REPORTS -> createPackedSample(report, PackedReport.MESSAGE_HEADER, writer -> PackedReport.writeReport(writer, report));
+      case PACKED_NETS -> createPackedSample(List.of(8L, 9, NetChange.CASH, BigInteger.valueOf(-300)), PackedNets.MESSAGE_HEADER, writer -> PackedNets.writeNet(writer, 8, 9, NetChange.CASH, -300));
       case PROGRESS ->
           new Sample(List.of(1, 2L, 3L), writer -> encoder.writeProgress(writer, 1, 2, 3));
       case NET ->
@@ -238,6 +275,11 @@ class MessageCodecTest {
       case QUERY_RESULT ->
           new Sample(queryResult, writer -> encoder.writeQueryResult(writer, queryResult));
     };
+  }
+
+  private static Sample createPackedSample(Object content, long header, Consumer<ByteWriter> element) {
+    Consumer<ByteWriter> headerEncoding = writer -> writer.writeLong(header);
+    return new Sample(content, headerEncoding.andThen(element));
   }
 
   private void writeMarketData(ByteWriter writer) {
@@ -275,7 +317,7 @@ class MessageCodecTest {
       case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();
-      case REQUEST -> {
+      case REQUEST, PACKED_REQUESTS -> {
         OrderRequest request = new OrderRequest();
         yield List.of(decoder.readRequest(request), decoder.isPredecessorRequired(), request);
       }
