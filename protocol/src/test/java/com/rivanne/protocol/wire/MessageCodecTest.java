@@ -243,15 +243,27 @@ class MessageCodecTest {
       case REQUEST ->
           new Sample(
               List.of(9L, true, request), writer -> encoder.writeRequest(writer, request, 9, true));
-      case PACKED_REQUESTS -> createPackedSample(List.of(9L, true, request), PackedRequests.MESSAGE_HEADER, writer -> PackedRequests.writeRequest(writer, request, 3, 9, true));
+      case PACKED_REQUESTS ->
+          createPackedSample(
+              List.of(9L, true, request),
+              PackedRequests.MESSAGE_HEADER,
+              writer -> PackedRequests.writeRequest(writer, request, 3, 9, true));
       case RESULT ->
           new Sample(
               List.of(3, 4L, Reason.NO_LEADER, 5L),
               writer -> encoder.writeResult(writer, 3, 4, Reason.NO_LEADER, 5, 6));
       case SUBSCRIBE -> new Sample(subscribe, writer -> encoder.writeSubscribe(writer, subscribe));
       case REPORT -> new Sample(report, writer -> encoder.writeReport(writer, report));
-      case PACKED_REPORTS -> createPackedSample(report, PackedReport.MESSAGE_HEADER, writer -> PackedReport.writeReport(writer, report));
-      case PACKED_NETS -> createPackedSample(List.of(8L, 9, NetChange.CASH, BigInteger.valueOf(-300)), PackedNets.MESSAGE_HEADER, writer -> PackedNets.writeNet(writer, 8, 9, NetChange.CASH, -300));
+      case PACKED_REPORTS ->
+          createPackedSample(
+              report,
+              PackedReport.MESSAGE_HEADER,
+              writer -> PackedReport.writeReport(writer, report));
+      case PACKED_NETS ->
+          createPackedSample(
+              List.of(8L, 9, NetChange.CASH, BigInteger.valueOf(-300)),
+              PackedNets.MESSAGE_HEADER,
+              writer -> PackedNets.writeNet(writer, 8, 9, NetChange.CASH, -300));
       case PROGRESS ->
           new Sample(List.of(1, 2L, 3L), writer -> encoder.writeProgress(writer, 1, 2, 3));
       case NET ->
@@ -277,7 +289,8 @@ class MessageCodecTest {
     };
   }
 
-  private static Sample createPackedSample(Object content, long header, Consumer<ByteWriter> element) {
+  private static Sample createPackedSample(
+      Object content, long header, Consumer<ByteWriter> element) {
     Consumer<ByteWriter> headerEncoding = writer -> writer.writeLong(header);
     return new Sample(content, headerEncoding.andThen(element));
   }
