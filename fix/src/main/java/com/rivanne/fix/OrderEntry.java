@@ -148,7 +148,9 @@ final class OrderEntry implements ReportRelay.Gate {
     UnreportedRequest tracked = new UnreportedRequest(open);
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
     // A shard compares the side with that of the order, but does not receive the OrderID.
-    if (action != Action.NEW && named.orderId() != OrderIds.NONE && !isKnownToMatch(named)) {
+    if (action != Action.NEW
+        && named.orderId() != OrderIds.NONE
+        && !isKnownToMatch(named, order.getTradingDay())) {
       findNamedOrder(
           open, result -> submission.runInOrder(() -> submitIfMatching(tracked, order, result)));
     } else {
@@ -181,11 +183,15 @@ final class OrderEntry implements ReportRelay.Gate {
         });
   }
 
-  /** Returns whether this connection's reports show a live order that matches {@code named}. */
-  private boolean isKnownToMatch(OrderReference named) {
+  /**
+   * Returns whether this connection's reports show a live order that matches {@code named}. The
+   * order must not precede {@code tradingDay}, or the report of its expiry could be in transit.
+   */
+  private boolean isKnownToMatch(OrderReference named, int tradingDay) {
     TrackedOrder reported = relay.findOrder(named.key());
     return reported != null
         && reported.isLive()
+        && submitter.getOrderDays().isAcceptedSince(reported.getOrderId(), tradingDay)
         && named.findMismatch(reported) == null
         && !unreportedRequests.containsKey(named.key());
   }
@@ -228,6 +234,9 @@ final class OrderEntry implements ReportRelay.Gate {
       mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
     }
     if (mismatch == null) {
+      // A shard lets a request change only the order that had OrigClOrdID on the request's day.
+      order.setTradingDay(found.tradingDay(), order.getDaySource());
+      submitter.getOrderDays().addOrder(found.order().getOrderId(), found.tradingDay());
       submitOrder(tracked, order);
     } else {
       answers.noteFailure(open);

@@ -19,6 +19,7 @@ final class OrderSubmitter {
   private final Venue venue;
   private final ClientSession client;
   private final Long2ObjectHashMap<ResultCallback> callbacks = new Long2ObjectHashMap<>();
+  private final OrderDays orderDays = new OrderDays();
   private long lastCorrelationId;
 
   /** Receives the arguments of {@code SessionListener.onResult}. */
@@ -30,6 +31,11 @@ final class OrderSubmitter {
   OrderSubmitter(Venue venue, ClientSession client) {
     this.venue = venue;
     this.client = client;
+  }
+
+  /** Returns the days that results have shown. */
+  OrderDays getOrderDays() {
+    return orderDays;
   }
 
   /** Makes one attempt. */
@@ -46,7 +52,10 @@ final class OrderSubmitter {
   void executeRequest(OrderRequest request, ObjLongConsumer<Reason> callback) {
     attemptRequest(
         request,
-        (reason, orderId, _) -> {
+        (reason, orderId, tradingDay) -> {
+          if (reason == Reason.NONE) {
+            orderDays.addOrder(orderId, tradingDay);
+          }
           if (reason.getStatus() == ResultStatus.UNKNOWN) {
             venue.scheduleRetry(client, () -> resolveRequest(request, callback));
           } else {
