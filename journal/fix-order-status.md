@@ -76,9 +76,14 @@ live order which this connection has not seen. The second design, which is the c
 | `Side` | In the shard, through the option bit that a mass cancel already had. `6b81d4e` cleared it in every cancel, so its entries replay unchanged. | One byte in the log and history for a FIX cancel, and no query any more |
 | `OrderID` | In the gateway, which submits only once a report or a query has shown that order under `OrigClOrdID`. Within a day no other order can get that ID. | A request with an `OrderID` waits for the pending request that it names, and for a query. Not measured. |
 
-An `OrderID` in the shard would add a field to every binary request. Without it, one case remains: a day
+An `OrderID` in the shard would add a field to every binary request. Without it, one case remained: a day
 closes, another connection gives the `ClOrdID` to a new order of the same side, and the request either has a
 resend flag or is checked against reports that do not show the expiry yet.
+
+The shard already lets a late request change only the order that had the ID on the request's day. So the request
+now takes the day that the query gave for its order. Reports carry no day, so the check without a query also needs
+`OrderDays`: the lowest order ID that a result or query has shown for the day on each shard. Querying always would be
+as exact, but would cost every cancel with an `OrderID` a round trip, during which its shard's later requests wait.
 
 ## Fields
 

@@ -38,6 +38,13 @@ public final class BookBuilder {
 
   private void updateBook(DepthBook book, MarketEvent event, MarketDataListener listener) {
     book.setSequence(event.getSequence());
+    if (event.getKind() == MarketEvent.Kind.STATE) {
+      book.setState(event.getState());
+      if (completeBooks.get(event.getInstrumentId())) {
+        listener.onStateChange(book);
+      }
+      return;
+    }
     if (event.getKind() == MarketEvent.Kind.SNAPSHOT_END) {
       completeBooks.set(event.getInstrumentId());
       listener.onSnapshot(book);

@@ -2,6 +2,7 @@ package com.rivanne.client;
 
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ public final class DepthBook {
   private final NavigableMap<Long, Long> bids = new TreeMap<>(Comparator.reverseOrder());
   private final NavigableMap<Long, Long> asks = new TreeMap<>();
   private long sequence;
+  private TradingState state = TradingState.UNRESTRICTED;
 
   DepthBook(String instrument) {
     this.instrument = instrument;
@@ -34,6 +36,15 @@ public final class DepthBook {
         .limit(maxCount)
         .map(level -> new PriceLevel(side, Prices.toDecimal(level.getKey()), level.getValue()))
         .toList();
+  }
+
+  /** Returns whether the instrument is halted, and its price band. */
+  public TradingState getState() {
+    return state;
+  }
+
+  void setState(TradingState value) {
+    state = value;
   }
 
   void setSequence(long value) {

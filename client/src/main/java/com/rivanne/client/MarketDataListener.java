@@ -10,4 +10,10 @@ public interface MarketDataListener {
 
   /** Delivers an instrument's trades in order, without gap or repeat, also across interruptions. */
   default void onTrade(Trade trade) {}
+
+  /**
+   * The instrument was halted or resumed, or its price band changed: see {@link
+   * DepthBook#getState}.
+   */
+  default void onStateChange(DepthBook book) {}
 }

@@ -15,19 +15,33 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file with {@code symbol}, {@code tick_size} and optionally {@code shard}. A row's index is
  * the instrument's ID, and by default its shard is that index modulo the number of shards.
  */
 public final class InstrumentFile {
+  /**
+   * The columns that {@code instrument list} adds. A file may have them, and they have no effect.
+   */
+  public static final List<String> STATE_COLUMNS =
+      List.of(
+          "state",
+          "band_lower",
+          "band_upper",
+          "band_reference",
+          "band_percent",
+          "band_follows_trades");
+
   private static final String SYMBOL = "symbol";
   private static final String TICK_SIZE = "tick_size";
   private static final String SHARD = "shard";
@@ -62,7 +76,11 @@ public final class InstrumentFile {
     List<InstrumentTerms> instruments = new ArrayList<>();
     Set<String> symbols = new HashSet<>();
     try (CsvReader csv =
-        CsvReader.open(file, List.of(SYMBOL, TICK_SIZE), List.of(SHARD, ESCAPED), ignoredColumns)) {
+        CsvReader.open(
+            file,
+            List.of(SYMBOL, TICK_SIZE),
+            Stream.concat(Stream.of(SHARD, ESCAPED), STATE_COLUMNS.stream()).toList(),
+            ignoredColumns)) {
       while (csv.readRow()) {
         int id = instruments.size();
         String symbol = readSymbol(csv);
@@ -93,19 +111,39 @@ public final class InstrumentFile {
 
   public static void printInstruments(
       List<InstrumentConfig> instruments, OutputFormat format, PrintWriter out) {
+    printInstruments(instruments, List.of(), _ -> List.of(), format, out);
+  }
+
+  /** Appends {@code extraColumns}, whose values {@code extraCells} returns. */
+  public static void printInstruments(
+      List<InstrumentConfig> instruments,
+      List<String> extraColumns,
+      Function<InstrumentConfig, List<@Nullable Object>> extraCells,
+      OutputFormat format,
+      PrintWriter out) {
     boolean hasEscapedSymbol =
         format == OutputFormat.CSV
             && instruments.stream()
                 .map(InstrumentConfig::symbol)
                 .anyMatch(symbol -> !CsvEscaping.escapeFormulas(symbol).equals(symbol));
-    String[] columns = {SYMBOL, TICK_SIZE, SHARD, ESCAPED};
-    int columnCount = columns.length - (hasEscapedSymbol ? 0 : 1);
-    try (RowWriter rows = format.openRowWriter(out, Arrays.copyOf(columns, columnCount))) {
+    List<String> columns = new ArrayList<>(List.of(SYMBOL, TICK_SIZE, SHARD));
+    if (hasEscapedSymbol) {
+      columns.add(ESCAPED);
+    }
+    columns.addAll(extraColumns);
+    try (RowWriter rows = format.openRowWriter(out, columns.toArray(String[]::new))) {
       for (InstrumentConfig instrument : instruments) {
-        Object[] cells = {
-          instrument.symbol(), Prices.formatUnits(instrument.tickSize()), instrument.shard(), true
-        };
-        rows.writeRow(Arrays.copyOf(cells, columnCount));
+        List<@Nullable Object> cells =
+            new ArrayList<>(
+                List.of(
+                    instrument.symbol(),
+                    Prices.formatUnits(instrument.tickSize()),
+                    instrument.shard()));
+        if (hasEscapedSymbol) {
+          cells.add(true);
+        }
+        cells.addAll(extraCells.apply(instrument));
+        rows.writeRow(cells.toArray());
       }
     }
   }

@@ -51,7 +51,7 @@ final class MarketFeed {
     removeSession(session);
     if (!request.instrumentIds().isEmpty()) {
       long cursor = previous == null ? request.reportSequence() : previous.getCursor();
-      var subscription = new MarketSubscription(session, request.instrumentIds(), cursor);
+      var subscription = new MarketSubscription(session, request, cursor);
       subscriptions.put(session, subscription);
       addSubscriberCounts(subscription, 1);
       startLagging(subscription);

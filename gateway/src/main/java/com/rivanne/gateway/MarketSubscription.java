@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.wire.MarketData;
+import com.rivanne.protocol.wire.SubscribeMarketData;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,16 @@ final class MarketSubscription {
 
   private final Session session;
   private final BitSet instrumentIds;
+  private final boolean acceptsStates;
   private long cursor;
   // Null while lagging.
   private @Nullable BookPosition position;
   private int idleFrameCount;
 
-  MarketSubscription(Session session, BitSet instrumentIds, long cursor) {
+  MarketSubscription(Session session, SubscribeMarketData request, long cursor) {
     this.session = session;
-    this.instrumentIds = instrumentIds;
+    instrumentIds = request.instrumentIds();
+    acceptsStates = request.acceptsStates();
     this.cursor = cursor;
   }
 
@@ -67,7 +70,7 @@ final class MarketSubscription {
   void deliverPage(MarketMessage.Page page) {
     position = page.nextPosition();
     cursor = page.data().reportSequence();
-    sendData(page.data());
+    sendData(acceptsStates ? page.data() : removeStates(page.data()));
   }
 
   /**
@@ -104,10 +107,22 @@ final class MarketSubscription {
     return MarketData.wrap(feed.shard(), feed.reportSequence(), buffer);
   }
 
+  private static MarketData removeStates(MarketData page) {
+    MarketEvent view = new MarketEvent();
+    ByteWriter events = new ByteWriter();
+    for (int index = 0; index < page.eventCount(); index++) {
+      if (page.getEvent(index, view).getKind() != MarketEvent.Kind.STATE) {
+        view.copyTo(events);
+      }
+    }
+    return MarketData.wrap(page.shard(), page.reportSequence(), events);
+  }
+
   private boolean isSelected(MarketEvent event) {
     BookPosition bookPosition = Objects.requireNonNull(position, "subscription is lagging");
     int instrumentId = event.getInstrumentId();
     return instrumentIds.get(instrumentId)
+        && (acceptsStates || event.getKind() != MarketEvent.Kind.STATE)
         && (bookPosition.hasStartedBook(instrumentId) || event.getKind() == MarketEvent.Kind.TRADE);
   }
 

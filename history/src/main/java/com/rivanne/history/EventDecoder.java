@@ -78,6 +78,10 @@ final class EventDecoder {
             tag == EventFormat.EXPIRED_TAG ? CancelCause.UNFILLED : CancelCause.SELF_TRADE);
         yield EventType.EXPIRED;
       }
+      case EventFormat.PRICE_BAND_TAG -> {
+        event.setCancelCause(CancelCause.PRICE_BAND);
+        yield EventType.EXPIRED;
+      }
       case EventFormat.UNSOLICITED_CANCEL_TAG -> {
         event.setCancelCause(CancelCause.fromCode(block.readByte()));
         readRequest(block.readByte());

@@ -64,9 +64,11 @@ final class EventEncoder {
       case PADDING -> block.writeByte(EventFormat.PADDING_TAG);
       case EXPIRED ->
           block.writeByte(
-              event.getCancelCause() == CancelCause.UNFILLED
-                  ? EventFormat.EXPIRED_TAG
-                  : EventFormat.SELF_TRADE_TAG);
+              switch (event.getCancelCause()) {
+                case SELF_TRADE -> EventFormat.SELF_TRADE_TAG;
+                case PRICE_BAND -> EventFormat.PRICE_BAND_TAG;
+                default -> EventFormat.EXPIRED_TAG;
+              });
       case REPLACED -> writeRequestWithOrder(event);
       case CANCELLED -> {
         if (event.getCancelCause() != CancelCause.REQUESTED) {

@@ -18,6 +18,7 @@ final class EventFormat {
   static final int SELF_TRADE_TAG = 0x86;
   static final int LATE_REQUEST_TAG = 0x87;
   static final int EARLIER_ORIGINAL_TAG = 0x88;
+  static final int PRICE_BAND_TAG = 0x89;
 
   // A fill's tag has a flag for each field that differs from its default.
   static final int FILL_TAG = 0xC0;

@@ -379,9 +379,9 @@ public final class ShardHistory {
     recorder.finishOrder(resting ? CancelCause.NONE : CancelCause.UNFILLED);
   }
 
-  /** Ends the order in progress, whose remainder self-trade prevention cancels. */
-  public void finishSelfTradingOrder() {
-    recorder.finishOrder(CancelCause.SELF_TRADE);
+  /** Ends the order in progress. Its remainder rests if {@code cause} is {@code NONE}. */
+  public void finishOrder(CancelCause cause) {
+    recorder.finishOrder(cause);
   }
 
   /** Sets the sink that gets each later report while its event is recorded. */

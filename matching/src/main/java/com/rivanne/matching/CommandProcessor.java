@@ -6,13 +6,20 @@ import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.book.BookObserver;
+import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.TradingState;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 
@@ -23,13 +30,15 @@ public final class CommandProcessor {
   private final OrderStore orders;
   private final BulkCanceller bulkCanceller;
   private final RiskChecker riskChecker;
+  private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
   private ShardControls controls = ShardControls.NONE;
-  private Outcome lastOutcome = new Outcome(false, 0, 0, controls);
+  private Outcome lastOutcome = new Outcome(false, 0, 0, controls, List.of());
 
   CommandProcessor(int shard, Markets markets, MatchingEngine engine) {
     this.shard = shard;
     this.markets = markets;
+    this.bands = new PriceBands(markets);
     this.orders = markets.getOrders();
     this.bulkCanceller = engine.getBulkCanceller();
     this.riskChecker = engine.getRiskChecker();
@@ -39,13 +48,27 @@ public final class CommandProcessor {
     return controls;
   }
 
+  /** Returns what market data shows of one of the shard's instruments. */
+  public TradingState getTradingState(int instrumentId) {
+    boolean halted = Collections.binarySearch(controls.haltedInstrumentIds(), instrumentId) >= 0;
+    BandGuard band = markets.getMarket(instrumentId).getBand();
+    return band == null
+        ? new TradingState(halted, Prices.NONE, Prices.NONE)
+        : band.getState(halted);
+  }
+
+  PriceBands getBands() {
+    return bands;
+  }
+
   public SessionTable getSessions() {
     return sessions;
   }
 
   /** Returns the outcome of a request that changes nothing. */
   public Outcome describeState() {
-    return new Outcome(false, 0, markets.getConfig().instruments().size(), controls);
+    return new Outcome(
+        false, 0, markets.getConfig().instruments().size(), controls, bands.listBands());
   }
 
   /** Returns the outcome of the latest command entry. */
@@ -64,6 +87,7 @@ public final class CommandProcessor {
     int cancelledCount =
         switch (ShardCommand.readFrom(entry)) {
           case SetHalted command -> setHalted(command);
+          case SetBand command -> setBand(command);
           case SetFirmControl command -> setFirmControl(command);
           case ExtendListing command -> extendListing(command);
           case ExpireSessions command -> expireSessions(command);
@@ -76,7 +100,12 @@ public final class CommandProcessor {
     }
     riskChecker.setControls(controls);
     lastOutcome =
-        new Outcome(true, cancelledCount, markets.getConfig().instruments().size(), controls);
+        new Outcome(
+            true,
+            cancelledCount,
+            markets.getConfig().instruments().size(),
+            controls,
+            bands.listBands());
     return true;
   }
 
@@ -91,11 +120,30 @@ public final class CommandProcessor {
     riskChecker.setControls(controls);
   }
 
+  private void publishState(int instrumentId) {
+    OrderBook book = markets.getMarket(instrumentId).getBook();
+    BookObserver observer = book.getObserver();
+    if (observer != null) {
+      observer.onStateChange(book.getLevelChangeCount(), getTradingState(instrumentId));
+    }
+  }
+
   // Each of the following returns the number of cancelled orders, or BulkCanceller.SUSPENDED.
 
   private int setHalted(SetHalted command) {
     var ownIds = command.instrumentIds().stream().filter(markets::hasMarket).toList();
     controls = controls.withHalts(new SetHalted(ownIds, command.halted()));
+    ownIds.forEach(this::publishState);
+    return 0;
+  }
+
+  private int setBand(SetBand command) {
+    for (int instrumentId : command.instrumentIds()) {
+      if (markets.hasMarket(instrumentId)) {
+        bands.setBand(instrumentId, command.band());
+        publishState(instrumentId);
+      }
+    }
     return 0;
   }
 

@@ -14,6 +14,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.Objects;
 
 /**
  * The matching rules: decides an admitted request, changes the book, and records the outcome in the
@@ -33,6 +34,9 @@ final class MatchingEngine implements FillListener {
   // A copy of the request that is being decided. Under G1, storing a reference costs a fence.
   private final OrderRequest request = new OrderRequest();
   private long sessionId;
+  // The worst price at which that request may trade, and whether a price band applies to it.
+  private long limitPrice;
+  private boolean banded;
 
   MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
     this.markets = markets;
@@ -74,7 +78,7 @@ final class MatchingEngine implements FillListener {
     if (action != Action.CANCEL) {
       Reason reason = OrderValidator.validateTerms(request, market.getTickSize());
       if (reason == Reason.NONE) {
-        reason = riskChecker.checkOrder(request, market.getBook());
+        reason = checkControls(market);
       }
       if (reason != Reason.NONE) {
         rejectRequest(reason, results);
@@ -121,6 +125,16 @@ final class MatchingEngine implements FillListener {
     epochs.addFill(instrumentId, buyFirm, sellFirm, price, quantity);
   }
 
+  private Reason checkControls(Market market) {
+    BandGuard band = market.getBand();
+    banded = band != null;
+    limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
+    Reason reason = riskChecker.checkOrder(request, limitPrice, market.getBook());
+    return band != null && reason == Reason.NONE && band.rejectsOrder(request)
+        ? Reason.PRICE_BAND
+        : reason;
+  }
+
   private void enterOrder(OrderBook book, ResultListener results) {
     if (violatesPostOnly(book)) {
       rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
@@ -135,10 +149,10 @@ final class MatchingEngine implements FillListener {
     long orderId;
     if (request.getTimeInForce() == TimeInForce.FOK && !canFill(book)) {
       orderId = history.beginOrder(request);
-      history.finishOrder(false);
+      finishOrder(false, false, false);
     } else {
       long preventedQuantity =
-          selfTradeGuard.preventSelfTrades(book, request, request.getQuantity());
+          selfTradeGuard.preventSelfTrades(book, request, limitPrice, request.getQuantity());
       orderId = history.beginOrder(request);
       executeOrder(book, orderId, request.getQuantity(), preventedQuantity);
     }
@@ -181,7 +195,8 @@ final class MatchingEngine implements FillListener {
     long orderId = orders.getOrderId(order);
     long reduction = orders.getQuantity(order) - request.getQuantity();
     queries.onOrderChange(orderId, request.getClientOrderId());
-    long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
+    long preventedQuantity =
+        selfTradeGuard.preventSelfTrades(book, request, limitPrice, remainingQuantity);
     history.beginReplace(request, orderId, request.getSide(), filledQuantity);
     if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
       book.reduceOrder(order, reduction);
@@ -198,20 +213,26 @@ final class MatchingEngine implements FillListener {
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
   private void executeOrder(OrderBook book, long orderId, long quantity, long preventedQuantity) {
     long remainingQuantity =
-        book.matchOrder(
-            request.getSide(),
-            OrderBook.getLimitPrice(request),
-            quantity - preventedQuantity,
-            this);
-    if (preventedQuantity > 0) {
-      history.finishSelfTradingOrder();
-      return;
-    }
-    boolean resting = remainingQuantity > 0 && OrderValidator.canRest(request);
+        book.matchOrder(request.getSide(), limitPrice, quantity - preventedQuantity, this);
+    boolean resting =
+        preventedQuantity == 0 && remainingQuantity > 0 && OrderValidator.canRest(request);
     if (resting) {
       orders.setSessionId(book.addOrder(orderId, request, remainingQuantity), sessionId);
     }
-    history.finishOrder(resting);
+    finishOrder(resting, preventedQuantity > 0, remainingQuantity < quantity - preventedQuantity);
+  }
+
+  private void finishOrder(boolean resting, boolean selfTrading, boolean traded) {
+    CancelCause cause = resting ? CancelCause.NONE : CancelCause.UNFILLED;
+    if (banded) {
+      Market market = markets.getMarket(request.getInstrumentId());
+      BandGuard band = Objects.requireNonNull(market.getBand());
+      cause = resting ? cause : band.findCancelCause(request);
+      if (traded) {
+        band.followTrade(market.getLastPrice());
+      }
+    }
+    history.finishOrder(selfTrading ? CancelCause.SELF_TRADE : cause);
   }
 
   private boolean rejectMissingOrder(ResultListener results) {
@@ -247,11 +268,10 @@ final class MatchingEngine implements FillListener {
   }
 
   private boolean violatesPostOnly(OrderBook book) {
-    return request.isPostOnly()
-        && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
+    return request.isPostOnly() && book.canTrade(request.getSide(), limitPrice);
   }
 
   private boolean canFill(OrderBook book) {
-    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), request.getQuantity());
+    return book.canFill(request.getSide(), limitPrice, request.getQuantity());
   }
 }

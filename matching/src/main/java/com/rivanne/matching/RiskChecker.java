@@ -39,11 +39,11 @@ final class RiskChecker {
   /**
    * Returns the reason to reject {@code request}, whose terms are valid, or {@link Reason#NONE}.
    */
-  Reason checkOrder(OrderRequest request, OrderBook book) {
-    return active ? findViolation(request, book) : Reason.NONE;
+  Reason checkOrder(OrderRequest request, long limitPrice, OrderBook book) {
+    return active ? findViolation(request, limitPrice, book) : Reason.NONE;
   }
 
-  private Reason findViolation(OrderRequest request, OrderBook book) {
+  private Reason findViolation(OrderRequest request, long limitPrice, OrderBook book) {
     int firm = request.getFirm();
     if (blockedFirms.getValue(firm) != 0) {
       return Reason.FIRM_BLOCKED;
@@ -61,21 +61,24 @@ final class RiskChecker {
       return Reason.NONE;
     }
     long maxValue = maxValues.getValue(firm);
-    return maxValue != 0 && exceedsPrice(request, book, maxValue / request.getQuantity())
+    return maxValue != 0
+            && exceedsPrice(request, limitPrice, book, maxValue / request.getQuantity())
         ? Reason.FIRM_VALUE_LIMIT
         : Reason.NONE;
   }
 
   /** A market order is valued at the highest price at which it would trade. */
-  private static boolean exceedsPrice(OrderRequest request, OrderBook book, long maxPrice) {
+  private static boolean exceedsPrice(
+      OrderRequest request, long limitPrice, OrderBook book, long maxPrice) {
     if (request.getOrderType() == OrderType.LIMIT) {
       return request.getPrice() > maxPrice;
     }
     if (request.getSide() == Side.SELL) {
-      return maxPrice < Long.MAX_VALUE && book.canTrade(Side.SELL, maxPrice + 1);
+      return maxPrice < Long.MAX_VALUE
+          && book.canTrade(Side.SELL, Math.max(maxPrice + 1, limitPrice));
     }
     long permittedQuantity = book.sumTradableQuantity(Side.BUY, maxPrice);
     return permittedQuantity < request.getQuantity()
-        && permittedQuantity < book.sumTradableQuantity(Side.BUY, OrderBook.getLimitPrice(request));
+        && permittedQuantity < book.sumTradableQuantity(Side.BUY, limitPrice);
   }
 }

@@ -33,13 +33,12 @@ final class SelfTradeGuard {
    * @param quantity the open quantity of {@code incoming}
    * @return the part of {@code quantity} that must be cancelled; the rest may trade
    */
-  long preventSelfTrades(OrderBook book, OrderRequest incoming, long quantity) {
+  long preventSelfTrades(OrderBook book, OrderRequest incoming, long limitPrice, long quantity) {
     SelfTradePrevention mode = incoming.getSelfTradePrevention();
-    if (mode == SelfTradePrevention.NONE
-        || !book.canTrade(incoming.getSide(), OrderBook.getLimitPrice(incoming))) {
+    if (mode == SelfTradePrevention.NONE || !book.canTrade(incoming.getSide(), limitPrice)) {
       return 0;
     }
-    long unfilledQuantity = findOwnOrders(book, incoming, quantity);
+    long unfilledQuantity = findOwnOrders(book, incoming, limitPrice, quantity);
     if (unfilledQuantity > 0 && incoming.getTimeInForce() == TimeInForce.FOK) {
       return quantity;
     }
@@ -52,9 +51,10 @@ final class SelfTradeGuard {
   }
 
   /** Fills {@link #ownOrders}, and returns the quantity that other firms' orders leave unfilled. */
-  private long findOwnOrders(OrderBook book, OrderRequest incoming, long quantity) {
+  private long findOwnOrders(
+      OrderBook book, OrderRequest incoming, long limitPrice, long quantity) {
     boolean buying = incoming.getSide() == Side.BUY;
-    long limitPrice = OrderBook.getLimitPrice(incoming);
+
     int maxDepth =
         incoming.getTimeInForce() == TimeInForce.FOK ? MAX_FILL_OR_KILL_DEPTH : Integer.MAX_VALUE;
     long unfilledQuantity = quantity;

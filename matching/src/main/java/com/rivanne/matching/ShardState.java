@@ -86,6 +86,9 @@ public final class ShardState {
     if (snapshot != null) {
       commands.restoreState(snapshot);
       days.restoreState(snapshot);
+      if (clusterVersion >= ClusterVersions.V2) {
+        commands.getBands().restoreState(snapshot);
+      }
     }
     bookPreloader =
         new BookPreloader(markets.getOrders(), markets::findBook, RecordWindow.CAPACITY);
@@ -208,6 +211,7 @@ public final class ShardState {
     Consumer<ByteWriter> capturedControls = commands.captureState();
     Consumer<ByteWriter> capturedCheckpoints = checkpoints.captureState();
     Consumer<ByteWriter> capturedDays = days.captureState();
+    Consumer<ByteWriter> capturedBands = commands.getBands().captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     return writer -> {
@@ -221,6 +225,9 @@ public final class ShardState {
       capturedCheckpoints.accept(writer);
       capturedControls.accept(writer);
       capturedDays.accept(writer);
+      if (capturedClusterVersion >= ClusterVersions.V2) {
+        capturedBands.accept(writer);
+      }
       return files;
     };
   }
@@ -239,6 +246,9 @@ public final class ShardState {
   }
 
   private void raiseVersion(int version) {
+    if (clusterVersion == ClusterVersions.V1) {
+      commands.getBands().clearLastPrices();
+    }
     clusterVersion = Math.max(clusterVersion, version);
     if (clusterVersion >= ClusterVersions.V2) {
       history.enableVersion2();

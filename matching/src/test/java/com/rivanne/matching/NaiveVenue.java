@@ -1,6 +1,7 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
@@ -33,6 +34,8 @@ final class NaiveVenue {
   private final List<Cancellation> cancellations = new ArrayList<>();
   private final Set<Integer> haltedInstrumentIds = new HashSet<>();
   private final List<ShardCommand.SetFirmControl> firmControls = new ArrayList<>();
+  private final Map<Integer, PriceBand> bands = new HashMap<>();
+  private final Map<Integer, Long> lastPrices = new HashMap<>();
   private long sessionId;
 
   record Key(int firm, int instrumentId, String clientOrderId) {}
@@ -88,6 +91,14 @@ final class NaiveVenue {
         cancelOrders(
             order -> getControl(order.terms, FirmControl.BLOCKED) != 0, CancelCause.FIRM_BLOCKED);
       }
+      case ShardCommand.SetBand(var ids, var band) ->
+          ids.forEach(
+              id ->
+                  bands.put(
+                      id,
+                      band != null && band.referencePrice() == Prices.NONE
+                          ? band.withReferencePrice(lastPrices.getOrDefault(id, Prices.NONE))
+                          : band));
       case ShardCommand.ExpireSessions(var ids) ->
           cancelOrders(order -> ids.contains(order.sessionId), CancelCause.DISCONNECT);
       default -> throw new IllegalArgumentException("the model lacks " + command);
@@ -168,13 +179,48 @@ final class NaiveVenue {
     }
     long price = request.getPrice();
     long unfilledQuantity = price == Prices.NONE ? request.getQuantity() : 0;
-    for (Order resting : findCounterparties(request)) {
+    for (Order resting : findCounterpartiesInBand(request)) {
       price = unfilledQuantity > 0 ? Math.max(price, resting.terms.getPrice()) : price;
       unfilledQuantity -= resting.getRemainingQuantity();
     }
-    return maxValue != 0 && price * request.getQuantity() > maxValue
-        ? Reason.FIRM_VALUE_LIMIT
-        : Reason.NONE;
+    if (maxValue != 0 && price * request.getQuantity() > maxValue) {
+      return Reason.FIRM_VALUE_LIMIT;
+    }
+    boolean violatesBand =
+        request.getOrderType() == OrderType.LIMIT
+            && (isPricedThrough(request, bands.get(request.getInstrumentId()))
+                || !findCounterpartiesInBand(request).equals(findCounterparties(request)));
+    return violatesBand ? Reason.PRICE_BAND : Reason.NONE;
+  }
+
+  private static boolean isOutside(long price, PriceBand band) {
+    return band != null
+        && band.referencePrice() != Prices.NONE
+        && Math.abs(price - band.referencePrice()) * 10_000
+            > band.referencePrice() * band.basisPoints();
+  }
+
+  private static boolean isPricedThrough(OrderRequest terms, PriceBand band) {
+    return isOutside(terms.getPrice(), band)
+        && (terms.getPrice() > band.referencePrice()) == (terms.getSide() == Side.BUY);
+  }
+
+  private List<Order> findCounterpartiesInBand(OrderRequest terms) {
+    return findCounterparties(terms).stream()
+        .takeWhile(
+            resting -> !isOutside(resting.terms.getPrice(), bands.get(terms.getInstrumentId())))
+        .toList();
+  }
+
+  private void moveBand(Order incoming) {
+    int instrumentId = incoming.key.instrumentId();
+    PriceBand band = bands.get(instrumentId);
+    if (band != null && band.followsTrades()) {
+      PriceBand moved = band.withReferencePrice(lastPrices.get(instrumentId));
+      if (incoming.status != OrderStatus.LIVE || !isPricedThrough(incoming.terms, moved)) {
+        bands.put(instrumentId, moved);
+      }
+    }
   }
 
   private long getControl(OrderRequest request, FirmControl control) {
@@ -213,9 +259,13 @@ final class NaiveVenue {
     SelfTradePrevention mode = terms.getSelfTradePrevention();
     Predicate<Order> mayTrade =
         resting -> mode == SelfTradePrevention.NONE || resting.key.firm() != key.firm();
-    List<Order> counterparties = findCounterparties(terms);
-    if (isKilled(terms, counterparties.stream())) {
+    List<Order> crossed = findCounterparties(terms);
+    List<Order> counterparties = findCounterpartiesInBand(terms);
+    long earlierFilledQuantity = order.filledQuantity;
+    if (isKilled(terms, crossed.stream())) {
       cancelOrder(order, CancelCause.UNFILLED);
+    } else if (isKilled(terms, counterparties.stream())) {
+      cancelOrder(order, CancelCause.PRICE_BAND);
     } else if (isKilled(
         terms,
         mode == SelfTradePrevention.CANCEL_RESTING
@@ -238,7 +288,11 @@ final class NaiveVenue {
       }
     }
     if (order.status == OrderStatus.LIVE && !mayRest) {
-      cancelOrder(order, CancelCause.UNFILLED);
+      cancelOrder(
+          order, crossed.equals(counterparties) ? CancelCause.UNFILLED : CancelCause.PRICE_BAND);
+    }
+    if (order.filledQuantity > earlierFilledQuantity) {
+      moveBand(order);
     }
     restingOrders.removeIf(resting -> resting.status != OrderStatus.LIVE);
   }
@@ -264,6 +318,7 @@ final class NaiveVenue {
     long quantity = Math.min(incoming.getRemainingQuantity(), resting.getRemainingQuantity());
     long sequence = fillCounts.merge(incoming.key.instrumentId(), 1L, Long::sum);
     long price = resting.terms.getPrice();
+    lastPrices.put(incoming.key.instrumentId(), price);
     for (Order order : List.of(incoming, resting)) {
       order.filledQuantity += quantity;
       long remainingQuantity = order.getRemainingQuantity();

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
@@ -39,7 +40,10 @@ final class RandomFlow {
     int firm = random.nextInt(1, TestShard.FIRM_COUNT);
     FirmSet firms = FirmSet.ofRange(firm, firm + random.nextInt(restricting ? 2 : 4));
     long quantity = restricting ? random.nextLong(5, 20) : 0;
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(7)) {
+      case 4, 5 ->
+          new ShardCommand.SetBand(
+              List.of(2 * random.nextInt(2), 1), random.nextInt(4) == 0 ? null : createBand());
       case 0 ->
           new ShardCommand.SetHalted(
               restricting ? List.of(random.nextInt(3)) : List.of(0, 2), restricting);
@@ -49,6 +53,17 @@ final class RandomFlow {
           new ShardCommand.SetFirmControl(firms, FirmControl.MAX_ORDER_VALUE, 10_000 * quantity);
       default -> new ShardCommand.ExpireSessions(List.of(random.nextLong(1, 3)));
     };
+  }
+
+  private PriceBand createBand() {
+    long reference =
+        random.nextInt(3) == 0
+            ? Prices.NONE
+            : 10_000 + random.nextLong(-priceLevelCount, priceLevelCount);
+    return new PriceBand(
+        reference,
+        random.nextInt(1, 2 * priceLevelCount),
+        reference == Prices.NONE || random.nextBoolean());
   }
 
   private OrderRequest createRequest() {

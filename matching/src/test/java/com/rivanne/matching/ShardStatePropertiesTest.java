@@ -80,11 +80,16 @@ class ShardStatePropertiesTest {
     model.getDecisions().forEach((key, decision) -> assertQueriesAgree(shard, key, decision));
     assertThat(shard.getSuspensionCount()).isPositive();
     assertThat(causes)
-        .contains(CancelCause.SELF_TRADE, CancelCause.MASS_CANCEL, CancelCause.DISCONNECT);
+        .contains(
+            CancelCause.SELF_TRADE,
+            CancelCause.MASS_CANCEL,
+            CancelCause.DISCONNECT,
+            CancelCause.PRICE_BAND);
     assertThat(reasons)
         .containsAnyOf(Reason.INSTRUMENT_HALTED, Reason.FIRM_BLOCKED)
         .containsAnyOf(Reason.FIRM_QUANTITY_LIMIT, Reason.FIRM_VALUE_LIMIT)
         .contains(
+            Reason.PRICE_BAND,
             Reason.POST_ONLY_WOULD_TRADE,
             Reason.DUPLICATE_CLIENT_ORDER_ID,
             Reason.UNKNOWN_ORDER,

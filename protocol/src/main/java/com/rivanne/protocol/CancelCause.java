@@ -1,6 +1,6 @@
 package com.rivanne.protocol;
 
-/** Why an order was cancelled. The ordinal is a 3-bit code on the wire and on disk. */
+/** Why an order was cancelled. The ordinal is its code on the wire and on disk. */
 public enum CancelCause {
   /** The report is not a cancellation. */
   NONE,
@@ -16,7 +16,9 @@ public enum CancelCause {
   /** The operator blocked the firm. */
   FIRM_BLOCKED,
   /** The order expired at the close of its trading day. */
-  DAY_CLOSED;
+  DAY_CLOSED,
+  /** The remainder of a market order could have traded only outside the price band. */
+  PRICE_BAND;
 
   private static final CancelCause[] BY_CODE = values();
 

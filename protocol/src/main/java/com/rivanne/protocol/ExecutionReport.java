@@ -9,6 +9,10 @@ public final class ExecutionReport {
   private static final int SIDE_SHIFT = 3;
   private static final int AGGRESSOR = 1 << 4;
   private static final int CANCEL_CAUSE_SHIFT = 5;
+  // The ninth cause exceeds three bits. A reader that does not know it sees UNFILLED.
+  private static final int PRICE_BAND_BITS =
+      (CancelCause.UNFILLED.getCode() << CANCEL_CAUSE_SHIFT) | AGGRESSOR;
+  private static final int PRICE_BAND_CODE = CancelCause.PRICE_BAND.getCode();
 
   private final ClientOrderId clientOrderId = new ClientOrderId();
   // Enums are held as codes, because G1 follows a reference store with a memory fence.
@@ -163,7 +167,9 @@ public final class ExecutionReport {
     return kindCode
         | (sideCode << SIDE_SHIFT)
         | (aggressor ? AGGRESSOR : 0)
-        | (cancelCauseCode << CANCEL_CAUSE_SHIFT);
+        | (cancelCauseCode == PRICE_BAND_CODE
+            ? PRICE_BAND_BITS
+            : cancelCauseCode << CANCEL_CAUSE_SHIFT);
   }
 
   /** Unpacks the output of {@link #getAttributes()}. */
@@ -171,6 +177,10 @@ public final class ExecutionReport {
     sideCode = (value >> SIDE_SHIFT) & 1;
     aggressor = (value & AGGRESSOR) != 0;
     cancelCauseCode = value >> CANCEL_CAUSE_SHIFT;
+    if ((value & -AGGRESSOR) == PRICE_BAND_BITS) {
+      aggressor = false;
+      cancelCauseCode = PRICE_BAND_CODE;
+    }
     return setKind(ReportKind.fromCode(value & KIND_MASK));
   }
 

@@ -30,7 +30,9 @@ public final class MarketEvent {
     SNAPSHOT_START,
     SNAPSHOT_LEVEL,
     /** The reader's book is complete. */
-    SNAPSHOT_END
+    SNAPSHOT_END,
+    /** Replaces the instrument's {@link TradingState}, which a snapshot's start has reset. */
+    STATE
   }
 
   private byte[] bytes = {};
@@ -51,6 +53,18 @@ public final class MarketEvent {
     LittleEndian.putLong(target, start + QUANTITY_OFFSET, quantity);
     LittleEndian.putShort(target, start + INSTRUMENT_OFFSET, instrumentId);
     target[start + ATTRIBUTES_OFFSET] = (byte) (kind.ordinal() | (side.getCode() << SIDE_SHIFT));
+  }
+
+  public static void appendState(
+      ByteWriter writer, int instrumentId, long sequence, TradingState state) {
+    appendTo(
+        writer,
+        Kind.STATE,
+        instrumentId,
+        sequence,
+        state.halted() ? Side.SELL : Side.BUY,
+        state.lowerPrice(),
+        state.upperPrice());
   }
 
   public MarketEvent wrap(byte[] source, int sourceOffset) {
@@ -87,5 +101,10 @@ public final class MarketEvent {
 
   public long getQuantity() {
     return LittleEndian.getLong(bytes, offset + QUANTITY_OFFSET);
+  }
+
+  /** Returns the content of a {@link Kind#STATE} event. */
+  public TradingState getState() {
+    return new TradingState(getSide() == Side.SELL, getPrice(), getQuantity());
   }
 }

@@ -52,6 +52,8 @@ public enum Reason {
   FIRM_QUANTITY_LIMIT(19, ResultStatus.REJECTED),
   /** Price times quantity exceeds the limit that the operator has set for the firm. */
   FIRM_VALUE_LIMIT(20, ResultStatus.REJECTED),
+  /** The limit price is through the price band, or the order would trade outside it. */
+  PRICE_BAND(21, ResultStatus.REJECTED),
 
   /** Settlement trails matching by more than 100 epochs. */
   SETTLEMENT_LAG(64, ResultStatus.BUSY),

@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class RequestGenerator {
   static final String PROBE_ID = "probe";
-  private static final long MID_PRICE_TICKS = 1000;
+  static final long MID_PRICE_TICKS = 1000;
   private static final List<TimeInForce> TIMES_IN_FORCE =
       List.of(TimeInForce.DAY, TimeInForce.DAY, TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK);
 

@@ -4,7 +4,9 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.operator.OperatorSession;
@@ -42,7 +44,16 @@ final class SimulatedOperator {
       Reason reason,
       BiPredicate<Request.Key, Long> scope,
       ShardCommand setter,
-      ShardCommand lifter) {}
+      ShardCommand lifter,
+      LongPredicate permitsPrice) {
+    Control(
+        Reason reason,
+        BiPredicate<Request.Key, Long> scope,
+        ShardCommand setter,
+        ShardCommand lifter) {
+      this(reason, scope, setter, lifter, _ -> true);
+    }
+  }
 
   SimulatedOperator(RunContext run, SimulatedCluster cluster) {
     this.run = run;
@@ -102,7 +113,7 @@ final class SimulatedOperator {
   private Control drawControl() {
     int instrumentId = choices.pickOne(cluster.getConfig().instruments()).id();
     int firm = choices.drawInt(1, cluster.getConfig().firmCount());
-    return switch (choices.drawInt(0, 4)) {
+    return switch (choices.drawInt(0, 5)) {
       case 0 ->
           new Control(
               Reason.INSTRUMENT_HALTED,
@@ -118,10 +129,23 @@ final class SimulatedOperator {
               quantity -> quantity > 1);
       case 3 ->
           createFirmControl(Reason.FIRM_VALUE_LIMIT, firm, FirmControl.MAX_ORDER_VALUE, _ -> true);
+      case 4 -> createBand(instrumentId);
       // A refusal is not final, so this forbids no particular request.
       default ->
           createFirmControl(Reason.RATE_LIMITED, firm, FirmControl.MAX_ORDER_RATE, _ -> false);
     };
+  }
+
+  /** The band is one tick wide on each side. */
+  private static Control createBand(int instrumentId) {
+    long reference = RequestGenerator.MID_PRICE_TICKS * SimulatedCluster.TICK_SIZE;
+    int basisPoints = (int) (10_000 / RequestGenerator.MID_PRICE_TICKS);
+    return new Control(
+        Reason.PRICE_BAND,
+        (key, _) -> key.instrumentId() == instrumentId,
+        new SetBand(List.of(instrumentId), new PriceBand(reference, basisPoints, false)),
+        new SetBand(List.of(instrumentId), null),
+        price -> Math.abs(price - reference) <= SimulatedCluster.TICK_SIZE);
   }
 
   private static Control createFirmControl(
@@ -163,7 +187,12 @@ final class SimulatedOperator {
           var possible = new Period(setting.startTimeNs(), run.getTimeNs());
           run.history()
               .addRestriction(
-                  new Restriction(control.reason(), control.scope(), possible, certain));
+                  new Restriction(
+                      control.reason(),
+                      control.scope(),
+                      control.permitsPrice(),
+                      possible,
+                      certain));
           activeTaskCount--;
           scheduleControl();
         });

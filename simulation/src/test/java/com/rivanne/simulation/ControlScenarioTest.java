@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.DepthBook;
+import com.rivanne.client.MarketDataListener;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.OrderQuery;
 import com.rivanne.client.Request;
@@ -14,12 +16,16 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
+import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
@@ -152,10 +158,18 @@ class ControlScenarioTest {
         .extracting(InstrumentConfig::symbol)
         .doesNotContain(SYMBOL);
 
-    assertThat(scenario.awaitResult(venue.setAllHalted(true)).failures()).isEmpty();
+    assertThat(
+            scenario
+                .awaitResult(venue.changeAllInstruments(ids -> new SetHalted(ids, true)))
+                .failures())
+        .isEmpty();
     assertThat(submitOrder(observer, "halted")).isEqualTo(Reason.INSTRUMENT_HALTED);
 
-    assertThat(scenario.awaitResult(venue.setAllHalted(false)).failures()).isEmpty();
+    assertThat(
+            scenario
+                .awaitResult(venue.changeAllInstruments(ids -> new SetHalted(ids, false)))
+                .failures())
+        .isEmpty();
     assertThat(submitOrder(observer, "resumed")).isEqualTo(Reason.NONE);
   }
 
@@ -183,6 +197,52 @@ class ControlScenarioTest {
 
     assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal).count())
         .isBetween(minAdmittedCount, maxAdmittedCount);
+  }
+
+  @Test
+  void shouldEnforceAndPublishBandsAndHalts() {
+    scenario.awaitResult(
+        observer.submitRequest(
+            Request.createLimitOrder(firm, "near", SYMBOL, Side.SELL, new BigDecimal("1.05"), 1)));
+    scenario.awaitResult(
+        observer.submitRequest(
+            Request.createLimitOrder(firm, "far", SYMBOL, Side.SELL, new BigDecimal("999999"), 9)));
+    scenario.awaitResult(
+        venue.changeAllInstruments(ids -> new SetBand(ids, new PriceBand(10_000, 1000, true))));
+    List<TradingState> states = new ArrayList<>();
+    MarketDataListener listener =
+        new MarketDataListener() {
+          @Override
+          public void onSnapshot(DepthBook book) {
+            states.add(book.getState());
+          }
+
+          @Override
+          public void onStateChange(DepthBook book) {
+            states.add(book.getState());
+          }
+        };
+    scenario.awaitResult(observer.subscribeMarketData(List.of(SYMBOL), listener));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    Request through =
+        Request.createLimitOrder(firm, "through", SYMBOL, Side.BUY, new BigDecimal("1.11"), 1);
+    assertThat(scenario.awaitResult(observer.submitRequest(through)).reason())
+        .isEqualTo(Reason.PRICE_BAND);
+    scenario.awaitResult(
+        observer.submitRequest(Request.createMarketOrder(firm, "market", SYMBOL, Side.BUY, 10)));
+    scenario.awaitResult(venue.changeAllInstruments(ids -> new SetHalted(ids, true)));
+    scenario.awaitResult(venue.changeAllInstruments(ids -> new SetBand(ids, null)));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(List.of(getStatus("near"), getStatus("far"), getStatus("market")))
+        .containsExactly(OrderStatus.FILLED, OrderStatus.LIVE, OrderStatus.CANCELLED);
+    assertThat(states)
+        .containsExactly(
+            new TradingState(false, 9000, 11_000),
+            new TradingState(false, 9450, 11_550),
+            new TradingState(true, 9450, 11_550),
+            new TradingState(true, 0, 0));
   }
 
   private void setMaxRate(long rate) {

@@ -10,6 +10,7 @@ import com.rivanne.cluster.Role;
 import com.rivanne.protocol.OrderStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,32 @@ class FixOrderTest extends FixScenario {
     enterOrder();
 
     assertAnswers(buyer, "35=F|11=c|41=b|" + BUY, "35=9|37=NONE");
+  }
+
+  /** The delays put the other session's order before, within and after the cancel's lookup. */
+  @Test
+  void shouldNotCancelLaterDaysOrderUnderEarlierOrderId() {
+    List<String> orderIds = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      buyer.sendMessage("35=D|11=a" + index + "|" + TERMS);
+    }
+    runFor(1);
+    buyer.received.forEach(report -> orderIds.add(SimulatedInitiator.getField(report, 37)));
+    closeFirstDay(/* archives= */ false);
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+
+    for (int index = 0; index < orderIds.size(); index++) {
+      buyer.sendMessage(
+          "35=F|97=Y|11=c%d|41=a%d|37=%s|%s".formatted(index, index, orderIds.get(index), BUY));
+      run.simulator().runFor(Duration.ofNanos(200_000L * index));
+      other.sendMessage("35=D|11=a" + index + "|" + TERMS);
+      run.simulator().runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(other.received)
+        .map(report -> selectFields(report, "150="))
+        .hasSize(40)
+        .containsOnly("150=0");
   }
 
   @Test

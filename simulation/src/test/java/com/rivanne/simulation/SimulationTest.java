@@ -26,6 +26,7 @@ class SimulationTest {
             "result UNKNOWN TIMEOUT",
             "result REJECTED CANCELLED_BEFORE_ARRIVAL",
             "result REJECTED INSTRUMENT_HALTED",
+            "result REJECTED PRICE_BAND",
             "result REJECTED FIRM_QUANTITY_LIMIT",
             "result REJECTED FIRM_VALUE_LIMIT",
             "result REJECTED TRADING_DAY_REQUIRED",

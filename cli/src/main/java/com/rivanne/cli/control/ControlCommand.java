@@ -5,11 +5,14 @@ import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.console.ExitCode;
+import com.rivanne.console.InputException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.protocol.Limits;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -42,5 +45,26 @@ abstract class ControlCommand extends ClusterCommand {
     return answers
         .join()
         .requireAll("any other shard has applied it; " + VenueControls.REPEAT_ADVICE);
+  }
+
+  /** Returns {@code text} in units of its last decimal place, or 0 for no limit. */
+  static long parseLimit(String option, String text, int decimalPlaces, long maxUnits) {
+    if (text.equalsIgnoreCase("none")) {
+      return 0;
+    }
+    long units =
+        text.matches("\\d+(\\.\\d+)?")
+            ? Limits.toExactLong(new BigDecimal(text).movePointRight(decimalPlaces))
+            : Limits.UNREPRESENTABLE;
+    if (units < 1 || units > maxUnits) {
+      throw new InputException(
+          "%s '%s' is not 'none' or a positive multiple of %s up to %s, without digit grouping"
+              .formatted(
+                  option,
+                  text,
+                  BigDecimal.valueOf(1, decimalPlaces),
+                  BigDecimal.valueOf(maxUnits, decimalPlaces).toBigInteger()));
+    }
+    return units;
   }
 }

@@ -2,7 +2,9 @@ package com.rivanne.cli.control;
 
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.InstrumentBand;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.input.FirmRanges;
@@ -11,19 +13,22 @@ import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Prices;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Prints one row for each halt, and for each value of a firm control. */
+/** Prints one row for each halt and band, and for each value of a firm control. */
 @Command(
     name = "controls",
-    description = "List the halts, blocks and limits in force. Exits 1 unless all shards agree.")
+    description =
+        "List the halts, bands, blocks and limits in force. Exits 1 unless all shards agree.")
 public final class ControlsCommand extends ControlCommand {
   @Mixin FormatOption format = new FormatOption();
 
@@ -39,10 +44,12 @@ public final class ControlsCommand extends ControlCommand {
 
   @Override
   void runCommand(VenueControls venue, ClusterConfig config) {
-    ShardAnswers<ShardControls> answers = venue.readControls().join();
+    ShardAnswers<Outcome> answers = venue.readStates().join();
+    Map<Integer, ShardControls> controlsByShard = new TreeMap<>();
+    answers.values().forEach((shard, outcome) -> controlsByShard.put(shard, outcome.controls()));
     ClusterConfig current =
-        VenueControls.findLatestListing(answers.values().values()).extendConfig(config);
-    Map<FirmRule, List<Integer>> shardsByRule = groupShardsByRule(answers.values());
+        VenueControls.findLatestListing(controlsByShard.values()).extendConfig(config);
+    Map<FirmRule, List<Integer>> shardsByRule = groupShardsByRule(controlsByShard);
     try (RowWriter rows =
         format
             .getFormat()
@@ -50,8 +57,16 @@ public final class ControlsCommand extends ControlCommand {
       answers
           .values()
           .forEach(
-              (shard, controls) -> {
-                for (int id : controls.haltedInstrumentIds()) {
+              (shard, outcome) -> {
+                for (InstrumentBand set : outcome.bands()) {
+                  rows.writeRow(
+                      "band_percent",
+                      current.instruments().get(set.instrumentId()).symbol(),
+                      null,
+                      BigDecimal.valueOf(set.band().basisPoints(), 2),
+                      shard.toString());
+                }
+                for (int id : outcome.controls().haltedInstrumentIds()) {
                   rows.writeRow(
                       "halted",
                       current.instruments().get(id).symbol(),

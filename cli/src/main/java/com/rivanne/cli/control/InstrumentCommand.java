@@ -1,43 +1,26 @@
 package com.rivanne.cli.control;
 
 import com.rivanne.cli.common.ClusterOption;
-import com.rivanne.cli.common.FormatOption;
-import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.InstrumentConfig;
-import com.rivanne.console.InputException;
-import com.rivanne.deployment.InstrumentFile;
+import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.operator.control.VenueControls;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Groups the operator's commands for instruments. */
 @Command(
     name = "instrument",
-    description = "List, add, halt or resume instruments.",
+    description = "List, add, halt or resume instruments, or set their price bands.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      InstrumentCommand.ListCommand.class,
+      ListInstrumentsCommand.class,
       AddInstrumentCommand.class,
       InstrumentCommand.HaltCommand.class,
-      InstrumentCommand.ResumeCommand.class
+      InstrumentCommand.ResumeCommand.class,
+      BandCommand.class
     })
 public final class InstrumentCommand {
   @Mixin ClusterOption cluster = new ClusterOption();
-
-  @Command(name = "list", description = "Print every instrument's symbol, tick size and shard.")
-  static final class ListCommand extends ControlCommand {
-    @Mixin FormatOption format = new FormatOption();
-
-    @Override
-    void runCommand(VenueControls venue, ClusterConfig config) {
-      InstrumentFile.printInstruments(config.instruments(), format.getFormat(), getOut());
-    }
-  }
 
   @Command(
       name = "halt",
@@ -56,11 +39,7 @@ public final class InstrumentCommand {
   }
 
   abstract static class TradingStateCommand extends ControlCommand {
-    @Parameters(paramLabel = "SYMBOL", description = "The instruments.")
-    List<String> symbols = new ArrayList<>();
-
-    @Option(names = "--all", description = "Every instrument that exists now.")
-    boolean all;
+    @Mixin InstrumentSelection selection = new InstrumentSelection();
 
     private final boolean halted;
 
@@ -70,30 +49,8 @@ public final class InstrumentCommand {
 
     @Override
     void runCommand(VenueControls venue, ClusterConfig config) {
-      if (all != symbols.isEmpty()) {
-        throw new InputException("pass either symbols or --all");
-      }
-      String state = halted ? "halted: " : "trading: ";
-      if (all) {
-        awaitOutcomes(venue.setAllHalted(halted));
-        getErr().println(state + "every instrument");
-      } else {
-        List<InstrumentConfig> instruments = findInstruments(config);
-        awaitOutcomes(venue.setHalted(instruments, halted));
-        getErr()
-            .println(
-                state
-                    + String.join(
-                        " ", instruments.stream().map(InstrumentConfig::symbol).toList()));
-      }
-    }
-
-    private List<InstrumentConfig> findInstruments(ClusterConfig config) {
-      SymbolResolver resolver = new SymbolResolver(config.instruments());
-      return symbols.stream()
-          .map(resolver::getInstrumentId)
-          .map(config.instruments()::get)
-          .toList();
+      selection.submitCommand(venue, config, ids -> new SetHalted(ids, halted));
+      getErr().println((halted ? "halted: " : "trading: ") + selection.describeInstruments());
     }
   }
 }

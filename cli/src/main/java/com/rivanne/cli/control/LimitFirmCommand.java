@@ -9,7 +9,6 @@ import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
-import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -72,26 +71,5 @@ final class LimitFirmCommand extends ControlCommand {
         .toList()
         .forEach(ControlCommand::awaitOutcomes);
     getErr().println("limits changed: " + firms);
-  }
-
-  /** Returns {@code text} in units of its last decimal place, or 0 for no limit. */
-  private static long parseLimit(String option, String text, int decimalPlaces, long maxUnits) {
-    if (text.equalsIgnoreCase("none")) {
-      return 0;
-    }
-    long units =
-        text.matches("\\d+(\\.\\d+)?")
-            ? Limits.toExactLong(new BigDecimal(text).movePointRight(decimalPlaces))
-            : Limits.UNREPRESENTABLE;
-    if (units < 1 || units > maxUnits) {
-      throw new InputException(
-          "%s '%s' is not 'none' or a positive multiple of %s up to %s, without digit grouping"
-              .formatted(
-                  option,
-                  text,
-                  BigDecimal.valueOf(1, decimalPlaces),
-                  BigDecimal.valueOf(maxUnits, decimalPlaces).toBigInteger()));
-    }
-    return units;
   }
 }

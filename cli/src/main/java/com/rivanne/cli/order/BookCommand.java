@@ -14,8 +14,10 @@ import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,15 +135,31 @@ public final class BookCommand extends ClusterCommand {
         .openRowWriter(getOut(), "instrument", "event", "sequence", "side", "price", "quantity");
   }
 
-  private record Snapshot(String instrument, long sequence, List<PriceLevel> levels) {
+  private static void writeState(
+      RowWriter rows, String instrument, long sequence, TradingState state) {
+    rows.writeRow(instrument, state.halted() ? "halted" : "trading", sequence, null, null, null);
+    if (state.hasBand()) {
+      rows.writeRow(
+          instrument, "band_lower", sequence, null, Prices.toDecimal(state.lowerPrice()), null);
+      rows.writeRow(
+          instrument, "band_upper", sequence, null, Prices.toDecimal(state.upperPrice()), null);
+    }
+  }
+
+  private record Snapshot(
+      String instrument, long sequence, TradingState state, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),
           book.getSequence(),
+          book.getState(),
           Stream.of(Side.values()).flatMap(side -> book.getLevels(side, depth).stream()).toList());
     }
 
     void writeTo(RowWriter rows) {
+      if (!state.equals(TradingState.UNRESTRICTED)) {
+        writeState(rows, instrument, sequence, state);
+      }
       for (PriceLevel level : levels) {
         rows.writeRow(
             instrument,
@@ -163,8 +181,15 @@ public final class BookCommand extends ClusterCommand {
     }
 
     @Override
+    public synchronized void onStateChange(DepthBook book) {
+      writeState(rows, book.getInstrument(), book.getSequence(), book.getState());
+    }
+
+    @Override
     public synchronized void onLevelChange(DepthBook book, PriceLevel level) {
-      new Snapshot(book.getInstrument(), book.getSequence(), List.of(level)).writeTo(rows);
+      new Snapshot(
+              book.getInstrument(), book.getSequence(), TradingState.UNRESTRICTED, List.of(level))
+          .writeTo(rows);
     }
 
     @Override

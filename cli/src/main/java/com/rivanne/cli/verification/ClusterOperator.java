@@ -6,6 +6,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.credential.CredentialChange;
@@ -28,13 +29,21 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
   @Override
   public CompletableFuture<?> changeRestriction(Restriction restriction, boolean inForce) {
     ShardCommand command;
-    if (restriction.reason() == Reason.INSTRUMENT_HALTED) {
+    if (restriction.reason() == Reason.INSTRUMENT_HALTED
+        || restriction.reason() == Reason.PRICE_BAND) {
       List<Integer> ids =
           session.getConfig().instruments().stream()
               .filter(instrument -> instrument.symbol().equals(restriction.instrument()))
               .map(InstrumentConfig::id)
               .toList();
-      command = new ShardCommand.SetHalted(ids, inForce);
+      command =
+          restriction.reason() == Reason.INSTRUMENT_HALTED
+              ? new ShardCommand.SetHalted(ids, inForce)
+              : new ShardCommand.SetBand(
+                  ids,
+                  inForce
+                      ? new PriceBand(restriction.limit(), Restriction.BAND_BASIS_POINTS, false)
+                      : null);
     } else {
       FirmControl control =
           switch (restriction.reason()) {

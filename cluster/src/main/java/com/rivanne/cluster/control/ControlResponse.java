@@ -2,6 +2,8 @@ package com.rivanne.cluster.control;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
+import java.util.List;
 
 /** The answer to a {@link ControlRequest}, in the version of that request. */
 public sealed interface ControlResponse {
@@ -13,7 +15,8 @@ public sealed interface ControlResponse {
             frame.readBoolean(),
             frame.readVarInt(),
             frame.readVarInt(),
-            ShardControls.readFrom(frame))
+            ShardControls.readFrom(frame),
+            ListCodec.readList(frame, InstrumentBand::readFrom))
         : new Refusal(frame.readString());
   }
 
@@ -23,9 +26,14 @@ public sealed interface ControlResponse {
    * @param applied false for a read, and for a command that expected another revision
    * @param cancelledOrderCount the number of orders that the command cancelled
    * @param instrumentCount the number of instruments that the shard has opened
+   * @param bands each with its current reference price
    */
   record Outcome(
-      boolean applied, int cancelledOrderCount, int instrumentCount, ShardControls controls)
+      boolean applied,
+      int cancelledOrderCount,
+      int instrumentCount,
+      ShardControls controls,
+      List<InstrumentBand> bands)
       implements ControlResponse {
     @Override
     public void writeTo(ByteWriter frame) {
@@ -34,6 +42,7 @@ public sealed interface ControlResponse {
       frame.writeVarInt(cancelledOrderCount);
       frame.writeVarInt(instrumentCount);
       controls.writeTo(frame);
+      ListCodec.writeList(frame, bands, InstrumentBand::writeTo);
     }
   }
 

@@ -7,6 +7,7 @@ import com.rivanne.codec.ListCodec;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.FirmSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change of a shard that no client requested. The encoding is part of the log format.
@@ -33,6 +34,9 @@ public sealed interface ShardCommand {
             new ExtendListing(Listing.readFrom(reader), reader.readBoolean());
         case ExpireSessions.TYPE ->
             new ExpireSessions(ListCodec.readList(reader, ByteReader::readLong));
+        case SetBand.TYPE ->
+            new SetBand(
+                ListCodec.readList(reader, ByteReader::readVarInt), PriceBand.readNullable(reader));
         default -> throw new MalformedDataException("unknown shard command type " + type);
       };
     } catch (IllegalArgumentException e) {
@@ -97,6 +101,18 @@ public sealed interface ShardCommand {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       ListCodec.writeList(writer, sessionIds, (id, target) -> target.writeLong(id));
+    }
+  }
+
+  /** Sets the band of those of the instruments that belong to the shard, or lifts it if null. */
+  record SetBand(List<Integer> instrumentIds, @Nullable PriceBand band) implements ShardCommand {
+    static final int TYPE = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      ListCodec.writeList(writer, instrumentIds, (id, target) -> target.writeVarInt(id));
+      PriceBand.writeNullable(writer, band);
     }
   }
 }

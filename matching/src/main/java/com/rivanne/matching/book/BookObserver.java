@@ -1,6 +1,7 @@
 package com.rivanne.matching.book;
 
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 
 /** Receives the public events of one book, in order. It must not call the book. */
 public interface BookObserver {
@@ -9,4 +10,7 @@ public interface BookObserver {
 
   /** Precedes the change of the level that the trade took from. */
   void onTrade(long fillSequence, Side aggressorSide, long price, long quantity);
+
+  /** A halt or the price band has changed after level change number {@code sequence}. */
+  void onStateChange(long sequence, TradingState state);
 }

@@ -14,6 +14,7 @@ import com.rivanne.protocol.MarketEvent.Kind;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.replication.Replica;
@@ -86,7 +87,9 @@ final class MarketPages {
         return BookPosition.END;
       }
       OrderBook book = Objects.requireNonNull(state.findBook(instrumentId));
-      position = page.appendBook(instrumentId, book, position);
+      position =
+          page.appendBook(
+              instrumentId, book, state.getCommands().getTradingState(instrumentId), position);
     }
     return position;
   }
@@ -134,10 +137,14 @@ final class MarketPages {
     }
 
     /** Appends levels from {@code start} until the page is full, and returns the next position. */
-    BookPosition appendBook(int instrumentId, OrderBook book, BookPosition start) {
+    BookPosition appendBook(
+        int instrumentId, OrderBook book, TradingState tradingState, BookPosition start) {
       long sequence = book.getLevelChangeCount();
       if (!start.hasStartedBook(instrumentId)) {
         MarketEvent.appendTo(events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, 0);
+        if (!tradingState.equals(TradingState.UNRESTRICTED)) {
+          MarketEvent.appendState(events, instrumentId, sequence, tradingState);
+        }
       }
       for (Side side : EnumSet.range(start.side(), Side.SELL)) {
         LevelVisitor visitor =

@@ -8,6 +8,7 @@ import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingState;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
@@ -106,6 +107,13 @@ public final class MarketPublisher {
     @Override
     public void onTrade(long fillSequence, Side aggressorSide, long price, long quantity) {
       appendEvent(MarketEvent.Kind.TRADE, fillSequence, aggressorSide, price, quantity);
+    }
+
+    @Override
+    public void onStateChange(long sequence, TradingState tradingState) {
+      for (Feed feed : feeds) {
+        MarketEvent.appendState(feed.prepareAppend(), instrumentId, sequence, tradingState);
+      }
     }
 
     private void appendEvent(

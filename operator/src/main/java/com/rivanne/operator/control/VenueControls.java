@@ -5,7 +5,6 @@ import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
-import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,10 +38,6 @@ public final class VenueControls {
             .toList();
   }
 
-  public CompletableFuture<ShardAnswers<ShardControls>> readControls() {
-    return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readControls());
-  }
-
   /**
    * Returns the listing of the first of a few shards to answer, which has every firm and instrument
    * that has traded. It is empty if none answers.
@@ -64,18 +60,23 @@ public final class VenueControls {
     return submitCommand(streamShards(), command);
   }
 
-  /** Needs only the shards of {@code instruments}. */
-  public CompletableFuture<ShardAnswers<Outcome>> setHalted(
-      List<InstrumentConfig> instruments, boolean halted) {
+  /** Sends the command for the IDs of {@code instruments}, and needs only their shards. */
+  public CompletableFuture<ShardAnswers<Outcome>> changeInstruments(
+      List<InstrumentConfig> instruments, Function<List<Integer>, ShardCommand> command) {
     return submitCommand(
         instruments.stream().mapToInt(InstrumentConfig::shard).distinct(),
-        createHaltCommand(instruments, halted));
+        command.apply(listIds(instruments)));
   }
 
   /** Also covers the added instruments that this session's configuration lacks. */
-  public CompletableFuture<ShardAnswers<Outcome>> setAllHalted(boolean halted) {
+  public CompletableFuture<ShardAnswers<Outcome>> changeAllInstruments(
+      Function<List<Integer>, ShardCommand> command) {
     return ShardAnswers.collectAnswers(
-        streamShards(), shard -> setShardHalted(clients.get(shard), halted));
+        streamShards(), shard -> changeShardInstruments(clients.get(shard), command));
+  }
+
+  public CompletableFuture<ShardAnswers<Outcome>> readStates() {
+    return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readState());
   }
 
   /**
@@ -85,7 +86,7 @@ public final class VenueControls {
    * @param extension returns the new listing for the current one
    */
   public CompletableFuture<Listing> extendListing(UnaryOperator<Listing> extension) {
-    return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readState())
+    return readStates()
         .thenApply(
             answers -> extension.apply(findCurrentListing(answers.requireAll("nothing was added"))))
         // The log of shard 0 decides between concurrent calls, which would assign the same IDs.
@@ -100,16 +101,17 @@ public final class VenueControls {
         .reduce(Listing.EMPTY, (latest, other) -> other.isExtensionOf(latest) ? other : latest);
   }
 
-  private CompletableFuture<Outcome> setShardHalted(ControlClient client, boolean halted) {
+  private CompletableFuture<Outcome> changeShardInstruments(
+      ControlClient client, Function<List<Integer>, ShardCommand> command) {
     return client
         .readControls()
         .thenApply(
             controls -> controls.listing().extendInstruments(session.getConfig().instruments()))
-        .thenCompose(instruments -> client.submitCommand(createHaltCommand(instruments, halted)));
+        .thenCompose(instruments -> client.submitCommand(command.apply(listIds(instruments))));
   }
 
-  private static SetHalted createHaltCommand(List<InstrumentConfig> instruments, boolean halted) {
-    return new SetHalted(instruments.stream().map(InstrumentConfig::id).toList(), halted);
+  private static List<Integer> listIds(List<InstrumentConfig> instruments) {
+    return instruments.stream().map(InstrumentConfig::id).toList();
   }
 
   /** Includes the instruments that only the configuration has, since gateways may use their IDs. */

@@ -278,7 +278,7 @@ public final class MessageDecoder {
       instrumentIds.set(element.instrumentId());
     }
     long sequence = checkMinimum("reportSequence", decoder.reportSequence(), Subscribe.FROM_NOW);
-    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds);
+    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, version > 0);
   }
 
   private Logon decodeLogon() {

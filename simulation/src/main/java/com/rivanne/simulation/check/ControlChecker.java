@@ -4,6 +4,7 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
@@ -25,6 +26,7 @@ public final class ControlChecker {
   private static final Set<Reason> CONTROL_REASONS =
       EnumSet.of(
           Reason.INSTRUMENT_HALTED,
+          Reason.PRICE_BAND,
           Reason.FIRM_BLOCKED,
           Reason.FIRM_QUANTITY_LIMIT,
           Reason.FIRM_VALUE_LIMIT);
@@ -84,6 +86,18 @@ public final class ControlChecker {
           history.getSubmissions(report.getKey()).stream().anyMatch(ControlChecker::isMonitored),
           "a disconnect cancels only the orders of a session that asked for it",
           report);
+    } else if (cause == CancelCause.PRICE_BAND) {
+      checkRule(
+          report.price() == Prices.NONE
+              && history.getRestrictions().stream()
+                  .anyMatch(
+                      band ->
+                          band.reason() == Reason.PRICE_BAND
+                              && band.scope().test(report.getKey(), report.quantity())
+                              && band.possible().startTimeNs() <= getLatestTimeNs(report)
+                              && band.possible().endTimeNs() >= getEarliestTimeNs(report)),
+          "a band cancels only a market order, and only while it is in force",
+          report);
     } else if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.FIRM_BLOCKED) {
       checkRule(
           history.getBulkCancels().stream()
@@ -128,7 +142,25 @@ public final class ControlChecker {
     }
   }
 
+  private void checkBand(Restriction band) {
+    for (Report fill : reports) {
+      checkRule(
+          fill.kind() != ReportKind.FILL
+              || !band.scope().test(fill.getKey(), fill.quantity())
+              || band.permitsPrice().test(fill.price())
+              || getEarliestTimeNs(fill) <= band.certain().startTimeNs()
+              || getLatestTimeNs(fill) >= band.certain().endTimeNs(),
+          "nothing trades outside a band in force",
+          band,
+          fill);
+    }
+  }
+
   private void checkRestriction(Restriction restriction) {
+    if (restriction.reason() == Reason.PRICE_BAND) {
+      checkBand(restriction);
+      return;
+    }
     for (Report order : index.getConfirmations().values()) {
       // A market order that cannot trade has no value.
       boolean isExempt =

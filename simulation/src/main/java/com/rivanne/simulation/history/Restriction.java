@@ -2,15 +2,22 @@ package com.rivanne.simulation.history;
 
 import com.rivanne.protocol.Reason;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * A control that the operator set and later lifted.
  *
- * @param scope whether it forbids a new order or a replace with a key and a quantity
+ * @param scope whether it forbids a new order or a replace with a key and a quantity, or is a band
+ *     of its instrument
+ * @param permitsPrice the prices at which an order in the scope may trade
  * @param possible from the start of the first command to the success of the second
  * @param certain from the success of the first command to the start of the second
  */
 public record Restriction(
-    Reason reason, BiPredicate<Request.Key, Long> scope, Period possible, Period certain) {
+    Reason reason,
+    BiPredicate<Request.Key, Long> scope,
+    LongPredicate permitsPrice,
+    Period possible,
+    Period certain) {
   public record Period(long startTimeNs, long endTimeNs) {}
 }

@@ -9,6 +9,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.verification.event.Event;
+import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -90,8 +92,14 @@ final class AnswerRules {
       return false;
     }
     Set<Reason> reasons = findRejections(history);
+    Predicate<Restriction> rejects = band -> book.violatesBand(history.getRequest(), band);
+    if (reason == Reason.PRICE_BAND) {
+      return controls.findBands(history, false).stream().anyMatch(rejects);
+    }
     return history.isAccepted()
-        ? reasons.isEmpty() && !controls.requiresRejection(history, endNs)
+        ? reasons.isEmpty()
+            && !controls.requiresRejection(history, endNs)
+            && controls.findBands(history, true).stream().noneMatch(rejects)
         : reasons.contains(reason) || controls.explainsRejection(history);
   }
 

@@ -26,7 +26,15 @@ final class ControlTimeline {
   record BulkCancel(
       Object source, CancelCause cause, Predicate<Request> scope, long startNs, long endNs) {}
 
-  private record Period(Event.RestrictionChanged set, long liftSentNs, long liftedNs) {}
+  private record Period(Event.RestrictionChanged set, long liftSentNs, long liftedNs) {
+    boolean isPossible(long startNs, long endNs) {
+      return set.sentNs() < endNs && liftedNs > startNs;
+    }
+
+    boolean isCertain(long startNs, long endNs) {
+      return set.timeNs() < startNs && liftSentNs > endNs;
+    }
+  }
 
   /** Also checks that the retries of each mass cancel agree. */
   ControlTimeline(RecordIndex index, Findings findings) {
@@ -64,14 +72,29 @@ final class ControlTimeline {
     return bulkCancels;
   }
 
+  /**
+   * Returns the bands that were in force for {@code history}, either possibly or {@code certainly}.
+   */
+  List<Restriction> findBands(RequestHistory history, boolean certainly) {
+    long endNs = history.getDecision().timeNs();
+    return streamPeriods(history)
+        .filter(
+            period ->
+                certainly
+                    ? period.isCertain(history.getStartNs(), endNs)
+                    : period.isPossible(history.getStartNs(), endNs))
+        .map(period -> period.set().restriction())
+        .filter(restriction -> restriction.reason() == Reason.PRICE_BAND)
+        .toList();
+  }
+
   /** Returns whether the rejection of {@code history} can be due to a restriction. */
   boolean explainsRejection(RequestHistory history) {
     return streamPeriods(history)
         .anyMatch(
             period ->
                 period.set().restriction().reason() == history.getDecision().reason()
-                    && period.set().sentNs() < history.getDecision().timeNs()
-                    && period.liftedNs() > history.getStartNs());
+                    && period.isPossible(history.getStartNs(), history.getDecision().timeNs()));
   }
 
   /** Returns whether a restriction forbade {@code history} from its send until {@code endNs}. */
@@ -80,8 +103,7 @@ final class ControlTimeline {
         .anyMatch(
             period ->
                 period.set().restriction().forbidsRequest(history.getRequest())
-                    && period.set().timeNs() < history.getStartNs()
-                    && period.liftSentNs() > endNs);
+                    && period.isCertain(history.getStartNs(), endNs));
   }
 
   private void addMassCancel(

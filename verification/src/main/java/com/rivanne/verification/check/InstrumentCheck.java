@@ -5,8 +5,10 @@ import com.rivanne.client.Request;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.verification.event.Event;
+import com.rivanne.verification.event.Restriction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -222,7 +224,8 @@ final class InstrumentCheck {
     long epoch = reports.get(reportIndex).epoch();
     checkEpoch(history, epoch);
     long orderId = history.getDecision().orderId();
-    List<Report> expected = book.applyRequest(history.getRequest(), orderId, epoch);
+    List<Report> expected =
+        book.applyRequest(history.getRequest(), orderId, epoch, selectBand(history));
     List<Report> actual =
         reports.subList(reportIndex, Math.min(reportIndex + expected.size(), reports.size()));
     reportIndex += expected.size();
@@ -237,6 +240,30 @@ final class InstrumentCheck {
             firstOwnReport.orderId() == orderId
                 && groupBySide(expected).equals(groupBySide(actual)),
             () -> "expected " + expected + " but found " + actual + " for " + history);
+  }
+
+  /**
+   * Returns the band to apply. One that was being set or lifted applies only if the order's end
+   * shows it. All bands of an instrument in a record are equal.
+   */
+  private @Nullable Restriction selectBand(RequestHistory history) {
+    Request request = history.getRequest();
+    if (request.type() != OrderType.MARKET || controls.findBands(history, false).isEmpty()) {
+      return null;
+    }
+    CancelCause cause =
+        reports.subList(reportIndex, reports.size()).stream()
+            .filter(
+                report ->
+                    report.orderId() == history.getDecision().orderId()
+                        && report.remainingQuantity() == 0)
+            .map(Report::cancelCause)
+            .findFirst()
+            .orElse(CancelCause.NONE);
+    boolean showsBand =
+        cause == CancelCause.PRICE_BAND
+            || (cause == CancelCause.SELF_TRADE && book.canFillWithoutBand(request));
+    return controls.findBands(history, !showsBand).stream().findFirst().orElse(null);
   }
 
   /** The order of the two reports of one fill is unspecified. */

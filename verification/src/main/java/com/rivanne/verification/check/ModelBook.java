@@ -10,6 +10,7 @@ import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,8 @@ final class ModelBook {
   private final Map<RequestKey, ModelOrder> ordersByKey = new HashMap<>();
   private final Map<Long, ModelOrder> ordersById = new HashMap<>();
   private long nextFillSequence;
+  // The band of the request that is being applied.
+  private @Nullable Restriction band;
 
   ModelBook(long firstFillSequence) {
     nextFillSequence = firstFillSequence;
@@ -57,8 +60,23 @@ final class ModelBook {
     return streamCrossedOrders(request).findFirst().isPresent();
   }
 
+  boolean violatesBand(Request request, Restriction restriction) {
+    return request.price() != null
+        && (restriction.forbidsRequest(request)
+            || streamCrossedOrders(request)
+                .anyMatch(resting -> restriction.compareToBand(resting.getPrice()) != 0));
+  }
+
+  /** Returns whether a fill-or-kill order could be filled if no band were in force. */
+  boolean canFillWithoutBand(Request terms) {
+    return terms.timeInForce() == TimeInForce.FOK
+        && !isKilled(terms, selectReachable(terms, streamCrossedOrders(terms)));
+  }
+
   /** Applies a request that no rule rejects, and returns its reports. */
-  List<Report> applyRequest(Request request, long newOrderId, long epoch) {
+  List<Report> applyRequest(
+      Request request, long newOrderId, long epoch, @Nullable Restriction bandInForce) {
+    band = bandInForce;
     ModelOrder order =
         request.action() == Action.NEW
             ? new ModelOrder(newOrderId, request)
@@ -90,22 +108,19 @@ final class ModelBook {
     Request terms = order.terms;
     List<Report> reports = new ArrayList<>(List.of(order.reportTerms(kind, epoch)));
     SelfTradePrevention mode = terms.selfTradePrevention();
-    Predicate<ModelOrder> mayTrade =
-        resting -> mode == SelfTradePrevention.NONE || resting.terms.firm() != terms.firm();
-    Stream<ModelOrder> reachable =
-        mode == SelfTradePrevention.CANCEL_RESTING
-            ? streamCrossedOrders(terms).filter(mayTrade)
-            : streamCrossedOrders(terms).takeWhile(mayTrade);
+
     if (isKilled(terms, streamCrossedOrders(terms))) {
       reports.add(order.cancelRemainder(epoch, CancelCause.UNFILLED));
-    } else if (isKilled(terms, reachable)) {
+    } else if (isKilled(terms, streamTradableOrders(terms))) {
+      reports.add(order.cancelRemainder(epoch, CancelCause.PRICE_BAND));
+    } else if (isKilled(terms, selectReachable(terms, streamTradableOrders(terms)))) {
       reports.add(order.cancelRemainder(epoch, CancelCause.SELF_TRADE));
     }
     List<ModelOrder> oppositeQueue = getQueue(terms.side().getOpposite());
     int cancelledCount = 0;
-    while (order.getOpenQuantity() > 0 && wouldTrade(terms)) {
+    while (order.getOpenQuantity() > 0 && streamTradableOrders(terms).findAny().isPresent()) {
       ModelOrder resting = oppositeQueue.getFirst();
-      if (!mayTrade.test(resting)) {
+      if (!mayTrade(terms, resting)) {
         if (mode != SelfTradePrevention.CANCEL_INCOMING) {
           reports.add(cancelledCount++, cancelOrder(resting, epoch, CancelCause.SELF_TRADE));
         }
@@ -126,10 +141,28 @@ final class ModelBook {
       if (terms.type() == OrderType.LIMIT && terms.timeInForce() == TimeInForce.DAY) {
         insertOrder(order);
       } else {
-        reports.add(order.cancelRemainder(epoch, CancelCause.UNFILLED));
+        reports.add(
+            order.cancelRemainder(
+                epoch, wouldTrade(terms) ? CancelCause.PRICE_BAND : CancelCause.UNFILLED));
       }
     }
     return reports;
+  }
+
+  private static boolean mayTrade(Request terms, ModelOrder resting) {
+    return terms.selfTradePrevention() == SelfTradePrevention.NONE
+        || resting.terms.firm() != terms.firm();
+  }
+
+  private static Stream<ModelOrder> selectReachable(Request terms, Stream<ModelOrder> orders) {
+    return terms.selfTradePrevention() == SelfTradePrevention.CANCEL_RESTING
+        ? orders.filter(resting -> mayTrade(terms, resting))
+        : orders.takeWhile(resting -> mayTrade(terms, resting));
+  }
+
+  private Stream<ModelOrder> streamTradableOrders(Request terms) {
+    return streamCrossedOrders(terms)
+        .takeWhile(resting -> band == null || band.compareToBand(resting.getPrice()) == 0);
   }
 
   private static boolean isKilled(Request terms, Stream<ModelOrder> available) {

@@ -4,15 +4,30 @@ import com.rivanne.client.Request;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.math.BigDecimal;
 
 /**
- * A halt of {@code instrument}, a block of {@code firm}, or a {@code limit} on that firm's order
- * quantity, value or rate.
+ * A halt of {@code instrument}, its price band around {@code limit}, a block of {@code firm}, or a
+ * {@code limit} on that firm's order quantity, value or rate.
  *
  * @param reason the result that it causes, which tells them apart
  */
 public record Restriction(Reason reason, String instrument, int firm, long limit) {
+  public static final int BAND_BASIS_POINTS = 20;
+
+  /** Returns 1 if {@code price} is above this band, -1 if it is below, and otherwise 0. */
+  public int compareToBand(BigDecimal price) {
+    long distance = Prices.toUnits(price) - limit;
+    return Math.abs(distance) * 10_000 > limit * BAND_BASIS_POINTS ? Long.signum(distance) : 0;
+  }
+
   public boolean forbidsRequest(Request request) {
+    if (reason == Reason.PRICE_BAND) {
+      return request.instrument().equals(instrument)
+          && request.price() != null
+          && compareToBand(request.price()) == (request.side() == Side.BUY ? 1 : -1);
+    }
     if (reason == Reason.INSTRUMENT_HALTED) {
       return request.instrument().equals(instrument);
     }
@@ -27,9 +42,12 @@ public record Restriction(Reason reason, String instrument, int firm, long limit
         };
   }
 
-  /** Also holds for a market order under a value limit, because its value depends on the book. */
+  /**
+   * Also holds where the book decides: under a band, and for a market order under a value limit.
+   */
   public boolean mayForbidRequest(Request request) {
     return forbidsRequest(request)
+        || (reason == Reason.PRICE_BAND && request.instrument().equals(instrument))
         || (reason == Reason.FIRM_VALUE_LIMIT
             && request.firm() == firm
             && request.type() == OrderType.MARKET);

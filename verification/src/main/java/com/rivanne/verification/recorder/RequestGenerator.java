@@ -61,6 +61,7 @@ final class RequestGenerator {
         context.drawElement(
             List.of(
                 Reason.INSTRUMENT_HALTED,
+                Reason.PRICE_BAND,
                 Reason.FIRM_BLOCKED,
                 Reason.FIRM_QUANTITY_LIMIT,
                 Reason.FIRM_VALUE_LIMIT,
@@ -69,6 +70,8 @@ final class RequestGenerator {
     long limit =
         switch (reason) {
           case FIRM_VALUE_LIMIT -> Prices.toUnits(drawPrice(symbol, Side.BUY)) * MAX_QUANTITY / 2;
+          case PRICE_BAND ->
+              MID_PRICE_TICKS * Objects.requireNonNull(instrumentsBySymbol.get(symbol)).tickSize();
           case RATE_LIMITED -> MAX_ORDER_RATE;
           default -> MAX_QUANTITY / 2;
         };

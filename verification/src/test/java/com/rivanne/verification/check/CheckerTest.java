@@ -10,7 +10,9 @@ import com.rivanne.client.OrderQuery;
 import com.rivanne.client.OrderState;
 import com.rivanne.client.Request;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
@@ -505,6 +507,21 @@ class CheckerTest {
     record.changeRestriction(HALT, true);
     record.acceptOrder(SELL);
     assertViolated(Promise.MATCHING);
+  }
+
+  @Test
+  void shouldDetectOrderAcceptedThroughBand() {
+    record.changeRestriction(new Restriction(Reason.PRICE_BAND, SYMBOL, 0, Limits.MAX_PRICE), true);
+    record.acceptOrder(SELL);
+    assertViolated(Promise.MATCHING);
+  }
+
+  @Test
+  void shouldDetectRejectionOfOrderWithinBand() {
+    record.changeRestriction(
+        new Restriction(Reason.PRICE_BAND, SYMBOL, 0, Prices.toUnits(SELL.price())), true);
+    record.submitRequest(SELL, Reason.PRICE_BAND);
+    assertViolated(Promise.LINEARIZABILITY);
   }
 
   @Test

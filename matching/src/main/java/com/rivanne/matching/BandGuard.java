@@ -1,0 +1,101 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.matching.book.BookObserver;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.TradingState;
+
+/** Enforces one instrument's price band. Owned by the shard's event loop. */
+final class BandGuard {
+  private final PriceBand terms;
+  private final OrderBook book;
+  private long referencePrice = Prices.NONE;
+  private long lowerPrice = Limits.MIN_PRICE;
+  private long upperPrice = Limits.MAX_PRICE;
+
+  BandGuard(PriceBand terms, OrderBook book) {
+    this.terms = terms;
+    this.book = book;
+    if (terms.referencePrice() != Prices.NONE) {
+      setReferencePrice(terms.referencePrice());
+    }
+  }
+
+  /** Returns the terms with the current reference price. */
+  PriceBand getBand() {
+    return terms.withReferencePrice(referencePrice);
+  }
+
+  TradingState getState(boolean halted) {
+    return referencePrice == Prices.NONE
+        ? new TradingState(halted, Prices.NONE, Prices.NONE)
+        : new TradingState(halted, lowerPrice, upperPrice);
+  }
+
+  /** Returns whether a limit order is priced through the band, or would trade outside it. */
+  boolean rejectsOrder(OrderRequest request) {
+    Side side = request.getSide();
+    long price = request.getPrice();
+    return request.getOrderType() == OrderType.LIMIT
+        && ((side == Side.BUY ? price > upperPrice : price < lowerPrice)
+            || (isBlocked(side, lowerPrice, upperPrice) && book.canTrade(side, price)));
+  }
+
+  /** Returns the worst price at which {@code request} may trade, unless it is rejected. */
+  long getLimitPrice(OrderRequest request) {
+    if (request.getOrderType() == OrderType.LIMIT) {
+      return request.getPrice();
+    }
+    boolean buying = request.getSide() == Side.BUY;
+    if (isBlocked(request.getSide(), lowerPrice, upperPrice)) {
+      return buying ? Limits.MIN_PRICE - 1 : Limits.MAX_PRICE + 1;
+    }
+    return buying ? upperPrice : lowerPrice;
+  }
+
+  /** Returns why the remainder of {@code request}, which has just been matched, cannot trade. */
+  CancelCause findCancelCause(OrderRequest request) {
+    long minQuantity = request.getTimeInForce() == TimeInForce.FOK ? request.getQuantity() : 1;
+    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), minQuantity)
+        ? CancelCause.PRICE_BAND
+        : CancelCause.UNFILLED;
+  }
+
+  /**
+   * Moves the band after a request whose last fill had {@code price}. It stays if the request's
+   * resting remainder would be through the moved band, where it would block the opposite side.
+   */
+  void followTrade(long price) {
+    if (!terms.followsTrades() || price == referencePrice) {
+      return;
+    }
+    long lower = terms.computeLowerPrice(price);
+    long upper = terms.computeUpperPrice(price);
+    if (isBlocked(Side.BUY, lower, upper) || isBlocked(Side.SELL, lower, upper)) {
+      return;
+    }
+    setReferencePrice(price);
+    BookObserver observer = book.getObserver();
+    if (observer != null) {
+      observer.onStateChange(book.getLevelChangeCount(), getState(false));
+    }
+  }
+
+  /** Returns whether the best order opposite to {@code side} is priced through the limits. */
+  private boolean isBlocked(Side side, long lower, long upper) {
+    return book.canTrade(side, side == Side.BUY ? lower - 1 : upper + 1);
+  }
+
+  private void setReferencePrice(long price) {
+    referencePrice = price;
+    lowerPrice = terms.computeLowerPrice(price);
+    upperPrice = terms.computeUpperPrice(price);
+  }
+}
