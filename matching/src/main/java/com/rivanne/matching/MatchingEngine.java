@@ -268,7 +268,8 @@ final class MatchingEngine implements FillListener {
   }
 
   private boolean violatesPostOnly(OrderBook book) {
-    return request.isPostOnly() && book.canTrade(request.getSide(), limitPrice);
+    return request.isPostOnly()
+        && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
   }
 
   private boolean canFill(OrderBook book) {

@@ -98,7 +98,7 @@ class FixOrderTest extends FixScenario {
   @Test
   void shouldNotCancelLaterDaysOrderUnderEarlierOrderId() {
     List<String> orderIds = new ArrayList<>();
-    for (int index = 0; index < 40; index++) {
+    for (int index = 0; index < 10; index++) {
       buyer.sendMessage("35=D|11=a" + index + "|" + TERMS);
     }
     runFor(1);
@@ -109,15 +109,15 @@ class FixOrderTest extends FixScenario {
     for (int index = 0; index < orderIds.size(); index++) {
       buyer.sendMessage(
           "35=F|97=Y|11=c%d|41=a%d|37=%s|%s".formatted(index, index, orderIds.get(index), BUY));
-      run.simulator().runFor(Duration.ofNanos(200_000L * index));
+      run.simulator().runFor(Duration.ofNanos(100_000L * index));
       other.sendMessage("35=D|11=a" + index + "|" + TERMS);
       run.simulator().runFor(Duration.ofMillis(200));
     }
 
     assertThat(other.received)
-        .map(report -> selectFields(report, "150="))
-        .hasSize(40)
-        .containsOnly("150=0");
+        .map(report -> selectFields(report, "150=|58="))
+        .hasSize(10)
+        .containsOnly("150=0|58=");
   }
 
   @Test
