@@ -31,7 +31,7 @@ final class DigestScan {
       return false;
     }
     if (lastBlock != null) {
-      addBlock(lastBlock, lastBlock.length, previousSequence);
+      addBlock(lastBlock, previousSequence);
     }
     lastBlock = payload;
     return true;
@@ -50,17 +50,24 @@ final class DigestScan {
     while (hasEvents && decoder.getNextSequence() <= request.throughSequence()) {
       hasEvents = decoder.readNextEvent();
     }
-    addBlock(payload, decoder.getPosition(), decoder.getNextSequence() - 1);
+    long lastSequence = decoder.getNextSequence() - 1;
+    // A replica that is further on has more events in this block.
+    addBlock(
+        hasEvents && decoder.readNextEvent()
+            ? BlockEncoder.resumeBlock(payload, request.throughSequence()).copyBlock()
+            : payload,
+        lastSequence);
   }
 
-  private void addBlock(byte[] payload, int length, long lastSequence) {
+  private void addBlock(byte[] payload, long lastSequence) {
     if (lastSequence > throughSequence) {
       throughSequence = lastSequence;
-      digest += hashBytes(payload, length);
+      digest += hashBytes(payload);
     }
   }
 
-  private static long hashBytes(byte[] bytes, int length) {
+  private static long hashBytes(byte[] bytes) {
+    int length = bytes.length;
     long hash = length;
     int offset = 0;
     for (; offset + Long.BYTES <= length; offset += Long.BYTES) {

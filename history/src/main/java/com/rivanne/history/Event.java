@@ -20,6 +20,8 @@ final class Event {
   private int typeOrdinal = EventType.REJECTED.ordinal();
   long sequence;
   long epoch;
+  // Of the log entry, since 1970 UTC; 0 before cluster version 2.
+  long timeUs;
 
   final OrderRequest request = new OrderRequest();
   // The earlier day on which the event's own request was first sent, or 0 if it was not late.

@@ -1,28 +1,47 @@
 package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.MalformedDataException;
-import com.rivanne.protocol.Action;
-import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
-import com.rivanne.protocol.Prices;
-import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.FileFormat;
+import org.jspecify.annotations.Nullable;
 
-/** Iterates over the events of one block that {@link EventEncoder} wrote. Not thread-safe. */
+/** Iterates over the events of one block of any version. Not thread-safe. */
 final class EventDecoder {
   private final ByteReader block;
+  private final boolean packed;
   private final Event event = new Event();
-  private final InstrumentSlots slots = new InstrumentSlots();
   private long nextSequence;
+  // Many callers read only the header.
+  private @Nullable Body body;
+
+  /** Decodes what follows the header of a block into one {@link Event}. */
+  interface Body {
+    /** Returns false at the end of the block, and otherwise sets the event. */
+    boolean readEvent(long sequence);
+  }
 
   EventDecoder(byte[] payload) {
     block = new ByteReader(payload);
-    FileFormat.verifyVersion(EventLog.NAME, block.readByte(), EventFormat.VERSION);
+    int version = block.readByte();
+    packed = version != EventFormat.VARINT_VERSION;
+    if (packed) {
+      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.PACKED_VERSION);
+    }
     nextSequence = block.readVarLong();
     event.fillCount = block.readVarLong();
+  }
+
+  /**
+   * Returns false only if no event of the block uses {@code id} of {@code firm}, as its own or by
+   * using it up. This is several times as fast as decoding the events.
+   */
+  static boolean mightUseId(byte[] payload, int firm, ClientOrderId id) {
+    EventDecoder decoder = new EventDecoder(payload);
+    return !decoder.packed || BlockUnpacker.listsId(decoder.block, firm, id);
+  }
+
+  boolean isPacked() {
+    return packed;
   }
 
   /** Returns the holder that {@link #readNextEvent} overwrites. */
@@ -34,151 +53,15 @@ final class EventDecoder {
     return nextSequence;
   }
 
-  /** Returns the number of bytes decoded so far. */
-  int getPosition() {
-    return block.getPosition();
-  }
-
   /** Decodes the next event, or returns false at the end of the block. */
   boolean readNextEvent() {
-    if (!block.hasRemaining()) {
+    if (body == null) {
+      body = packed ? new BlockUnpacker(block, event) : new VarintBlockDecoder(block, event);
+    }
+    if (!body.readEvent(nextSequence)) {
       return false;
     }
-    int tag = block.readByte();
-    if (tag == EventFormat.EPOCH_TAG) {
-      event.epoch += block.readVarLong();
-      tag = block.readByte();
-    }
-    event.lateRequestDay = 0;
-    if (tag == EventFormat.LATE_REQUEST_TAG) {
-      event.lateRequestDay = block.readVarInt();
-      tag = block.readByte();
-    }
-    event.sequence = nextSequence;
-    event.setType(readBody(tag));
     nextSequence += event.getType().getSequenceCount();
     return true;
-  }
-
-  private EventType readBody(int tag) {
-    if (tag < EventFormat.REJECTED_TAG) {
-      return readAcceptedRequest(tag);
-    }
-    if (tag >= EventFormat.FILL_TAG) {
-      readFill(tag);
-      return EventType.FILL;
-    }
-    return switch (tag) {
-      case EventFormat.GAP_TAG, EventFormat.PADDING_TAG -> {
-        event.clearResult();
-        yield tag == EventFormat.GAP_TAG ? EventType.GAP : EventType.PADDING;
-      }
-      case EventFormat.EXPIRED_TAG, EventFormat.SELF_TRADE_TAG -> {
-        event.setCancelCause(
-            tag == EventFormat.EXPIRED_TAG ? CancelCause.UNFILLED : CancelCause.SELF_TRADE);
-        yield EventType.EXPIRED;
-      }
-      case EventFormat.PRICE_BAND_TAG -> {
-        event.setCancelCause(CancelCause.PRICE_BAND);
-        yield EventType.EXPIRED;
-      }
-      case EventFormat.UNSOLICITED_CANCEL_TAG -> {
-        event.setCancelCause(CancelCause.fromCode(block.readByte()));
-        readRequest(block.readByte());
-        readOrder();
-        yield EventType.CANCELLED;
-      }
-      case EventFormat.REJECTED_TAG, EventFormat.EARLIER_ORIGINAL_TAG -> {
-        event.setRejection(
-            Reason.fromCode(block.readByte()), tag == EventFormat.EARLIER_ORIGINAL_TAG);
-        readRequest(block.readByte());
-        yield EventType.REJECTED;
-      }
-      case EventFormat.CONTINUATION_TAG -> {
-        readRequest(block.readByte());
-        readOrder();
-        yield EventType.CONTINUATION;
-      }
-      default ->
-          throw new MalformedDataException(
-              "unknown event tag " + tag + " at sequence " + nextSequence);
-    };
-  }
-
-  private EventType readAcceptedRequest(int attributes) {
-    readRequest(attributes);
-    Action action = event.request.getAction();
-    if (action == Action.NEW) {
-      event.setEnteringOrder(event.sequence, event.request.getSide(), 0);
-      return EventType.ACCEPTED;
-    }
-    if (action == Action.MASS_CANCEL) {
-      event.clearResult();
-      event.cancelledOrderCount = block.readVarInt();
-      return EventType.MASS_CANCELLED;
-    }
-    readOrder();
-    event.setCancelCause(CancelCause.REQUESTED);
-    return action == Action.CANCEL ? EventType.CANCELLED : EventType.REPLACED;
-  }
-
-  private void readRequest(int attributes) {
-    OrderRequest request = event.request.readAttributes(attributes, block);
-    int slotIndex = block.readVarInt();
-    if (slotIndex == slots.getUsedCount()) {
-      slots.addSlot(block.readVarInt());
-    } else {
-      slots.selectSlot(slotIndex);
-    }
-    request.setInstrumentId(slots.getInstrumentId()).setFirm(EventFormat.readFirm(block));
-    request.getClientOrderId().readFrom(block);
-    if (!request.hasOriginalId()) {
-      request.getOriginalClientOrderId().clear();
-    } else {
-      request.getOriginalClientOrderId().readFrom(block);
-    }
-    if (!request.hasTerms()) {
-      request.setPrice(Prices.NONE).setQuantity(0);
-    } else {
-      request.setPrice(
-          request.getOrderType() == OrderType.LIMIT ? readPrice() : EventFormat.readAmount(block));
-      request.setQuantity(EventFormat.readAmount(block));
-    }
-  }
-
-  private void readOrder() {
-    long distanceAndSide = block.readVarLong();
-    long orderSequence = event.sequence - (distanceAndSide >>> 1);
-    Side side = Side.fromCode((int) (distanceAndSide & 1));
-    long filledQuantity = EventFormat.readAmount(block);
-    if (event.request.getAction() == Action.CANCEL) {
-      event.setOrder(
-          orderSequence, side, readPrice(), filledQuantity, EventFormat.readAmount(block));
-    } else {
-      event.setEnteringOrder(orderSequence, side, filledQuantity);
-    }
-  }
-
-  private void readFill(int tag) {
-    slots.setLastFillSequence(
-        (tag & EventFormat.HAS_FILL_SEQUENCE) != 0
-            ? block.readVarLong()
-            : slots.getLastFillSequence() + 1);
-    event.fillSequence = slots.getLastFillSequence();
-    event.fillPrice = (tag & EventFormat.HAS_PRICE) != 0 ? readPrice() : slots.getLastPrice();
-    event.addFill(
-        (tag & EventFormat.HAS_QUANTITY) != 0
-            ? EventFormat.readAmount(block)
-            : event.remainingQuantity);
-    event.passiveRemainingQuantity =
-        (tag & EventFormat.HAS_PASSIVE_REMAINDER) != 0 ? EventFormat.readAmount(block) : 0;
-    event.passiveOrderSequence = event.sequence - block.readVarLong();
-    event.passiveFirm = EventFormat.readFirm(block);
-    event.passiveClientOrderId.readFrom(block);
-  }
-
-  private long readPrice() {
-    slots.setLastPrice(slots.getLastPrice() + EventFormat.readAmount(block));
-    return slots.getLastPrice();
   }
 }

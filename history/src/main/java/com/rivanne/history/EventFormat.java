@@ -3,9 +3,10 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
-/** The tags and the amount encoding of event blocks. docs/history.md describes the format. */
+/** The header of event blocks, and the tags and amounts of version 1. See docs/history.md. */
 final class EventFormat {
-  static final int VERSION = 1;
+  static final int VARINT_VERSION = 1;
+  static final int PACKED_VERSION = 2;
 
   // A smaller tag is an accepted request, and starts OrderRequest.writeAttributes.
   static final int REJECTED_TAG = 0x80;
@@ -19,6 +20,8 @@ final class EventFormat {
   static final int LATE_REQUEST_TAG = 0x87;
   static final int EARLIER_ORIGINAL_TAG = 0x88;
   static final int PRICE_BAND_TAG = 0x89;
+  // Only in the block that was open when cluster version 2 started.
+  static final int TIME_TAG = 0x8A;
 
   // A fill's tag has a flag for each field that differs from its default.
   static final int FILL_TAG = 0xC0;
@@ -36,6 +39,17 @@ final class EventFormat {
   private static final int LARGE_FIRM_CODE = 0xFFFF;
 
   private EventFormat() {}
+
+  static void writeHeader(ByteWriter block, int version, long firstSequence, long fillCount) {
+    block.writeByte(version);
+    block.writeVarLong(firstSequence);
+    block.writeVarLong(fillCount);
+  }
+
+  /** Negates {@code change} for a sell order, so that both sides have one distribution. */
+  static long orientPriceChange(long change, int sideCode) {
+    return (change ^ -sideCode) + sideCode;
+  }
 
   /** Takes two bytes for most firms, where a varint would take three. */
   static void writeFirm(ByteWriter writer, int firm) {

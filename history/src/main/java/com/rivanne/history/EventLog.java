@@ -4,6 +4,7 @@ import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,9 +20,9 @@ final class EventLog {
   private final HistoryConfig config;
   private final Workers workers;
   private final BlockLog blockLog;
-  private final EventEncoder encoder = new EventEncoder();
   // The complete blocks just before the open one, including every block that is not written yet.
   private final List<byte[]> cachedBlocks = new ArrayList<>();
+  private BlockEncoder encoder = new VarintBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
   private long writtenBlockCount;
@@ -30,6 +31,7 @@ final class EventLog {
   // Earlier blocks are archived.
   private long firstBlockNumber;
   private long fileStartBlockNumber;
+  private boolean packing;
 
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
@@ -82,6 +84,15 @@ final class EventLog {
     return blockNumber >= getFirstCachedBlockNumber();
   }
 
+  /** Packs every block that has no event yet. Idempotent. */
+  void enablePacking() {
+    packing = true;
+    EventDecoder openBlock = new EventDecoder(encoder.copyBlock());
+    if (!openBlock.readNextEvent()) {
+      startBlock(openBlock.getNextSequence(), openBlock.getEvent().fillCount);
+    }
+  }
+
   void appendEvent(Event event) {
     encoder.writeEvent(event);
   }
@@ -90,7 +101,7 @@ final class EventLog {
   void startNextBlock(long firstSequence, long fillCount) {
     cachedBlocks.add(encoder.copyBlock());
     openBlockNumber++;
-    encoder.startBlock(firstSequence, fillCount);
+    startBlock(firstSequence, fillCount);
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
       submitCompleteBlocks();
     }
@@ -139,7 +150,11 @@ final class EventLog {
   }
 
   void restoreOpenBlock(byte[] payload) {
-    encoder.restoreBlock(payload);
+    encoder = BlockEncoder.resumeBlock(payload, Long.MAX_VALUE);
+    if (!Arrays.equals(encoder.copyBlock(), payload)) {
+      throw new IllegalStateException(
+          "open block " + openBlockNumber + " changed when encoded again");
+    }
   }
 
   /** Runs on the writer. */
@@ -150,6 +165,13 @@ final class EventLog {
   /** Runs once all workers are idle. */
   void closeFiles() {
     blockLog.close();
+  }
+
+  private void startBlock(long firstSequence, long fillCount) {
+    if (packing && encoder instanceof VarintBlockEncoder) {
+      encoder = new EventRows();
+    }
+    encoder.startBlock(firstSequence, fillCount);
   }
 
   private long getFirstCachedBlockNumber() {

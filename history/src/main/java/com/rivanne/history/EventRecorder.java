@@ -56,6 +56,15 @@ final class EventRecorder {
     event.epoch = epoch;
   }
 
+  long getTimeUs() {
+    return event.timeUs;
+  }
+
+  void advanceTime(long timeUs) {
+    checkOrderInProgress(false);
+    event.timeUs = Math.max(event.timeUs, timeUs);
+  }
+
   /** Records the day of each later request that was first sent before {@code day}. */
   void setLateBeforeDay(int day) {
     lateBeforeDay = day;

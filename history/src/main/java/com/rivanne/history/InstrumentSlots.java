@@ -11,7 +11,9 @@ final class InstrumentSlots {
   private static final int INSTRUMENT_ID = 0;
   private static final int LAST_PRICE = 1;
   private static final int LAST_FILL_SEQUENCE = 2;
-  private static final int SLOT_WORDS = 3;
+  // One word for each side.
+  private static final int LAST_PASSIVE = 3;
+  private static final int SLOT_WORDS = 5;
 
   private long[] words = new long[SLOT_WORDS];
   private int usedCount;
@@ -33,6 +35,8 @@ final class InstrumentSlots {
     words[selectedOffset + INSTRUMENT_ID] = instrumentId;
     setLastPrice(0);
     setLastFillSequence(0);
+    Arrays.fill(
+        words, selectedOffset + LAST_PASSIVE, selectedOffset + SLOT_WORDS, KnownOrders.NONE);
   }
 
   void clear() {
@@ -53,6 +57,17 @@ final class InstrumentSlots {
 
   long getLastFillSequence() {
     return words[selectedOffset + LAST_FILL_SEQUENCE];
+  }
+
+  /** Returns the {@link KnownOrders} index of the side's last passive order. */
+  int getLastPassive(int sideCode) {
+    return (int) words[selectedOffset + LAST_PASSIVE + sideCode];
+  }
+
+  void setLastFill(long fillSequence, long price, int passiveSideCode, int passiveOrder) {
+    setLastFillSequence(fillSequence);
+    setLastPrice(price);
+    words[selectedOffset + LAST_PASSIVE + passiveSideCode] = passiveOrder;
   }
 
   void setLastFillSequence(long fillSequence) {

@@ -139,11 +139,15 @@ public final class ShardHistory {
     CapturedSnapshot indexSnapshot = index.captureSnapshot();
     Consumer<ByteWriter> dayEnds = days.captureState();
     int version = days.isIdReuseEnabled() ? STATE_VERSION : FIRST_STATE_VERSION;
+    long timeUs = recorder.getTimeUs();
     List<String> obsolete = new ArrayList<>(days.takeObsoleteFileNames());
     return state -> {
       state.writeByte(version);
       layout.writeTo(state);
       counters.accept(state);
+      if (version == STATE_VERSION) {
+        state.writeVarLong(timeUs);
+      }
       dayEnds.accept(state);
       state.writeByteArray(openBlock);
       highestIds.accept(state);
@@ -158,6 +162,7 @@ public final class ShardHistory {
 
   /** Starts to record as cluster version 2 does. Idempotent. */
   public void enableVersion2() {
+    log.enablePacking();
     if (!days.isIdReuseEnabled()) {
       days.enableIdReuse();
       risingIds.enableOmission();
@@ -197,6 +202,16 @@ public final class ShardHistory {
   /** Sets the epoch of later events. It starts at 1 and never falls. */
   public void setEpoch(long openEpoch) {
     recorder.setEpoch(openEpoch);
+  }
+
+  /** Returns the time of the next event, in microseconds since 1970 UTC, or 0 if none is set. */
+  public long getTimeUs() {
+    return recorder.getTimeUs();
+  }
+
+  /** Sets the time of later events, unless it is later already. Needs {@link #enableVersion2}. */
+  public void advanceTime(long timeUs) {
+    recorder.advanceTime(timeUs);
   }
 
   /** Warms the CPU cache for looking up the first {@code requestCount} requests' own IDs. */
@@ -461,11 +476,15 @@ public final class ShardHistory {
           "snapshot has " + storedLayout + ", but the node is configured with " + layout);
     }
     recorder.restoreState(state);
+    if (version == STATE_VERSION) {
+      recorder.advanceTime(state.readVarLong());
+    }
     days.restoreState(state, version == STATE_VERSION);
     log.restoreOpenBlock(state.readByteArray());
     risingIds.restoreState(state, version == STATE_VERSION);
     if (version == STATE_VERSION) {
       index.enableOmission();
+      log.enablePacking();
     }
     index.restoreState(state);
   }

@@ -212,6 +212,7 @@ final class HistoryBenchmark {
               root.openSubdirectory("shard-" + shard),
               HistoryConfig.DEFAULT,
               null);
+      history.enableVersion2();
     }
 
     double measureDiskBytes() {

@@ -4,54 +4,47 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
-import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
 
-/** Encodes the events of one block at a time. {@link EventDecoder} is its inverse. */
-final class EventEncoder {
+/**
+ * Encodes blocks of version 1. Replaying entries of cluster version 1 must give the bytes that
+ * other replicas have stored for them.
+ */
+final class VarintBlockEncoder implements BlockEncoder {
   private static final int NO_SLOT = -1;
 
   private final ByteWriter block = new ByteWriter();
   private final InstrumentSlots slots = new InstrumentSlots();
   private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(NO_SLOT);
   private long epoch;
+  private long timeUs;
 
-  /** Returns a copy of the block so far. */
-  byte[] copyBlock() {
+  @Override
+  public byte[] copyBlock() {
     return block.toByteArray();
   }
 
-  /** Discards the current block and starts one that follows {@code fillCount} fills. */
-  void startBlock(long firstSequence, long fillCount) {
+  @Override
+  public void startBlock(long firstSequence, long fillCount) {
     block.clear();
     slots.clear();
     slotIndexByInstrument.clear();
     epoch = 0;
-    block.writeByte(EventFormat.VERSION);
-    block.writeVarLong(firstSequence);
-    block.writeVarLong(fillCount);
+    timeUs = 0;
+    EventFormat.writeHeader(block, EventFormat.VARINT_VERSION, firstSequence, fillCount);
   }
 
-  /** Continues the incomplete block that {@link #copyBlock} returned. */
-  void restoreBlock(byte[] payload) {
-    EventDecoder decoder = new EventDecoder(payload);
-    startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
-    while (decoder.readNextEvent()) {
-      writeEvent(decoder.getEvent());
-    }
-    if (!Arrays.equals(copyBlock(), payload)) {
-      throw new IllegalStateException(
-          "block that ends before sequence "
-              + decoder.getNextSequence()
-              + " changed when encoded again");
-    }
-  }
-
-  void writeEvent(Event event) {
+  @Override
+  public void writeEvent(Event event) {
     if (event.epoch != epoch) {
       block.writeByte(EventFormat.EPOCH_TAG);
       block.writeVarLong(event.epoch - epoch);
       epoch = event.epoch;
+    }
+    if (event.timeUs != timeUs) {
+      block.writeByte(EventFormat.TIME_TAG);
+      block.writeVarLong(event.timeUs - timeUs);
+      timeUs = event.timeUs;
     }
     if (event.lateRequestDay != 0) {
       block.writeByte(EventFormat.LATE_REQUEST_TAG);

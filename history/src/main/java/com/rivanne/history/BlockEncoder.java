@@ -1,0 +1,23 @@
+package com.rivanne.history;
+
+/** Encodes the events of one block at a time. {@link EventDecoder} is its inverse. */
+interface BlockEncoder {
+  /** Returns an encoder that continues {@code payload} after the events through a sequence. */
+  static BlockEncoder resumeBlock(byte[] payload, long throughSequence) {
+    EventDecoder decoder = new EventDecoder(payload);
+    BlockEncoder encoder = decoder.isPacked() ? new EventRows() : new VarintBlockEncoder();
+    encoder.startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
+    while (decoder.getNextSequence() <= throughSequence && decoder.readNextEvent()) {
+      encoder.writeEvent(decoder.getEvent());
+    }
+    return encoder;
+  }
+
+  /** Discards the current block and starts one that follows {@code fillCount} fills. */
+  void startBlock(long firstSequence, long fillCount);
+
+  void writeEvent(Event event);
+
+  /** Returns the block so far, as a payload that nobody may modify. */
+  byte[] copyBlock();
+}

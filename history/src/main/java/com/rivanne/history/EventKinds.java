@@ -1,0 +1,120 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+
+/**
+ * Packs the enums and flags of an event into its <i>kind</i>. Fields that are rarely set have the
+ * high bits, so that a column of kinds is narrow.
+ */
+final class EventKinds {
+  /** An accepted request, or a cancellation by the venue. The action gives the event's type. */
+  static final int REQUEST = 0;
+
+  static final int REJECTED = 1;
+  static final int EXPIRED = 2;
+  static final int CONTINUATION = 3;
+  static final int PADDING = 4;
+  static final int GAP = 5;
+  // These two occur only in EventRows.
+  static final int FILL = 6;
+  static final int CLOCK = 7;
+
+  // OrderRequest.getAttributes, and the positions of its fields.
+  private static final int ATTRIBUTES_MASK = 0x7F;
+  private static final int ACTION_MASK = 0b11;
+  private static final int SIDE_SHIFT = 2;
+  private static final int MARKET_BIT = probeAttributes(OrderType.MARKET, TimeInForce.DAY);
+  private static final int IMMEDIATE_BITS =
+      probeAttributes(OrderType.MARKET, TimeInForce.IOC)
+          | probeAttributes(OrderType.MARKET, TimeInForce.FOK);
+
+  private static final int OTHER_SIDE_SHIFT = 7;
+  private static final int CATEGORY_SHIFT = 8;
+  private static final int CATEGORY_MASK = 0b111;
+  private static final int EARLIER_DAY_SHIFT = 11;
+  private static final int DETAIL_SHIFT = 12;
+  private static final int OPTIONS_SHIFT = 20;
+  private static final int LATE_DAY_SHIFT = 28;
+  private static final int BYTE_MASK = 0xFF;
+
+  private EventKinds() {}
+
+  static long createKind(int category) {
+    return (long) category << CATEGORY_SHIFT;
+  }
+
+  static long createKind(int category, Event event) {
+    return createKind(category)
+        | event.request.getAttributes()
+        | ((long) event.request.getOptions() << OPTIONS_SHIFT)
+        | ((long) event.lateRequestDay << LATE_DAY_SHIFT);
+  }
+
+  /** Adds the side of the order that the request names, which a cancel does not state. */
+  static long addOrderSide(long kind, Side side) {
+    return kind | ((((kind >>> SIDE_SHIFT) ^ side.getCode()) & 1) << OTHER_SIDE_SHIFT);
+  }
+
+  static long addCancelCause(long kind, CancelCause cause) {
+    return kind | ((long) (cause.getCode() ^ CancelCause.REQUESTED.getCode()) << DETAIL_SHIFT);
+  }
+
+  static long addRejection(long kind, Reason reason, boolean namesEarlierDay) {
+    return kind
+        | ((long) reason.getCode() << DETAIL_SHIFT)
+        | (namesEarlierDay ? 1L << EARLIER_DAY_SHIFT : 0);
+  }
+
+  static int getCategory(long kind) {
+    return (int) (kind >>> CATEGORY_SHIFT) & CATEGORY_MASK;
+  }
+
+  static boolean isNewOrder(long kind) {
+    return (kind & (ACTION_MASK | (CATEGORY_MASK << CATEGORY_SHIFT))) == Action.NEW.getCode();
+  }
+
+  static Action getAction(long kind) {
+    return Action.fromCode((int) kind & ACTION_MASK);
+  }
+
+  static int getOrderSideCode(long kind) {
+    return (int) ((kind >>> SIDE_SHIFT) ^ (kind >>> OTHER_SIDE_SHIFT)) & 1;
+  }
+
+  static boolean isMarketOrder(long kind) {
+    return (kind & MARKET_BIT) != 0;
+  }
+
+  /** Returns whether this is a limit order for the day. */
+  static boolean canRest(long kind) {
+    return (kind & IMMEDIATE_BITS) == 0;
+  }
+
+  static CancelCause getCancelCause(long kind) {
+    return CancelCause.fromCode(getDetail(kind) ^ CancelCause.REQUESTED.getCode());
+  }
+
+  static void loadRejection(long kind, Event event) {
+    event.setRejection(Reason.fromCode(getDetail(kind)), ((kind >>> EARLIER_DAY_SHIFT) & 1) != 0);
+  }
+
+  static void loadRequest(long kind, Event event) {
+    event.request.setAttributes((int) kind & ATTRIBUTES_MASK);
+    event.request.setOptions((int) (kind >>> OPTIONS_SHIFT) & BYTE_MASK);
+    event.lateRequestDay = (int) (kind >>> LATE_DAY_SHIFT);
+  }
+
+  private static int getDetail(long kind) {
+    return (int) (kind >>> DETAIL_SHIFT) & BYTE_MASK;
+  }
+
+  private static int probeAttributes(OrderType type, TimeInForce timeInForce) {
+    return new OrderRequest().setOrderType(type).setTimeInForce(timeInForce).getAttributes();
+  }
+}

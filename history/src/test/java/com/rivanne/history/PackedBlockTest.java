@@ -1,0 +1,125 @@
+package com.rivanne.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.history.BlocksPage;
+import com.rivanne.cluster.history.BlocksRequest;
+import com.rivanne.cluster.history.HistoryResponse;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Compares packed blocks of the default size with blocks of version 1. */
+@PropertyDefaults(tries = 10, shrinking = ShrinkingMode.OFF)
+class PackedBlockTest {
+  private static final int STEP_COUNT = 3000;
+  private static final long TIME_US = 1_800_000_000_000_000L;
+
+  @Property(seed = "1")
+  void shouldDecodeToTheEventsOfVersion1(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+
+    List<byte[]> packedBlocks = recordBlocks(model, 2);
+
+    assertThat(packedBlocks).hasSizeGreaterThan(2).allMatch(block -> block[0] == 2);
+    assertThat(formatEvents(packedBlocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
+  }
+
+  @Property(seed = "2")
+  void shouldListEveryUsedIdAndNoOther(@ForAll long seed) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+      EventDecoder decoder = new EventDecoder(block);
+      while (decoder.readNextEvent()) {
+        OrderRequest request = decoder.getEvent().request;
+        ClientOrderId id =
+            decoder.getEvent().consumesOriginalId()
+                ? request.getOriginalClientOrderId()
+                : request.getClientOrderId();
+        assertThat(EventDecoder.mightUseId(block, request.getFirm(), id)).isTrue();
+        assertThat(EventDecoder.mightUseId(block, 77, id)).isFalse();
+      }
+      assertThat(EventDecoder.mightUseId(block, 1, ClientOrderId.of("unused"))).isFalse();
+    }
+  }
+
+  @Test
+  void shouldCompleteARestoredBlockOfVersion1AndPackTheNext() {
+    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, /* version1= */ true);
+    HistoryModel model = new HistoryModel(1, 1300);
+    model.steps.subList(0, 100).forEach(step -> step.applyTo(replica));
+    long lastUntimedSequence = replica.history.getLastSequence();
+    replica.saveSnapshot();
+    replica.losePower();
+
+    replica.history.enableVersion2();
+    replica.history.advanceTime(TIME_US);
+    replica.history.advanceTime(5);
+    model.steps.subList(100, 110).forEach(step -> step.applyTo(replica));
+    replica.saveSnapshot();
+    replica.losePower();
+    model.steps.subList(110, 1300).forEach(step -> step.applyTo(replica));
+
+    List<byte[]> blocks = readBlocks(replica);
+    assertThat(blocks).extracting(block -> (int) block[0]).containsExactly(1, 2);
+    assertThat(formatEvents(blocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
+    for (byte[] block : blocks) {
+      EventDecoder decoder = new EventDecoder(block);
+      while (decoder.readNextEvent()) {
+        Event event = decoder.getEvent();
+        assertThat(event.timeUs).isEqualTo(event.sequence > lastUntimedSequence ? TIME_US : 0);
+      }
+    }
+  }
+
+  private static List<byte[]> recordBlocks(HistoryModel model, int clusterVersion) {
+    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, clusterVersion == 1);
+    model.steps.forEach(step -> step.applyTo(replica));
+    return readBlocks(replica);
+  }
+
+  private static List<byte[]> readBlocks(TestReplica replica) {
+    var request = new BlocksRequest(TestReplica.SHARD, 0, replica.history.getLastSequence());
+    HistoryResponse page =
+        replica.awaitCallback(callback -> replica.history.readBlocks(request, callback));
+    return ((BlocksPage) page).blocks();
+  }
+
+  private static List<String> formatEvents(List<byte[]> blocks) {
+    List<String> events = new ArrayList<>();
+    for (byte[] block : blocks) {
+      EventDecoder decoder = new EventDecoder(block);
+      while (decoder.readNextEvent()) {
+        Event event = decoder.getEvent();
+        events.add(
+            List.of(
+                    event.getType(),
+                    event.sequence,
+                    event.epoch,
+                    event.request,
+                    event.getReason(),
+                    event.orderSequence,
+                    event.getSide(),
+                    event.orderPrice,
+                    event.filledQuantity,
+                    event.remainingQuantity,
+                    event.getCancelCause(),
+                    event.fillCount,
+                    event.fillSequence,
+                    event.fillPrice,
+                    event.fillQuantity,
+                    event.passiveOrderSequence,
+                    event.passiveFirm,
+                    event.passiveClientOrderId,
+                    event.passiveRemainingQuantity)
+                .toString());
+      }
+    }
+    return events;
+  }
+}
