@@ -116,14 +116,15 @@ final class FlowRecorder implements AutoCloseable {
     List<Round.Entry> entries = new ArrayList<>();
     for (ShardLog log : logs) {
       if (!log.records.isEmpty()) {
-        entries.add(log.commitEntry(ShardEntries.encodeRequests(log.records, 0, false)));
+        entries.add(log.commitRequests());
       }
     }
     if (requestCount / requestsPerEpoch > sealedEpoch) {
       sealedEpoch++;
       long settledEpoch = Math.max(0, sealedEpoch - SETTLEMENT_LAG_EPOCHS);
       byte[] seal = ShardEntries.encodeSealEpoch(sealedEpoch, settledEpoch);
-      logs.forEach(log -> entries.add(log.commitEntry(seal)));
+      logs.forEach(
+          log -> entries.add(log.commitEntry(new Round.Entry(log.shard, seal, new byte[0], 0))));
     }
     tracker.expireEndedOrders((_, _) -> true, nowNs);
     return new Round(entries);
@@ -135,7 +136,6 @@ final class FlowRecorder implements AutoCloseable {
     private final ByteWriter records = new ByteWriter();
     private final LongArrayQueue correlationIds = new LongArrayQueue();
     private final long[] sequenceByConnection = new long[Venue.getConnection(Venue.FIRM_COUNT) + 1];
-    private long lastIndex = ShardGroup.FIRST_INDEX;
 
     ShardLog(int shard) {
       this.shard = shard;
@@ -150,10 +150,14 @@ final class FlowRecorder implements AutoCloseable {
       correlationIds.addLong(correlationId);
     }
 
-    Round.Entry commitEntry(byte[] payload) {
-      Round.Entry entry = new Round.Entry(shard, ++lastIndex, payload, records.getLength());
+    Round.Entry commitRequests() {
+      byte[] batch = records.toByteArray();
       records.clear();
-      shards.applyEntry(entry, this);
+      return commitEntry(shards.buildEntry(shard, batch, correlationIds.size()));
+    }
+
+    Round.Entry commitEntry(Round.Entry entry) {
+      shards.applyOwnEntry(entry, this);
       return entry;
     }
 

@@ -34,8 +34,8 @@ final class HistoryIndex implements DuplicateIndex {
       } else {
         history.appendRejected(requests[index], Reason.BOOK_FULL);
       }
+      history.finishRequest(requests[index]);
     }
-    history.releaseLookups(Long.MAX_VALUE);
     host.runCompletions();
     return duplicateCount;
   }

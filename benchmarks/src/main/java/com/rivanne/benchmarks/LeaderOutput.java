@@ -2,8 +2,6 @@ package com.rivanne.benchmarks;
 
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.ReportWriter;
-import com.rivanne.cluster.shard.RequestRecord;
-import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
 import com.rivanne.matching.ResultListener;
@@ -13,26 +11,17 @@ import com.rivanne.protocol.ReportKind;
 import java.util.Arrays;
 
 /**
- * The work for each request that only a shard's leader has: it validates the record, encodes the
+ * The work for each request that only a shard's leader has after applying it: it encodes the
  * result, and encodes each side of a fill for the feed of one gateway loop. Frames are not sent.
  */
 final class LeaderOutput implements ResultListener, ReportSink {
   private static final int FEED_COUNT = 6;
 
-  private final RequestRecord record = new RequestRecord();
-  private final ByteReader records = new ByteReader();
   private final ByteWriter results = new ByteWriter();
   private final ReportWriter[] feeds = new ReportWriter[FEED_COUNT];
 
   LeaderOutput() {
     Arrays.setAll(feeds, _ -> new ReportWriter());
-  }
-
-  void validateRecords(Round.Entry entry) {
-    entry.wrapRecords(records);
-    while (records.hasRemaining()) {
-      record.readFrom(records);
-    }
   }
 
   void clearFrames() {

@@ -41,18 +41,16 @@ final class LogReplayer implements AutoCloseable {
 
   private void appendRound(Round round) {
     for (Round.Entry entry : round.entries()) {
-      boolean leading = entry.shard() < leaders.length;
-      if (leading) {
-        leaders[entry.shard()].validateRecords(entry);
+      if (entry.shard() < leaders.length && entry.requestCount() > 0) {
+        shards.buildEntry(entry.shard(), entry.batch(), entry.requestCount());
       }
-      shards.appendEntry(entry, leading);
     }
   }
 
   private void applyRound(Round round) {
     for (Round.Entry entry : round.entries()) {
       if (entry.shard() < leaders.length) {
-        shards.applyEntry(entry, leaders[entry.shard()]);
+        shards.applyOwnEntry(entry, leaders[entry.shard()]);
         leaders[entry.shard()].clearFrames();
       } else {
         shards.applyEntry(entry, ResultListener.DISCARD);

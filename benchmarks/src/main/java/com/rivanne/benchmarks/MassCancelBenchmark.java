@@ -126,8 +126,7 @@ public class MassCancelBenchmark {
     while (true) {
       host.runCompletions();
       long startNs = threads.getCurrentThreadCpuTime();
-      boolean applied =
-          shard.applyEntry(sequence, payload, (_, value, _) -> lastResultValue = value);
+      boolean applied = shard.applyEntry(payload, (_, value, _) -> lastResultValue = value);
       timesNs.accept(threads.getCurrentThreadCpuTime() - startNs);
       if (applied) {
         return timesNs;

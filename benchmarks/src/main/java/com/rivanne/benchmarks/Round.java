@@ -8,11 +8,11 @@ record Round(List<Entry> entries) {
   /**
    * One log entry.
    *
-   * @param recordBytes the length of the request records, with which {@code payload} ends
+   * @param batch the request records as a gateway sends them
    */
-  record Entry(int shard, long index, byte[] payload, int recordBytes) {
+  record Entry(int shard, byte[] payload, byte[] batch, int requestCount) {
     void wrapRecords(ByteReader reader) {
-      reader.wrap(payload, payload.length - recordBytes, recordBytes);
+      reader.wrap(batch);
     }
   }
 }

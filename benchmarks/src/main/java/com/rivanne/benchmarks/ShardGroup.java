@@ -1,7 +1,9 @@
 package com.rivanne.benchmarks;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.ReportSink;
+import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardEntries;
@@ -11,22 +13,23 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The configured state machines of a venue's shards, on the calling thread. */
 final class ShardGroup implements AutoCloseable {
-  /** The log index of the configuration entry. */
-  static final long FIRST_INDEX = 1;
-
   private final HistoryHost host = new HistoryHost();
   private final ShardState[] shards;
+  private final EntryBuilder[] builders;
+  private final ByteReader records = new ByteReader();
 
   ShardGroup(Venue venue) throws IOException {
     shards = new ShardState[venue.shardCount()];
+    builders = new EntryBuilder[shards.length];
     RecordWindow window = new RecordWindow();
     long hashSeed = ThreadLocalRandom.current().nextLong();
     for (int shard = 0; shard < shards.length; shard++) {
       shards[shard] = new ShardState(host.createHistory(shard), null, hashSeed, window);
       byte[] payload = ShardEntries.encodeConfigure(venue.createShardConfig(shard));
-      shards[shard].applyEntry(FIRST_INDEX, payload, ResultListener.DISCARD);
+      shards[shard].applyEntry(payload, ResultListener.DISCARD);
       payload = ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST);
-      shards[shard].applyEntry(FIRST_INDEX, payload, ResultListener.DISCARD);
+      shards[shard].applyEntry(payload, ResultListener.DISCARD);
+      builders[shard] = shards[shard].createEntryBuilder(() -> {});
     }
   }
 
@@ -34,16 +37,33 @@ final class ShardGroup implements AutoCloseable {
     shards[shard].getHistory().setLiveSink(sink);
   }
 
-  void appendEntry(Round.Entry entry, boolean leading) {
-    if (leading) {
-      shards[entry.shard()].prefetchEntry(entry.index(), entry.payload());
+  /** Builds an entry as a leader does, and blocks whenever a request waits for a search. */
+  Round.Entry buildEntry(int shard, byte[] batch, int requestCount) {
+    records.wrap(batch);
+    for (int remainingCount = requestCount; remainingCount > 0; ) {
+      int addedCount = builders[shard].addRecords(records, remainingCount);
+      remainingCount -= addedCount;
+      if (addedCount == 0) {
+        host.awaitCompletion();
+      }
+    }
+    return new Round.Entry(shard, builders[shard].takeEntry(0, false), batch, requestCount);
+  }
+
+  /**
+   * As {@link #applyEntry}, for the oldest result of {@link #buildEntry} or one without requests.
+   */
+  void applyOwnEntry(Round.Entry entry, ResultListener results) {
+    applyEntry(entry, results);
+    if (entry.requestCount() > 0) {
+      builders[entry.shard()].onEntryApplied();
     }
   }
 
   /** Applies {@code entry} to its end, and blocks whenever it is suspended. */
   void applyEntry(Round.Entry entry, ResultListener results) {
     host.runCompletions();
-    while (!shards[entry.shard()].applyEntry(entry.index(), entry.payload(), results)) {
+    while (!shards[entry.shard()].applyEntry(entry.payload(), results)) {
       host.awaitCompletion();
     }
   }

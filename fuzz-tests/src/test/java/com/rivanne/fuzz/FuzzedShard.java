@@ -67,10 +67,9 @@ final class FuzzedShard {
   /** Returns the reason and the order ID of each result. */
   List<String> applyEntry(byte[] payload) {
     List<String> results = new ArrayList<>();
-    state.prefetchEntry(++lastIndex, payload);
+    lastIndex++;
     for (int stepCount = 0;
-        !state.applyEntry(
-            lastIndex, payload, (reason, orderId, _) -> results.add(reason + " " + orderId));
+        !state.applyEntry(payload, (reason, orderId, _) -> results.add(reason + " " + orderId));
         stepCount++) {
       assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
       simulator.runFor(STEP);

@@ -53,6 +53,10 @@ final class DayEnds {
     return Math.max(1, Math.min(request.getTradingDay(), openDay));
   }
 
+  boolean isOfOpenDay(OrderRequest request) {
+    return getRequestDay(request) == openDay;
+  }
+
   DayScope getScope(OrderRequest request) {
     // With no earlier day to search, a session's day selects what a named one does.
     return new DayScope(

@@ -11,7 +11,7 @@ import com.rivanne.history.layout.HistoryLayout;
  * @param maxUnwrittenBlockCount backlog of the writer at which the shard stops applying requests
  * @param maxLoopScanBlockCount most blocks that one page decodes on the event loop
  * @param maxWorkerScanBlockCount most blocks that one page decodes on a worker
- * @param maxPrefetchCount most lookups kept for entries that are not applied yet
+ * @param maxPrefetchCount most searches kept for requests that wait to enter the log
  * @param retryCacheCapacity most requests in the {@link RetryCache} of an event loop
  */
 public record HistoryConfig(

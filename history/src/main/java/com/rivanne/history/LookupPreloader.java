@@ -26,7 +26,8 @@ final class LookupPreloader {
     this.hasher = hasher;
   }
 
-  void preloadLookups(OrderRequest[] requests, int requestCount) {
+  /** Preloads what recording the requests' own IDs needs. */
+  void preloadHighestIds(OrderRequest[] requests, int requestCount) {
     if (hashes.length < requestCount) {
       idReferences = new long[requests.length];
       hashes = new long[requests.length];
@@ -41,6 +42,12 @@ final class LookupPreloader {
     for (int position = 0; position < requestCount; position++) {
       sum += highestIds.preloadText(idReferences[position]);
     }
+    loadSink = sum;
+  }
+
+  /** Preloads what looking the requests' own IDs up needs. */
+  void preloadLookups(OrderRequest[] requests, int requestCount) {
+    preloadHighestIds(requests, requestCount);
     int hashCount = 0;
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
@@ -50,6 +57,6 @@ final class LookupPreloader {
             hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
       }
     }
-    loadSink = hashCount == 0 ? sum : sum + index.preloadHashes(hashes, hashCount);
+    loadSink = hashCount == 0 ? 0 : index.preloadHashes(hashes, hashCount);
   }
 }

@@ -8,11 +8,13 @@ import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.DuplicateDetector.Caller;
+import com.rivanne.history.Verdict.OriginalUse;
+import com.rivanne.history.Verdict.OwnUse;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -45,20 +47,23 @@ public final class ShardHistory {
   private static final int FIRST_STATE_VERSION = 2;
 
   private final int shard;
+  private final HistoryConfig config;
   private final HistoryLayout layout;
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
   private final SpanLog spans;
   private final RisingIds risingIds;
+  private final IdSearches searches;
   private final DuplicateDetector duplicates;
   private final LookupPreloader preloader;
   private final EventRecorder recorder;
   private final HistoryReader reader;
   private final HistoryDays days;
-  private final OrderRequest undatedRequest = new OrderRequest();
-  private Reason foundReason = Reason.NONE;
-  private long foundOrderId;
+  private final VerdictReader loggedVerdicts = new VerdictReader();
+  private final Verdict searchedVerdict = new Verdict();
+  // Where the answer of the last findResult is.
+  private boolean ownUseLogged;
 
   private ShardHistory(
       Replica replica,
@@ -67,15 +72,17 @@ public final class ShardHistory {
       Directory directory,
       HistoryConfig config) {
     shard = replica.getGroupId();
+    this.config = config;
     layout = config.layout();
     workers = new Workers(replica, loop);
     log = new EventLog(config, workers, directory);
     index = new KeyIndex(layout, workers, directory);
     spans = new SpanLog(layout, workers, directory);
     risingIds = new RisingIds(log, spans);
-    duplicates = new DuplicateDetector(config, workers, log, index, risingIds, retryCache);
-    preloader =
-        new LookupPreloader(risingIds.getHighestIds(), index, new KeyHasher(layout.hashSeed()));
+    KeyHasher hasher = new KeyHasher(layout.hashSeed());
+    searches = new IdSearches(workers, log, index, risingIds, hasher, retryCache);
+    duplicates = new DuplicateDetector(shard, config, log, index, risingIds, searches);
+    preloader = new LookupPreloader(risingIds.getHighestIds(), index, hasher);
     recorder = new EventRecorder(layout, log, index, duplicates);
     reader = new HistoryReader(shard, config, workers, log, index, risingIds, recorder);
     days = new HistoryDays(workers, log, index, spans, risingIds, duplicates, recorder);
@@ -83,7 +90,7 @@ public final class ShardHistory {
 
   /** Switches to the cache of the event loop to which the shard has moved. */
   public void setRetryCache(RetryCache retryCache) {
-    duplicates.setRetryCache(retryCache);
+    searches.setCache(retryCache);
   }
 
   /**
@@ -214,21 +221,49 @@ public final class ShardHistory {
     recorder.advanceTime(timeUs);
   }
 
+  /**
+   * Returns the duplicate detection of a new leader, which replaces that of any earlier one.
+   *
+   * @param searchListener runs whenever a search has finished
+   */
+  public VerdictWriter createVerdictWriter(Runnable searchListener) {
+    searches.setListener(searchListener);
+    return new VerdictWriter(duplicates, days, config);
+  }
+
+  /**
+   * Lets the output of {@link VerdictWriter#finishEntry} answer the lookups of an entry's requests,
+   * until {@link #finishEntry}.
+   */
+  public void startVerdicts(ByteReader verdicts) {
+    loggedVerdicts.start(verdicts, days.getDayEnds());
+  }
+
+  /** Ends the lookups of a request that the state machine has answered. */
+  public void finishRequest(OrderRequest request) {
+    if (!loggedVerdicts.getVerdict().isDefault()) {
+      duplicates.releaseSearches(request);
+    }
+    loggedVerdicts.readNextVerdict();
+  }
+
+  /** Call after the last request of an entry. */
+  public void finishEntry() {
+    loggedVerdicts.stop();
+  }
+
   /** Warms the CPU cache for looking up the first {@code requestCount} requests' own IDs. */
   public void preloadLookups(OrderRequest[] requests, int requestCount) {
     preloader.preloadLookups(requests, requestCount);
   }
 
-  /** Starts any cold read that {@link #findResult} will need for the entry at {@code logIndex}. */
-  public void prefetchResult(long logIndex, OrderRequest request) {
-    duplicates.prefetchId(logIndex, request, request.getClientOrderId());
-  }
-
-  /**
-   * Starts any cold read that {@link #findOriginal} will need for the entry at {@code logIndex}.
-   */
-  public void prefetchOriginal(long logIndex, OrderRequest request) {
-    duplicates.prefetchOriginalId(logIndex, request);
+  /** Warms the CPU cache for applying the current entry's next {@code requestCount} requests. */
+  public void preloadRequests(OrderRequest[] requests, int requestCount) {
+    if (loggedVerdicts.isActive()) {
+      preloader.preloadHighestIds(requests, requestCount);
+    } else {
+      preloader.preloadLookups(requests, requestCount);
+    }
   }
 
   /**
@@ -240,14 +275,12 @@ public final class ShardHistory {
     if (suspendIfBacklogged()) {
       return Lookup.PENDING;
     }
-    Lookup lookup = duplicates.findId(request, request.getClientOrderId());
-    if (lookup == Lookup.FOUND) {
-      FirstUse use = duplicates.getFoundUse();
-      boolean conflicts = use.conflictsWith(request);
-      foundReason = conflicts ? Reason.DUPLICATE_CLIENT_ORDER_ID : use.getReason();
-      foundOrderId = conflicts ? OrderIds.NONE : use.getResultValue(shard);
+    ownUseLogged = loggedVerdicts.getVerdict().ownUse != OwnUse.UNRESOLVED;
+    if (!ownUseLogged && !duplicates.resolveOwnId(request, Caller.APPLY, searchedVerdict)) {
+      workers.suspendApply();
+      return Lookup.PENDING;
     }
-    return lookup;
+    return getOwnVerdict().ownUse == OwnUse.REPEAT ? Lookup.FOUND : Lookup.ABSENT;
   }
 
   /** Returns whether the entry must be suspended until background writes have caught up. */
@@ -265,21 +298,21 @@ public final class ShardHistory {
   }
 
   public Reason getFoundReason() {
-    return foundReason;
+    return getOwnVerdict().reason;
   }
 
   public long getFoundOrderId() {
-    return foundOrderId;
+    return getOwnVerdict().resultValue;
   }
 
   /** Returns the day that recorded the use that {@link #findResult} has just found. */
   public int getFoundDay() {
-    return duplicates.getFoundUse().getDay();
+    return getOwnVerdict().day;
   }
 
   /** Returns the day on which the request behind {@link #getFoundDay} was first sent. */
   public int getFoundSendDay() {
-    return duplicates.getFoundUse().getSendDay();
+    return getOwnVerdict().sendDay;
   }
 
   /**
@@ -287,31 +320,19 @@ public final class ShardHistory {
    * A live order with that ID is then another order.
    */
   public Lookup findClosedOriginal(OrderRequest request) {
-    int openDay = days.getOpenDay();
-    if (days.getDayEnds().getRequestDay(request) == openDay) {
-      return Lookup.ABSENT;
-    }
-    Lookup lookup = duplicates.findId(request, request.getOriginalClientOrderId());
-    return lookup == Lookup.FOUND && getFoundDay() == openDay ? Lookup.ABSENT : lookup;
+    return days.getDayEnds().isOfOpenDay(request)
+        ? Lookup.ABSENT
+        : findOriginalUse(request, OriginalUse.CLOSED_DAY, OriginalUse.CLOSED_DAY);
   }
 
   /** Looks up the ID that a cancel or a replace names. */
   public Lookup findOriginal(OrderRequest request) {
-    return duplicates.findOriginalId(request);
+    return findOriginalUse(request, OriginalUse.USED, OriginalUse.CLOSED_DAY);
   }
 
   /** As {@link #findOriginal}, in the days before a named one, which that method leaves out. */
   public Lookup findEarlierOriginal(OrderRequest request) {
-    if (days.getDayEnds().getFirstBlock(request) <= log.getFirstBlockNumber()) {
-      return Lookup.ABSENT;
-    }
-    undatedRequest.copyFrom(request).setTradingDay(request.getTradingDay(), DaySource.SESSION);
-    return duplicates.findId(undatedRequest, request.getOriginalClientOrderId());
-  }
-
-  /** Frees the lookups of entries through {@code appliedIndex}. Call after each entry. */
-  public void releaseLookups(long appliedIndex) {
-    duplicates.releaseSearches(appliedIndex);
+    return findOriginalUse(request, OriginalUse.EARLIER_DAY, OriginalUse.EARLIER_DAY);
   }
 
   /** Records a rejection. A cancel with {@link Reason#UNKNOWN_ORDER} uses its original ID up. */
@@ -463,6 +484,23 @@ public final class ShardHistory {
   /** Digests one page of the event log. */
   public void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
     reader.computeDigest(request, callback);
+  }
+
+  private Verdict getOwnVerdict() {
+    return ownUseLogged ? loggedVerdicts.getVerdict() : searchedVerdict;
+  }
+
+  /** Finds whether the request's original ID has one of two uses. */
+  private Lookup findOriginalUse(OrderRequest request, OriginalUse first, OriginalUse second) {
+    OriginalUse use = loggedVerdicts.getVerdict().originalUse;
+    if (use == OriginalUse.UNRESOLVED) {
+      use = duplicates.findOriginalUse(request, Caller.APPLY);
+    }
+    if (use == OriginalUse.UNRESOLVED) {
+      workers.suspendApply();
+      return Lookup.PENDING;
+    }
+    return use == first || use == second ? Lookup.FOUND : Lookup.ABSENT;
   }
 
   private void restoreState(ByteReader state) {

@@ -39,8 +39,8 @@ final class Workers {
   }
 
   /**
-   * Returns a worker that serves only the lookups that the state machine waits for. A backlog is
-   * spread over several, or the late cancels of a delayed shard would keep it from catching up.
+   * Returns a worker that serves only the lookups that requests wait for. A backlog is spread over
+   * several, or the late cancels of a delayed shard would keep it from catching up.
    */
   Executor selectLookupWorker(int queuedLookupCount) {
     if (queuedLookupCount > LOOKUP_WORKER_COUNT) {

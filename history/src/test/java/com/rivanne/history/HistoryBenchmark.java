@@ -91,7 +91,6 @@ final class HistoryBenchmark {
         for (int count = 0; count < REQUESTS_PER_ENTRY; count++) {
           applyRequest(replica);
         }
-        replica.history.releaseLookups(logIndex);
       }
       while (!loopTasks.isEmpty()) {
         loopTasks.remove().run();
@@ -160,14 +159,15 @@ final class HistoryBenchmark {
       retries.add(new OrderRequest().copyFrom(request));
     }
     Collections.shuffle(retries, random);
+    VerdictWriter verdicts = replica.history.createVerdictWriter(() -> {});
     long startNs = System.nanoTime();
     for (int index = 0; index < RETRY_COUNT; index += REQUESTS_PER_ENTRY) {
       List<OrderRequest> entry = retries.subList(index, index + REQUESTS_PER_ENTRY);
-      entry.forEach(retry -> replica.history.prefetchResult(1, retry));
+      entry.forEach(retry -> verdicts.prefetchRequest(retry, /* originalLive= */ false));
       for (OrderRequest retry : entry) {
         awaitLookup(replica.history, retry);
+        replica.history.finishRequest(retry);
       }
-      replica.history.releaseLookups(1);
     }
     System.out.printf("per retry: %d ns elapsed%n", (System.nanoTime() - startNs) / RETRY_COUNT);
   }

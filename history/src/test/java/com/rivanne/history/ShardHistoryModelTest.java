@@ -9,10 +9,8 @@ import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.HistoryModel.RequestKey;
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,16 +138,15 @@ class ShardHistoryModelTest {
     int index = 0;
     while (index < model.steps.size()) {
       int laterIndex = Math.min(index + random.nextInt(40), model.steps.size() - 1);
-      OrderRequest laterRequest = model.steps.get(laterIndex).request();
-      replica.history.prefetchResult(laterIndex, laterRequest);
-      if (laterRequest.getAction() != Action.NEW) {
-        replica.history.prefetchOriginal(laterIndex, laterRequest);
-      }
+      replica
+          .history
+          .createVerdictWriter(() -> {})
+          .prefetchRequest(model.steps.get(laterIndex).request(), /* originalLive= */ false);
       if (index == VERSION_1_STEP_COUNT) {
         replica.history.enableVersion2();
       }
       model.steps.get(index).applyTo(replica);
-      replica.history.releaseLookups(index);
+      replica.history.finishRequest(model.steps.get(index).request());
       int nextIndex = ++index;
       IntStream.range(0, random.nextInt(taskRate)).forEach(_ -> replica.runOneTask());
       if (random.nextInt(60) == 0) {

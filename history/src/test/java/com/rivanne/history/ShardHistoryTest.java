@@ -25,7 +25,7 @@ class ShardHistoryTest {
     acceptOrders(replica, 2, 500);
     assertThat(replica.history.findResult(createOrder(2))).isEqualTo(Lookup.PENDING);
 
-    replica.history.prefetchResult(7, createOrder(1));
+    prefetchOrder(1);
     replica.runAllTasks();
 
     assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.FOUND);
@@ -38,7 +38,7 @@ class ShardHistoryTest {
     assertThat(hashId(ids[0])).isEqualTo(hashId(ids[1]));
     long higherOrderId = acceptOrder(replica, createOrder(ids[1]));
     acceptOrders(replica, 1, 200);
-    replica.history.prefetchResult(7, createOrder(ids[0]));
+    prefetchOrder(ids[0]);
     replica.runAllTasks();
 
     long lowerOrderId = acceptOrder(replica, createOrder(ids[0]));
@@ -210,6 +210,10 @@ class ShardHistoryTest {
 
     assertThat(replica.corruptFileNames).containsExactly(fileName);
     assertThat(replica.history.findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
+  }
+
+  private void prefetchOrder(long id) {
+    replica.history.createVerdictWriter(() -> {}).prefetchRequest(createOrder(id), false);
   }
 
   private Lookup findOriginal(long id) {

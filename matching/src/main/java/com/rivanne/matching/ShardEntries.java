@@ -5,6 +5,7 @@ import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.VerdictWriter;
 
 /**
  * Encodes the entries of a shard's log.
@@ -17,6 +18,7 @@ import com.rivanne.codec.ByteWriter;
  *       | 4 expectedRevision:signed-varint command
  *       | 5 checkpointRequest
  *       | 6 clusterVersion:varint
+ *       | 7 byteCount:varint verdicts entry, which has requests
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -35,7 +37,8 @@ public final class ShardEntries {
     SKIP_SEQUENCES,
     COMMAND,
     SWAP_CHECKPOINT,
-    RAISE_VERSION
+    RAISE_VERSION,
+    VERDICTS
   }
 
   private ShardEntries() {}
@@ -55,7 +58,22 @@ public final class ShardEntries {
    * @param diskFull whether to refuse the requests that could rest or trade
    */
   public static byte[] encodeRequests(ByteWriter records, long fillEpoch, boolean diskFull) {
-    ByteWriter entry = beginEntry(Type.REQUESTS, records.getLength());
+    ByteWriter entry = new ByteWriter(MAX_HEADER_BYTES + records.getLength());
+    return finishRequests(entry, records, fillEpoch, diskFull);
+  }
+
+  /** As {@link #encodeRequests}, with the open entry of {@code verdicts}, which this finishes. */
+  static byte[] encodeResolvedRequests(
+      VerdictWriter verdicts, ByteWriter records, long fillEpoch, boolean diskFull) {
+    ByteWriter entry =
+        beginEntry(Type.VERDICTS, verdicts.getLength() + MAX_HEADER_BYTES + records.getLength());
+    verdicts.finishEntry(entry);
+    return finishRequests(entry, records, fillEpoch, diskFull);
+  }
+
+  private static byte[] finishRequests(
+      ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
+    entry.writeByte(Type.REQUESTS.ordinal());
     entry.writeBoolean(diskFull);
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
@@ -104,9 +122,16 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
-  /** Accepts any entry, also one of a cluster version that this build cannot run. */
-  static boolean hasRequests(ByteReader entry) {
-    return entry.readByte() == Type.REQUESTS.ordinal();
+  /** Moves past the verdicts with which {@code entry} may start, and wraps them. */
+  static void readVerdicts(ByteReader entry, ByteReader verdicts) {
+    int offset = entry.getPosition();
+    if (readType(entry) == Type.VERDICTS) {
+      int byteCount = entry.readVarInt();
+      verdicts.wrap(entry.getArray(), entry.skipBytes(byteCount), byteCount);
+    } else {
+      entry.setPosition(offset);
+      verdicts.wrap(entry.getArray(), offset, 0);
+    }
   }
 
   static Type readType(ByteReader entry) {

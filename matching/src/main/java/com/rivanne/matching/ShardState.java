@@ -7,12 +7,12 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
-import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -41,12 +41,13 @@ public final class ShardState {
   private final TradingDays days;
   private final BookPreloader bookPreloader;
   private final ByteReader entry = new ByteReader();
+  // Empty unless the current entry has verdicts.
+  private final ByteReader verdicts = new ByteReader();
   private final ShardDigest digest = new ShardDigest();
   private RecordWindow window;
   private int clusterVersion = ClusterVersions.V1;
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
-  private long suspendedIndex = -1;
 
   /**
    * Creates an empty shard, or restores one.
@@ -143,25 +144,13 @@ public final class ShardState {
     return queries;
   }
 
-  /** Starts the disk reads that applying {@code payload} will probably need. */
-  public void prefetchEntry(long index, byte[] payload) {
-    if (!ShardEntries.hasRequests(entry.wrap(payload))) {
-      return;
-    }
-    entry.readBoolean();
-    entry.readVarLong();
-    // Requests that are applied already would look like retries. There are none while the entry's
-    // causal cut is closing a day.
-    if (index == suspendedIndex && resumeOffset != 0) {
-      entry.skipBytes(resumeOffset - entry.getPosition());
-    }
-    while (window.readRecords(entry)) {
-      history.preloadLookups(window.getRequests(), window.getCount());
-      bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
-      for (int position = 0; position < window.getCount(); position++) {
-        prefetchRequest(index, window.getRequests()[position]);
-      }
-    }
+  /**
+   * Returns the builder of a new leader's entries, which replaces any earlier one.
+   *
+   * @param searchListener runs whenever a search has finished
+   */
+  public EntryBuilder createEntryBuilder(Runnable searchListener) {
+    return new EntryBuilder(history, markets, bookPreloader, window, searchListener);
   }
 
   /**
@@ -170,8 +159,10 @@ public final class ShardState {
    * @return false if the entry waits for the history or yields the loop; the next call must pass
    *     the same entry, and continues it
    */
-  public boolean applyEntry(long index, byte[] payload, ResultListener results) {
-    switch (ShardEntries.readType(entry.wrap(payload))) {
+  public boolean applyEntry(byte[] payload, ResultListener results) {
+    ShardEntries.readVerdicts(entry.wrap(payload), verdicts);
+    switch (ShardEntries.readType(entry)) {
+      case VERDICTS -> throw new MalformedDataException("entry has two lists of verdicts");
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
       case RAISE_VERSION -> raiseVersion(entry.readVarInt());
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
@@ -189,12 +180,10 @@ public final class ShardState {
       }
       case REQUESTS -> {
         if (!applyRequests(digest.wrapListener(results))) {
-          suspendedIndex = index;
           return false;
         }
       }
     }
-    history.releaseLookups(index);
     extendDigest();
     return true;
   }
@@ -255,15 +244,6 @@ public final class ShardState {
     }
   }
 
-  private void prefetchRequest(long index, OrderRequest request) {
-    if (validateReferences(request) == Reason.NONE) {
-      history.prefetchResult(index, request);
-      if (request.hasOriginalId() && markets.findOriginalOrder(request) == OrderStore.NONE) {
-        history.prefetchOriginal(index, request);
-      }
-    }
-  }
-
   private boolean applyRequests(ResultListener results) {
     boolean diskFull = entry.readBoolean();
     long fillEpoch = entry.readVarLong();
@@ -274,18 +254,22 @@ public final class ShardState {
     }
     if (resumeOffset != 0) {
       entry.skipBytes(resumeOffset - entry.getPosition());
+    } else if (verdicts.hasRemaining()) {
+      history.startVerdicts(verdicts);
     }
     while (window.readRecords(entry)) {
       streams.preloadStreams(window);
-      history.preloadLookups(window.getRequests(), window.getCount());
+      history.preloadRequests(window.getRequests(), window.getCount());
       bookPreloader.preloadRequests(window.getRequests(), window.getCount());
       for (int position = 0; position < window.getCount(); position++) {
         if (!applyRequest(window.getRecord(position), diskFull, results)) {
           resumeOffset = window.getOffset(position);
           return false;
         }
+        history.finishRequest(window.getRequests()[position]);
       }
     }
+    history.finishEntry();
     resumeOffset = 0;
     return true;
   }

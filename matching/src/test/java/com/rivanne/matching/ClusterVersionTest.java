@@ -2,7 +2,6 @@ package com.rivanne.matching;
 
 import static com.rivanne.matching.Requests.createBuy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.TimeInForce;
@@ -54,12 +53,6 @@ class ClusterVersionTest {
     rejecting.sealEpochs(1, 0);
 
     assertThat(accepting.getState().getDigest()).isNotEqualTo(rejecting.getState().getDigest());
-  }
-
-  @Test
-  void shouldNotDecodeAnEntryOfALaterVersionWhilePrefetching() {
-    assertThatNoException()
-        .isThrownBy(() -> new TestShard().getState().prefetchEntry(9, new byte[] {100}));
   }
 
   private static TestShard createV1Shard() {

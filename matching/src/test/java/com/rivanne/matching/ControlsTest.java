@@ -101,7 +101,6 @@ class ControlsTest {
   @Test
   void shouldYieldWhileACausalCutClosesTheDay() {
     submitOrders(5000, index -> createBuy("b" + index, 1, 100));
-    shard.enablePrefetchWhileSuspended();
     long closeEpoch = 5;
     shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, closeEpoch, 0)));
     shard.takeReports();

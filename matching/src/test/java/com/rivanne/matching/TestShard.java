@@ -39,6 +39,7 @@ final class TestShard implements ReportSink {
       List.of(
           new InstrumentConfig(0, "FINE", 1, SHARD), new InstrumentConfig(2, "COARSE", 5, SHARD));
 
+  private static final Duration SEARCH_DURATION = Duration.ofMillis(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Simulator simulator;
@@ -47,12 +48,13 @@ final class TestShard implements ReportSink {
   private final List<ExecutionReport> reports = new ArrayList<>();
   private StubReplica replica;
   private ShardState state;
-  private long lastIndex;
+  private EntryBuilder builder;
+  private boolean searchFinished;
+  private int submissionCount;
   private long lastSequence;
   private int suspensionCount;
   private int lastResultDay;
   private long sessionId;
-  private boolean prefetchingWhileSuspended;
 
   record Result(Reason reason, long orderId) {}
 
@@ -99,11 +101,6 @@ final class TestShard implements ReportSink {
     sessionId = value;
   }
 
-  /** Prefetches an entry whenever it is suspended, as a follower does. */
-  void enablePrefetchWhileSuspended() {
-    prefetchingWhileSuspended = true;
-  }
-
   ControlResponse.Outcome applyCommand(ShardCommand command) {
     applyEntry(ShardEntries.encodeCommand(state.getCommands().getControls().revision(), command));
     return state.getCommands().getLastOutcome();
@@ -124,8 +121,54 @@ final class TestShard implements ReportSink {
     return submitRequests(List.of(request)).getFirst();
   }
 
+  /** Lets the leader resolve two submissions of three, and leaves the rest to the state machine. */
   List<Result> submitRequests(List<OrderRequest> requests) {
-    return applyEntry(ShardEntries.encodeRequests(encodeRecords(requests), 0, false));
+    return ++submissionCount % 3 == 0 || state.getClusterVersion() == ClusterVersions.V1
+        ? applyEntry(ShardEntries.encodeRequests(encodeRecords(requests), 0, false))
+        : submitAsLeader(requests);
+  }
+
+  /** Builds entries of up to three requests, and applies none until a request has to wait. */
+  List<Result> submitAsLeader(List<OrderRequest> requests) {
+    List<Result> results = new ArrayList<>();
+    List<byte[]> entries = new ArrayList<>();
+    for (int index = 0; index < requests.size(); index++) {
+      ByteReader batch = new ByteReader(encodeRecords(List.of(requests.get(index))).toByteArray());
+      while (!tryAddRecord(batch)) {
+        entries.add(builder.takeEntry(0, false));
+        results.addAll(applyOwnEntries(entries));
+        entries.clear();
+        simulator.runFor(SEARCH_DURATION);
+      }
+      if (index % 3 == 2 || index == requests.size() - 1) {
+        entries.add(builder.takeEntry(0, false));
+      }
+    }
+    results.addAll(applyOwnEntries(entries));
+    return results;
+  }
+
+  /** Returns the leader's entry for {@code request}, for {@link #applyOwnEntries}. */
+  byte[] buildEntry(OrderRequest request) {
+    ByteReader batch = new ByteReader(encodeRecords(List.of(request)).toByteArray());
+    while (!tryAddRecord(batch)) {
+      simulator.runUntil(() -> searchFinished, TIMEOUT);
+    }
+    return builder.takeEntry(0, false);
+  }
+
+  List<Result> applyOwnEntries(List<byte[]> entries) {
+    List<Result> results = new ArrayList<>();
+    for (byte[] entry : entries) {
+      results.addAll(applyEntry(entry));
+      builder.onEntryApplied();
+    }
+    return results;
+  }
+
+  /** Lets the workers finish their writes and merges. */
+  void awaitWorkers() {
+    simulator.runFor(TIMEOUT);
   }
 
   Result submitRecord(RequestRecord record) {
@@ -138,24 +181,16 @@ final class TestShard implements ReportSink {
     applyEntry(ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch));
   }
 
-  /** Applies an entry to its end. Only every second one is prefetched, as both cases occur. */
+  /** Applies an entry to its end. */
   List<Result> applyEntry(byte[] payload) {
     List<Result> results = new ArrayList<>();
-    lastIndex++;
-    if (lastIndex % 2 == 0) {
-      state.prefetchEntry(lastIndex, payload);
-    }
     while (!state.applyEntry(
-        lastIndex,
         payload,
         (reason, orderId, tradingDay) -> {
           results.add(new Result(reason, orderId));
           lastResultDay = tradingDay;
         })) {
       suspensionCount++;
-      if (prefetchingWhileSuspended) {
-        state.prefetchEntry(lastIndex, payload);
-      }
       simulator.runUntil(replica::takeResumeRequest, TIMEOUT);
     }
     return results;
@@ -209,6 +244,11 @@ final class TestShard implements ReportSink {
     reports.add(new ExecutionReport().copyFrom(report));
   }
 
+  private boolean tryAddRecord(ByteReader batch) {
+    searchFinished = false;
+    return builder.addRecords(batch, 1) == 1;
+  }
+
   private List<Match> answerQuery(Query query) {
     CompletableFuture<List<Match>> answer = new CompletableFuture<>();
     state.getQueries().answerQuery(query, (firm, matches) -> answer.complete(matches));
@@ -227,6 +267,7 @@ final class TestShard implements ReportSink {
             snapshot);
     state =
         new ShardState(history, snapshot, simulator.createRandom().nextLong(), new RecordWindow());
+    builder = state.createEntryBuilder(() -> searchFinished = true);
     history.start();
     history.setLiveSink(this);
   }

@@ -148,7 +148,7 @@ class TradingDaysTest {
     assertAccepted(submitUndated(createOrder("9")), 2);
   }
 
-  /** Few IDs over many days, so that caches, prefetches and segments all hold several uses. */
+  /** Few IDs over many days, so that caches, verdicts and segments all hold several uses. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void shouldSelectTheSameUseAsAListOfAllUses(long seed) {

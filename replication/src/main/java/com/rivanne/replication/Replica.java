@@ -18,6 +18,9 @@ public interface Replica {
    */
   boolean isLeader();
 
+  /** Returns whether the log has entries after the last applied one. */
+  boolean hasUnappliedEntries();
+
   /** Returns the node ID of the presumed leader, or {@link #NO_LEADER}. */
   int getLeaderId();
 

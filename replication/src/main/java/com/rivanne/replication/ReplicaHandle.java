@@ -108,6 +108,11 @@ final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public boolean hasUnappliedEntries() {
+    return appliedIndex < raft.getLastIndex();
+  }
+
+  @Override
   public int getLeaderId() {
     return raft.getLeaderId();
   }

@@ -21,12 +21,6 @@ public interface StateMachine {
   default void onDryRunStart() {}
 
   /**
-   * Announces an entry that is suspended or will probably be applied soon, so that cold data can be
-   * prefetched. A follower gets announcements only while it is suspended or far behind.
-   */
-  default void onAppend(long index, byte[] payload) {}
-
-  /**
    * Applies a committed entry. Indexes rise but skip Raft's own entries. An entry is the one that
    * this replica proposed at {@code index} only if {@code term} is the term of that proposal.
    *

@@ -9,8 +9,6 @@ import java.util.TreeMap;
 
 /** Feeds entries, leadership changes and reads to a running state machine, on its event loop. */
 final class StateMachineDriver {
-  private static final int MAX_PREFETCH_BYTES = 1 << 20;
-
   private final StateMachine machine;
   private final ReplicaHandle handle;
   private final RaftReplica raft;
@@ -19,7 +17,6 @@ final class StateMachineDriver {
   private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
   private final DigestComparator digests = new DigestComparator();
   private long appliedIndex;
-  private long announcedIndex;
   private boolean entryPartlyApplied;
   private boolean reportedLeader;
   private int reportedLeaderId = Replica.NO_LEADER;
@@ -78,16 +75,7 @@ final class StateMachineDriver {
     }
     // A lost leadership is reported before the entries of the successor.
     reportLeadership();
-    // A follower that is behind must not wait longer for cold data than its leader does.
-    if (reportedLeader || raft.getLogBytesAfter(appliedIndex) > MAX_PREFETCH_BYTES) {
-      announceEntries();
-    }
     long appliedBytes = applyEntries(maxBytes);
-    // Few entries need cold data, and no client waits for a follower, so it looks only after a
-    // miss.
-    if (entryPartlyApplied) {
-      announceEntries();
-    }
     reportLeadership();
     handle.getReads().checkConfirmations();
     if (isAtEntryBoundary()) {
@@ -100,18 +88,6 @@ final class StateMachineDriver {
     return appliedIndex < (dryRun ? raft.getLastIndex() : raft.getCommitIndex())
         && !handle.isSuspended()
         && handle.isVersionSupported();
-  }
-
-  private void announceEntries() {
-    announcedIndex = Math.clamp(announcedIndex, appliedIndex, raft.getLastIndex());
-    long unappliedBytes = raft.getLogBytesAfter(appliedIndex);
-    while (announcedIndex < raft.getLastIndex()
-        && unappliedBytes - raft.getLogBytesAfter(announcedIndex) < MAX_PREFETCH_BYTES) {
-      Entry entry = raft.getEntry(++announcedIndex);
-      if (entry.type() == EntryType.COMMAND) {
-        machine.onAppend(announcedIndex, entry.payload());
-      }
-    }
   }
 
   private long applyEntries(long maxBytes) {

@@ -114,7 +114,10 @@ final class RequestGenerator {
   private Request createAmendment(Action action, Request original) {
     Request.Key originalKey = original.key();
     Request.Key key =
-        new Request.Key(originalKey.firm(), originalKey.instrumentId(), createClientOrderId());
+        new Request.Key(
+            originalKey.firm(),
+            originalKey.instrumentId(),
+            createClientOrderId(originalKey.firm()));
     return new Request(
         key,
         action,
@@ -135,17 +138,16 @@ final class RequestGenerator {
 
   private Request.Key createKey() {
     ClusterConfig config = cluster.getConfig();
+    int firm = choices.drawInt(1, config.firmCount());
     return new Request.Key(
-        choices.drawInt(1, config.firmCount()),
-        choices.pickOne(config.instruments()).id(),
-        createClientOrderId());
+        firm, choices.pickOne(config.instruments()).id(), createClientOrderId(firm));
   }
 
-  /** Mixes rising IDs with ones that need a lookup in the duplicate index. */
-  private String createClientOrderId() {
+  /** Mixes rising IDs with lower ones, except for each second firm, whose IDs stay unindexed. */
+  private String createClientOrderId(int firm) {
     idCount++;
     return switch (choices.drawInt(0, 3)) {
-      case 0 -> Integer.toString(1_000_000 - idCount);
+      case 0 -> Integer.toString(firm % 2 == 0 ? 1_000_000 - idCount : 10_000_000 + idCount);
       case 1 -> "t" + idCount;
       default -> Integer.toString(10_000_000 + idCount);
     };

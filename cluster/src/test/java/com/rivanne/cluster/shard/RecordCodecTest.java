@@ -60,7 +60,7 @@ class RecordCodecTest {
   }
 
   @Property(tries = 50, seed = "4")
-  void shouldPackRequestsAndSkipMalformedBatches(@ForAll long seed) {
+  void shouldPackRequests(@ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     long[] streamIds = random.longs(1L << random.nextInt(12)).toArray();
     RecordPacker packer = new RecordPacker();
@@ -77,13 +77,8 @@ class RecordCodecTest {
         packer.clear();
         expected.clear();
       }
-      if (random.nextInt(500) == 0) {
-        assertThatThrownBy(() -> packer.addBatch(reader, 2))
-            .isInstanceOf(MalformedDataException.class);
-      } else {
-        packer.addBatch(reader, 1);
-        expected.writeBytes(batch);
-      }
+      packRecords(packer, reader);
+      expected.writeBytes(batch);
     }
 
     ByteWriter unpacked = new ByteWriter();
@@ -103,7 +98,7 @@ class RecordCodecTest {
     drawn.setStreamPosition(7, 301, true).writeTo(batch);
 
     RecordPacker packer = new RecordPacker();
-    packer.addBatch(new ByteReader(batch.toByteArray()), 2);
+    packRecords(packer, new ByteReader(batch.toByteArray()));
 
     assertThat(packer.getRecords().getLength()).isEqualTo(batch.getLength() - 11 + 2);
   }
@@ -142,6 +137,12 @@ class RecordCodecTest {
         .containsExactly(5L, 100L, 200L, 9L);
     reports.forEach(expected -> assertThat(reader.readReport()).hasToString(expected.toString()));
     assertThat(reader.hasNextReport()).isFalse();
+  }
+
+  private static void packRecords(RecordPacker packer, ByteReader batch) {
+    while (batch.hasRemaining()) {
+      packer.addRecord(new RequestRecord().readFrom(batch), batch.getArray(), batch.getPosition());
+    }
   }
 
   private static RequestRecord drawRequest(RandomGenerator random) {

@@ -1,16 +1,13 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.BatchReply;
-import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.Hop;
-import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.ClusterVersions;
-import com.rivanne.codec.MalformedDataException;
+import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ResultListener;
-import com.rivanne.matching.ShardEntries;
+import com.rivanne.matching.ShardState;
 import com.rivanne.protocol.Reason;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.DeferredTask;
@@ -18,7 +15,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the batches of all gateways into log entries for one leader's term, and splits the results
@@ -39,12 +36,12 @@ final class RequestPipeline implements ResultListener {
   private final Replica replica;
   private final MatchingConfig config;
   private final BooleanSupplier ledgerSpaceLow;
-  private final IntSupplier clusterVersion;
   private final long term;
   private final DeferredTask proposeTask;
+  private final BatchAdmission admission;
 
   // The entry under construction.
-  private final RecordPacker openRecords = new RecordPacker();
+  private final EntryBuilder openEntry;
   private long openFillEpoch;
 
   private final ArrayDeque<byte[]> unproposedEntries = new ArrayDeque<>();
@@ -64,27 +61,34 @@ final class RequestPipeline implements ResultListener {
   private long applyStartTimeNs;
   private int appliedRequestCount;
 
+  private boolean configurationPending;
   private boolean retryScheduled;
   private boolean stopped;
 
   private record Proposal(long index, long timeNs) {}
 
+  /** The requests of a batch that one entry holds. */
   private record PendingBatch(
-      GatewayChannel channel, long batchNumber, int requestCount, long arrivalTimeNs) {}
+      GatewayChannel channel,
+      long batchNumber,
+      int requestCount,
+      boolean endsBatch,
+      long arrivalTimeNs) {}
 
   RequestPipeline(
       EventLoop loop,
       Activity activity,
       Replica replica,
       BooleanSupplier ledgerSpaceLow,
-      IntSupplier clusterVersion,
+      ShardState state,
       MatchingConfig config) {
     this.loop = loop;
     this.activity = activity;
     this.replica = replica;
     this.config = config;
     this.ledgerSpaceLow = ledgerSpaceLow;
-    this.clusterVersion = clusterVersion;
+    this.admission = new BatchAdmission(loop, state, this::onRequestsAdded);
+    this.openEntry = admission.getBuilder();
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
     this.flowControl = new FlowControl(replica::getFollowerLagBytes, loop.getTimeNs());
@@ -101,16 +105,31 @@ final class RequestPipeline implements ResultListener {
         && replica.isDiskSpaceLow();
   }
 
-  /** Queues a batch, or throws {@link MalformedDataException} and changes nothing. */
-  void addBatch(GatewayChannel channel, RequestBatch batch, ByteReader records) {
-    openRecords.setDaySourceEnabled(clusterVersion.getAsInt() >= ClusterVersions.V2);
-    openRecords.addBatch(records, batch.getRequestCount());
-    openFillEpoch = Math.max(openFillEpoch, batch.getFillEpoch());
+  BatchAdmission getAdmission() {
+    return admission;
+  }
+
+  /** Queues what must precede all batches. {@code configuration} is null if the shard has one. */
+  void start(byte @Nullable [] configuration) {
+    if (configuration != null) {
+      configurationPending = true;
+      addEntry(configuration);
+    }
+    // After a move to another loop, the log can hold requests that duplicate detection has not
+    // seen. They are applied once an empty entry behind them is.
+    if (replica.hasUnappliedEntries()) {
+      admission.pause();
+      addEntry(takeOpenEntry());
+    }
+  }
+
+  private void onRequestsAdded(GatewayChannel channel, HeldBatches.Batch batch, int requestCount) {
+    openFillEpoch = Math.max(openFillEpoch, batch.fillEpoch);
     pendingBatches.add(
         new PendingBatch(
-            channel, batch.getBatchNumber(), batch.getRequestCount(), loop.getTimeNs()));
-    pendingRequestCount += batch.getRequestCount();
-    if (openRecords.getRecords().getLength() >= config.targetEntryBytes()) {
+            channel, batch.number, requestCount, batch.requestCount == 0, batch.arrivalTimeNs));
+    pendingRequestCount += requestCount;
+    if (openEntry.getLength() >= config.targetEntryBytes()) {
       addEntry(takeOpenEntry());
     } else if (proposals.size() < config.maxEntriesInFlight()) {
       proposeTask.requestRun();
@@ -118,7 +137,7 @@ final class RequestPipeline implements ResultListener {
   }
 
   /** Queues a complete entry, to be proposed before any batch that is added later. */
-  void addEntry(byte[] payload) {
+  private void addEntry(byte[] payload) {
     unproposedEntries.add(payload);
     proposeTask.requestRun();
   }
@@ -141,7 +160,11 @@ final class RequestPipeline implements ResultListener {
     resultCount++;
     if (resultCount == pendingBatches.getFirst().requestCount()) {
       PendingBatch batch = pendingBatches.removeFirst();
-      batch.channel().sendResults(batch.batchNumber(), results);
+      if (batch.endsBatch()) {
+        batch.channel().sendResults(batch.batchNumber(), results);
+      } else {
+        batch.channel().addEarlierResults(results);
+      }
       long proposalWaitNs = proposals.getFirst().timeNs() - batch.arrivalTimeNs();
       activity.recordHop(Hop.PROPOSAL_WAIT, proposalWaitNs, resultCount);
       appliedRequestCount += resultCount;
@@ -159,11 +182,16 @@ final class RequestPipeline implements ResultListener {
     applyStarted = false;
     appliedRequestCount = 0;
     flowControl.recordApplied(progressTimeNs);
+    if (configurationPending) {
+      configurationPending = false;
+    } else {
+      admission.onEntryApplied();
+    }
     if (resultCount != 0) {
       throw new IllegalStateException(
           "entry " + proposal.index() + " ended " + resultCount + " results into a batch");
     }
-    if (!openRecords.isEmpty() || !unproposedEntries.isEmpty()) {
+    if (!openEntry.isEmpty() || !unproposedEntries.isEmpty()) {
       proposeTask.requestRun();
     }
   }
@@ -174,8 +202,7 @@ final class RequestPipeline implements ResultListener {
 
   private byte[] takeOpenEntry() {
     boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
-    byte[] payload = ShardEntries.encodeRequests(openRecords.getRecords(), openFillEpoch, diskFull);
-    openRecords.clear();
+    byte[] payload = openEntry.takeEntry(openFillEpoch, diskFull);
     openFillEpoch = 0;
     return payload;
   }
@@ -184,7 +211,7 @@ final class RequestPipeline implements ResultListener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    if (!openRecords.isEmpty()
+    if (!openEntry.isEmpty()
         && proposals.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
       unproposedEntries.add(takeOpenEntry());
     }

@@ -51,12 +51,7 @@ final class ShardLeader {
     this.tenure = tenure;
     this.pipeline =
         new RequestPipeline(
-            loop,
-            context.activity(),
-            replica,
-            context.sealer()::isLedgerSpaceLow,
-            state::getClusterVersion,
-            config);
+            loop, context.activity(), replica, context.sealer()::isLedgerSpaceLow, state, config);
     this.feeds = new ReportFeeds(state, config, context.shardService().getReportRouter());
     this.checkpoints = new CheckpointProposer(replica, state.getCheckpoints());
     this.marketPublisher =
@@ -69,9 +64,7 @@ final class ShardLeader {
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
     this.dayPublisher = new DayPublisher(shard, state);
     state.getHistory().setLiveSink(feeds);
-    if (!state.isConfigured()) {
-      pipeline.addEntry(ShardEntries.encodeConfigure(shardConfig));
-    }
+    pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
   }
 
   int getShard() {
@@ -124,6 +117,7 @@ final class ShardLeader {
   }
 
   void closeChannel(GatewayChannel channel) {
+    pipeline.getAdmission().removeChannel(channel);
     feeds.closeFeed(channel.getFeed());
     controlsPublisher.removeConnection(channel.getConnection());
     dayPublisher.removeConnection(channel.getConnection());
@@ -137,7 +131,7 @@ final class ShardLeader {
     if (awaited) {
       pipeline.onApplyAttempt();
     }
-    boolean applied = state.applyEntry(index, payload, awaited ? pipeline : ResultListener.DISCARD);
+    boolean applied = state.applyEntry(payload, awaited ? pipeline : ResultListener.DISCARD);
     if (awaited && applied) {
       pipeline.onProposalApplied();
     }
@@ -147,6 +141,8 @@ final class ShardLeader {
     }
     if (!awaited) {
       dayPublisher.publishChanges();
+      // A close of the day discards the searches that held requests wait for.
+      pipeline.getAdmission().requestResume();
     }
     feeds.flushFeeds();
     marketPublisher.flushFeeds();

@@ -63,18 +63,13 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public void onAppend(long index, byte[] payload) {
-    state.prefetchEntry(index, payload);
-  }
-
-  @Override
   public boolean applyEntry(long index, long term, byte[] payload) {
     long openEpoch = getEpochs().getOpenEpoch();
     long settledEpoch = getEpochs().getSettledEpoch();
     getEpochs().setEntryTerm(term);
     boolean applied =
         leader == null
-            ? state.applyEntry(index, payload, ResultListener.DISCARD)
+            ? state.applyEntry(payload, ResultListener.DISCARD)
             : leader.applyEntry(index, term, payload);
     if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
       context.sealer().onShardChange(this);

@@ -17,6 +17,7 @@ import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.Hop;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.matching.RecordingGateway.Reply;
@@ -160,6 +161,50 @@ class MatchingRoleTest {
     commitEntries();
 
     assertThat(gateway.replies).containsExactly(createAcceptance(3, 1));
+  }
+
+  @Test
+  void shouldHoldOnlyTheLinkWhoseRetryNeedsASearch() {
+    RecordingGateway other = openLink(gatewayHost);
+    sendBatch(gateway, 1, 1, 1, LongStream.rangeClosed(1, 200).toArray());
+    commitEntries();
+
+    replica.pauseWorkers();
+    sendBatch(gateway, 1, 2, 1, 201, 20, 202);
+    sendBatch(gateway, 1, 3, 1, 203);
+    sendBatch(other, 1, 1, 2, 1);
+    commitEntries();
+    assertThat(other.replies).containsExactly(createAcceptance(1, 1));
+    assertThat(gateway.replies).hasSize(1);
+
+    runOnHost(matchingHost, replica::resumeWorkers);
+    commitEntries();
+    assertThat(gateway.replies.subList(1, 3))
+        .containsExactly(
+            new Reply(getTenure(1), 2, List.of(Reason.NONE, Reason.NONE, Reason.NONE)),
+            createAcceptance(1, 3));
+  }
+
+  @Test
+  void shouldNotRepeatARequestThatAnEarlierTenureLeftInTheLog() {
+    commitEntries();
+    selectFirm1();
+    sendBatch(gateway, 1, 1, 1, 10);
+    changeLeadership(1, false);
+    changeLeadership(1, true);
+
+    ByteWriter records = new ByteWriter();
+    new RequestRecord()
+        .readFrom(new ByteReader(encodeOrders(1, 10).toByteArray()))
+        .setStreamPosition(99, 1, false)
+        .writeTo(records);
+    long tenure = gateway.notices.getLast().tenure();
+    runOnHost(
+        gatewayHost, () -> RequestBatch.send(gateway.connection, 0, tenure, 1, 0, 1, records));
+    commitEntries();
+
+    assertThat(gateway.replies).containsExactly(new Reply(tenure, 1, List.of(Reason.NONE)));
+    assertThat(gateway.feedFrames).flatMap(Reports::clientOrderIds).containsExactly(10L);
   }
 
   @Test

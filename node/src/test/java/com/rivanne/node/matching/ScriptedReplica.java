@@ -22,6 +22,8 @@ final class ScriptedReplica extends FollowerReplica {
 
   private final Host host;
   private final Executor writer;
+  private final Queue<Runnable> pausedTasks = new ArrayDeque<>();
+  private boolean workersPaused;
   private long appliedIndex;
 
   record Entry(long term, byte[] payload) {}
@@ -42,9 +44,25 @@ final class ScriptedReplica extends FollowerReplica {
     }
   }
 
+  /** Keeps the later tasks of all workers but the writer from running. */
+  void pauseWorkers() {
+    workersPaused = true;
+  }
+
+  void resumeWorkers() {
+    workersPaused = false;
+    pausedTasks.forEach(Runnable::run);
+    pausedTasks.clear();
+  }
+
   @Override
   public boolean isLeader() {
     return leading;
+  }
+
+  @Override
+  public boolean hasUnappliedEntries() {
+    return !unappliedEntries.isEmpty();
   }
 
   @Override
@@ -84,6 +102,13 @@ final class ScriptedReplica extends FollowerReplica {
 
   @Override
   public Executor createWorker(String name, WorkerKind kind) {
-    return host.createWorker(name, kind);
+    Executor worker = host.createWorker(name, kind);
+    return task -> {
+      if (workersPaused) {
+        pausedTasks.add(() -> worker.execute(task));
+      } else {
+        worker.execute(task);
+      }
+    };
   }
 }

@@ -21,6 +21,11 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
+  public boolean hasUnappliedEntries() {
+    return false;
+  }
+
+  @Override
   public int getLeaderId() {
     return NO_LEADER;
   }

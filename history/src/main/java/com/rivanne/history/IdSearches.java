@@ -1,0 +1,247 @@
+package com.rivanne.history;
+
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the searches for client order IDs that only blocks can answer, and keeps their results until
+ * they are released. It fills the {@link RetryCache} with the blocks that retries keep hitting.
+ * Owned by the shard's event loop.
+ *
+ * <p>A search stays valid until its ID is next used, which must release it. So timing decides only
+ * when an answer is ready, never what it is.
+ */
+final class IdSearches {
+  // Other retries wait on the loop, where a block cached meanwhile can answer them.
+  // Results return once in a loop iteration, so this also bounds the searches of an iteration.
+  private static final int MAX_WORKER_TASKS = 32;
+
+  private final Workers workers;
+  private final EventLog log;
+  private final KeyIndex index;
+  private final RisingIds risingIds;
+  private final KeyHasher hasher;
+  private final LatestUses latestUses;
+
+  private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
+  // Not yet offered to a worker. May hold released searches.
+  private final Deque<Search> queuedSearches = new ArrayDeque<>();
+  private final FirstUse cachedUse = new FirstUse();
+  private RetryCache cache;
+  private long cacheOwnerId = RetryCache.createOwnerId();
+  private DayEnds dayEnds = DayEnds.NONE;
+  private Runnable listener = () -> {};
+  private int workerTaskCount;
+
+  /** One search, and the next with the same hash. */
+  static final class Search {
+    private final long hash;
+    private final RequestSearch request;
+    private final boolean retry;
+    private final @Nullable Search next;
+    private boolean started;
+    private boolean complete;
+
+    private Search(long hash, RequestSearch request, boolean retry, @Nullable Search next) {
+      this.hash = hash;
+      this.request = request;
+      this.retry = retry;
+      this.next = next;
+    }
+
+    boolean isComplete() {
+      return complete;
+    }
+
+    /** Returns the use that a complete search found, or null. */
+    @Nullable FirstUse getUse() {
+      return request.getFirstUse();
+    }
+  }
+
+  IdSearches(
+      Workers workers,
+      EventLog log,
+      KeyIndex index,
+      RisingIds risingIds,
+      KeyHasher hasher,
+      RetryCache cache) {
+    this.workers = workers;
+    this.log = log;
+    this.index = index;
+    this.risingIds = risingIds;
+    this.hasher = hasher;
+    this.cache = cache;
+    latestUses = new LatestUses(hasher);
+  }
+
+  RetryCache getCache() {
+    return cache;
+  }
+
+  void setCache(RetryCache retryCache) {
+    cache = retryCache;
+  }
+
+  long getCacheOwnerId() {
+    return cacheOwnerId;
+  }
+
+  /** Sets what runs after each worker task, when more may be known. */
+  void setListener(Runnable value) {
+    listener = value;
+  }
+
+  /** Forgets every search and cached use, whose day may be closed or archived. */
+  void setDayEnds(DayEnds value) {
+    dayEnds = value;
+    latestUses.clear();
+    releaseAll();
+    cacheOwnerId = RetryCache.createOwnerId();
+  }
+
+  /** Notes an event that has just been appended to the log. */
+  void onEvent(Event event) {
+    latestUses.addEvent(event, dayEnds.getOpenDay());
+  }
+
+  int getCount() {
+    return searchesByHash.size();
+  }
+
+  void releaseHash(long hash) {
+    for (Search search = searchesByHash.remove(hash); search != null; search = search.next) {
+      // Keeps it from starting.
+      search.started = true;
+    }
+  }
+
+  void releaseAll() {
+    searchesByHash.clear();
+    queuedSearches.clear();
+  }
+
+  /** Returns the selected use if a cache has it, in a holder that the next call overwrites. */
+  @Nullable FirstUse findCachedUse(long hash, OrderRequest request, ClientOrderId id) {
+    boolean found =
+        (cache.findUse(cacheOwnerId, hash, cachedUse) || latestUses.findUse(hash, cachedUse))
+            && cachedUse.matchesKey(request, id)
+            && dayEnds.getScope(request).isDecidedBy(cachedUse);
+    return found ? cachedUse : null;
+  }
+
+  /** Queues the search for {@code id}, one of the IDs in {@code request}, unless it exists. */
+  void queueSearch(long hash, OrderRequest request, ClientOrderId id) {
+    Search search = getSearch(hash, request, id);
+    if (!search.started) {
+      queuedSearches.addLast(search);
+      startQueuedSearches();
+    }
+  }
+
+  /**
+   * Starts the search for {@code id} at once, unless it has started.
+   *
+   * @param onLoop whether to decode the blocks that are in memory without a worker
+   */
+  Search startSearch(long hash, OrderRequest request, ClientOrderId id, boolean onLoop) {
+    Search search = getSearch(hash, request, id);
+    if (!search.started) {
+      RequestLookup lookup = createLookup(search);
+      if (onLoop && lookup.searchMemory()) {
+        completeSearch(search);
+      } else {
+        runOnWorker(lookup::searchAll, () -> completeSearch(search));
+      }
+    }
+    return search;
+  }
+
+  private Search getSearch(long hash, OrderRequest request, ClientOrderId id) {
+    DayScope scope = dayEnds.getScope(request);
+    Search first = searchesByHash.get(hash);
+    for (Search search = first; search != null; search = search.next) {
+      if (search.request.matchesKey(request, id) && search.request.getScope().equals(scope)) {
+        return search;
+      }
+    }
+    RequestSearch requestSearch =
+        new RequestSearch(request.getFirm(), request.getInstrumentId(), id, scope, dayEnds);
+    Search search = new Search(hash, requestSearch, id.equals(request.getClientOrderId()), first);
+    searchesByHash.put(hash, search);
+    return search;
+  }
+
+  private void startQueuedSearches() {
+    while (!queuedSearches.isEmpty() && workerTaskCount < MAX_WORKER_TASKS) {
+      Search search = queuedSearches.removeFirst();
+      if (!search.started && !isCached(search)) {
+        runOnWorker(createLookup(search)::searchAll, () -> completeSearch(search));
+      }
+    }
+  }
+
+  private boolean isCached(Search search) {
+    return cache.findUse(cacheOwnerId, search.hash, cachedUse)
+        && search.request.getScope().isDecidedBy(cachedUse);
+  }
+
+  private RequestLookup createLookup(Search search) {
+    search.started = true;
+    RequestSearch request = search.request;
+    long firstBlock = dayEnds.getFirstBlock(request.getScope());
+    return new RequestLookup(
+        request,
+        new CandidateBlocks(log, index, search.hash, firstBlock),
+        risingIds.createSearch(request.getFirm(), request.getId(), firstBlock));
+  }
+
+  private void completeSearch(Search search) {
+    search.complete = true;
+    long blockNumber = search.request.getBlockNumber();
+    FirstUse use = search.getUse();
+    // The orders that late cancels name are scattered, so their blocks are not worth caching.
+    if (!search.retry || use == null || !search.request.getScope().isDecidedBy(use)) {
+      return;
+    }
+    if (blockNumber == log.getOpenBlockNumber()) {
+      latestUses.startCaching();
+    } else if (blockNumber >= log.getFirstBlockNumber()
+        && cache.countMiss(cacheOwnerId, blockNumber)) {
+      cacheBlock(blockNumber);
+    }
+  }
+
+  private void cacheBlock(long blockNumber) {
+    BlockRange block = log.captureRange(blockNumber, 1);
+    DecodedBlock decoded = new DecodedBlock(hasher);
+    int day = dayEnds.getDayOfBlock(blockNumber);
+    if (block.isCached()) {
+      // A worker's result could not arrive before the current entry's other retries.
+      decoded.decodeBlock(block, day);
+      cache.addBlock(cacheOwnerId, decoded);
+    } else {
+      long ownerId = cacheOwnerId;
+      runOnWorker(() -> decoded.decodeBlock(block, day), () -> cache.addBlock(ownerId, decoded));
+    }
+  }
+
+  private void runOnWorker(Runnable task, Runnable onDone) {
+    workerTaskCount++;
+    workers.runTask(
+        workers.selectLookupWorker(workerTaskCount),
+        task,
+        () -> {
+          workerTaskCount--;
+          onDone.run();
+          startQueuedSearches();
+          workers.resumeApply();
+          listener.run();
+        });
+  }
+}

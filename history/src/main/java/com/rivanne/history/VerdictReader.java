@@ -1,0 +1,60 @@
+package com.rivanne.history;
+
+import com.rivanne.codec.ByteReader;
+
+/**
+ * Iterates over the verdicts that a {@link VerdictWriter} put into a log entry. Without any, every
+ * request is unresolved. Owned by the shard's event loop.
+ */
+final class VerdictReader {
+  private static final int NO_MORE = Integer.MAX_VALUE;
+
+  private final ByteReader exceptions = new ByteReader();
+  private final Verdict verdict = new Verdict();
+  private boolean active;
+  // The default verdicts before the next exception.
+  private int defaultCount;
+
+  boolean isActive() {
+    return active;
+  }
+
+  Verdict getVerdict() {
+    return verdict;
+  }
+
+  /** Moves to the first request's verdict, unless a day has been closed or archived since. */
+  void start(ByteReader encoded, DayEnds dayEnds) {
+    int openDay = encoded.readVarInt();
+    int archivedDay = encoded.readVarInt();
+    active = openDay == dayEnds.getOpenDay() && archivedDay == dayEnds.getArchivedEnd().day();
+    exceptions.wrap(encoded.getArray(), encoded.getPosition(), encoded.getRemaining());
+    readDefaultCount();
+    readNextVerdict();
+  }
+
+  void readNextVerdict() {
+    if (!active) {
+      return;
+    }
+    if (defaultCount == 0) {
+      verdict.readFrom(exceptions);
+      readDefaultCount();
+      return;
+    }
+    defaultCount--;
+    // Storing an enum costs a fence under G1.
+    if (!verdict.isDefault()) {
+      verdict.setDefault();
+    }
+  }
+
+  void stop() {
+    active = false;
+    verdict.setUnresolved();
+  }
+
+  private void readDefaultCount() {
+    defaultCount = exceptions.hasRemaining() ? exceptions.readVarInt() : NO_MORE;
+  }
+}

@@ -1,0 +1,119 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.shard.RecordPacker;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.history.VerdictWriter;
+import com.rivanne.matching.book.BookPreloader;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.OrderRequest;
+
+/**
+ * Builds a leader's entries of requests, each request with the verdict of duplicate detection. No
+ * other entry of requests may be applied from its first request on, and its own must be applied in
+ * order. Owned by the shard's event loop, and discarded when the shard leaves it.
+ */
+public final class EntryBuilder {
+  private final ShardHistory history;
+  private final Markets markets;
+  private final BookPreloader bookPreloader;
+  private final RecordWindow window;
+  private final VerdictWriter verdicts;
+  private final RecordPacker packer = new RecordPacker();
+
+  EntryBuilder(
+      ShardHistory history,
+      Markets markets,
+      BookPreloader bookPreloader,
+      RecordWindow window,
+      Runnable searchListener) {
+    this.history = history;
+    this.markets = markets;
+    this.bookPreloader = bookPreloader;
+    this.window = window;
+    verdicts = history.createVerdictWriter(searchListener);
+  }
+
+  public boolean isEmpty() {
+    return packer.isEmpty();
+  }
+
+  /** Returns about the size of the open entry. */
+  public int getLength() {
+    return packer.getRecords().getLength() + verdicts.getLength();
+  }
+
+  /**
+   * Adds records up to the first that has to wait for a search or for an entry to be applied, and
+   * leaves {@code batch} at that one. One call adds at most {@link RecordWindow#CAPACITY}.
+   *
+   * @param recordCount the number of records that remain in {@code batch}
+   * @return the number of added records
+   * @throws MalformedDataException without adding any; in the log, a record that cannot be decoded
+   *     would stop every replica
+   */
+  public int addRecords(ByteReader batch, int recordCount) {
+    readWindow(batch);
+    int windowCount = window.getCount();
+    if (batch.hasRemaining() ? windowCount >= recordCount : windowCount != recordCount) {
+      throw new MalformedDataException(
+          "batch has %d records and %d more bytes, expected %d records"
+              .formatted(windowCount, batch.getRemaining(), recordCount));
+    }
+    for (int index = 0; index < windowCount; index++) {
+      OrderRequest request = window.getRequests()[index];
+      if (!verdicts.addRequest(request, isOriginalLive(request))) {
+        batch.setPosition(window.getOffset(index));
+        return index;
+      }
+      int endOffset = index + 1 < windowCount ? window.getOffset(index + 1) : batch.getPosition();
+      packer.addRecord(window.getRecord(index), batch.getArray(), endOffset);
+    }
+    return windowCount;
+  }
+
+  /**
+   * Starts the searches that {@link #addRecords} will probably need for {@code batch}.
+   *
+   * @return false if enough are queued; {@code batch} is then at the record to continue with
+   */
+  public boolean prefetchRecords(ByteReader batch) {
+    while (batch.hasRemaining() && verdicts.canPrefetch()) {
+      readWindow(batch);
+      for (int index = 0; index < window.getCount(); index++) {
+        OrderRequest request = window.getRequests()[index];
+        verdicts.prefetchRequest(request, isOriginalLive(request));
+      }
+    }
+    return !batch.hasRemaining();
+  }
+
+  /** Call after dropping records that have been offered or prefetched, but not added. */
+  public void discardSearches() {
+    verdicts.discardPrefetches();
+  }
+
+  /** Returns the open entry, and starts the next. See {@link ShardEntries#encodeRequests}. */
+  public byte[] takeEntry(long fillEpoch, boolean diskFull) {
+    byte[] payload =
+        ShardEntries.encodeResolvedRequests(verdicts, packer.getRecords(), fillEpoch, diskFull);
+    packer.clear();
+    return payload;
+  }
+
+  /** Notes that the oldest result of {@link #takeEntry} has been applied. */
+  public void onEntryApplied() {
+    verdicts.onEntryApplied();
+  }
+
+  private void readWindow(ByteReader batch) {
+    window.readRecords(batch);
+    history.preloadLookups(window.getRequests(), window.getCount());
+    bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
+  }
+
+  private boolean isOriginalLive(OrderRequest request) {
+    return request.hasOriginalId() && markets.findOriginalOrder(request) != OrderStore.NONE;
+  }
+}
