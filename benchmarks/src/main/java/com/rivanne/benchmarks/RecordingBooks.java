@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordingBooks implements FillListener, ReportSink {
   private final OrderStore orders = new OrderStore(1);
   private final OrderBook[] books = new OrderBook[Venue.EVENT_LOOP.instrumentCount()];
-  private final long[] fillCounts = new long[books.length];
   private final OrderRequest request = new OrderRequest();
   private final ClientOrderId restingId = new ClientOrderId();
   private final @Nullable ShardHistory history;
@@ -32,7 +31,8 @@ final class RecordingBooks implements FillListener, ReportSink {
   RecordingBooks(@Nullable ShardHistory history, boolean storesFills) {
     this.history = history;
     this.storesFills = storesFills;
-    Arrays.setAll(books, _ -> new OrderBook(orders));
+    // A replayed market order rests, at any price, until the report of its expiry.
+    Arrays.setAll(books, _ -> new OrderBook(orders, 1));
   }
 
   long getNotional() {
@@ -40,7 +40,7 @@ final class RecordingBooks implements FillListener, ReportSink {
   }
 
   long getFillCount() {
-    return Arrays.stream(fillCounts).sum();
+    return Arrays.stream(books).mapToLong(OrderBook::getFillCount).sum();
   }
 
   void applyCommands(BookCommands commands, Runnable afterCommand) {
@@ -59,9 +59,9 @@ final class RecordingBooks implements FillListener, ReportSink {
   }
 
   @Override
-  public void onFill(int restingOrder, long price, long quantity) {
+  public void onFill(
+      OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
     notional += price * quantity;
-    long fillSequence = ++fillCounts[request.getInstrumentId()];
     if (history != null && storesFills) {
       history.appendFill(
           fillSequence,
@@ -101,7 +101,7 @@ final class RecordingBooks implements FillListener, ReportSink {
   private void enterOrder(long orderId, boolean canRest) {
     OrderBook book = books[request.getInstrumentId()];
     long remainingQuantity =
-        book.matchOrder(request.getSide(), request.getPrice(), request.getQuantity(), this);
+        book.matchOrder(request, request.getPrice(), request.getQuantity(), this);
     if (remainingQuantity > 0 && canRest) {
       book.addOrder(orderId, request, remainingQuantity);
     }

@@ -21,7 +21,7 @@ final class RivanneBooks extends BookSet implements FillListener {
 
   RivanneBooks(int instrumentCount) {
     books = new OrderBook[instrumentCount];
-    Arrays.setAll(books, _ -> new OrderBook(orders));
+    Arrays.setAll(books, _ -> new OrderBook(orders, Venue.TICK_SIZE));
     Arrays.setAll(window, _ -> new OrderRequest());
     preloader = new BookPreloader(orders, instrumentId -> books[instrumentId], window.length);
   }
@@ -34,7 +34,8 @@ final class RivanneBooks extends BookSet implements FillListener {
   }
 
   @Override
-  public void onFill(int restingOrder, long price, long quantity) {
+  public void onFill(
+      OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
     addFill(orders.getOrderId(restingOrder), price, quantity);
   }
 
@@ -60,7 +61,7 @@ final class RivanneBooks extends BookSet implements FillListener {
       return;
     }
     long remainingQuantity =
-        book.matchOrder(request.getSide(), request.getPrice(), request.getQuantity(), this);
+        book.matchOrder(request, request.getPrice(), request.getQuantity(), this);
     if (remainingQuantity > 0 && request.getTimeInForce() == TimeInForce.DAY) {
       book.addOrder(request.getClientOrderId().getNumber(), request, remainingQuantity);
     }

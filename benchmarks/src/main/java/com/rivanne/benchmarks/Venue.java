@@ -17,7 +17,7 @@ record Venue(int shardCount, int instrumentCount) {
   static final Venue EVENT_LOOP = new Venue(16, FULL_INSTRUMENT_COUNT / 4);
 
   private static final int CONNECTION_COUNT = 256;
-  private static final long TICK_SIZE = 100;
+  static final long TICK_SIZE = 100;
 
   /** Returns the index of the client connection that acts for {@code firm}. */
   static int getConnection(int firm) {

@@ -51,7 +51,7 @@ public final class CommandProcessor {
   /** Returns what market data shows of one of the shard's instruments. */
   public TradingState getTradingState(int instrumentId) {
     boolean halted = Collections.binarySearch(controls.haltedInstrumentIds(), instrumentId) >= 0;
-    BandGuard band = markets.getMarket(instrumentId).getBand();
+    BandGuard band = markets.findBand(instrumentId);
     return band == null
         ? new TradingState(halted, Prices.NONE, Prices.NONE)
         : band.getState(halted);
@@ -121,7 +121,7 @@ public final class CommandProcessor {
   }
 
   private void publishState(int instrumentId) {
-    OrderBook book = markets.getMarket(instrumentId).getBook();
+    OrderBook book = markets.getBook(instrumentId);
     BookObserver observer = book.getObserver();
     if (observer != null) {
       observer.onStateChange(book.getLevelChangeCount(), getTradingState(instrumentId));

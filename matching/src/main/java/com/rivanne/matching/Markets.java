@@ -24,7 +24,9 @@ final class Markets {
   private final OrderStore orders;
   private ShardConfig config = ShardConfig.EMPTY;
   // Indexed by instrument ID; null for the instruments of other shards.
-  private Market[] marketsById = {};
+  private OrderBook[] booksById = {};
+  // Indexed by instrument ID. Empty until a band is set, so that it needs no CPU cache.
+  private @Nullable BandGuard[] bandsById = {};
 
   Markets(long hashSeed) {
     orders = new OrderStore(hashSeed);
@@ -46,11 +48,11 @@ final class Markets {
   /** Raises the firm count, and opens an empty market for each instrument that has none. */
   void extendConfig(int firmCount, List<InstrumentConfig> instruments) {
     int maxId = instruments.stream().mapToInt(InstrumentConfig::id).max().orElse(-1);
-    marketsById = Arrays.copyOf(marketsById, Math.max(marketsById.length, maxId + 1));
+    booksById = Arrays.copyOf(booksById, Math.max(booksById.length, maxId + 1));
     List<InstrumentConfig> allInstruments = new ArrayList<>(config.instruments());
     for (InstrumentConfig instrument : instruments) {
       if (!hasMarket(instrument.id())) {
-        marketsById[instrument.id()] = new Market(instrument.tickSize(), new OrderBook(orders));
+        booksById[instrument.id()] = new OrderBook(orders, instrument.tickSize());
         allInstruments.add(instrument);
       }
     }
@@ -71,15 +73,26 @@ final class Markets {
   }
 
   boolean hasMarket(int instrumentId) {
-    return instrumentId < marketsById.length && marketsById[instrumentId] != null;
+    return findBook(instrumentId) != null;
   }
 
-  Market getMarket(int instrumentId) {
-    return marketsById[instrumentId];
+  OrderBook getBook(int instrumentId) {
+    return booksById[instrumentId];
   }
 
   @Nullable OrderBook findBook(int instrumentId) {
-    return hasMarket(instrumentId) ? getMarket(instrumentId).getBook() : null;
+    return instrumentId < booksById.length ? booksById[instrumentId] : null;
+  }
+
+  @Nullable BandGuard findBand(int instrumentId) {
+    return instrumentId < bandsById.length ? bandsById[instrumentId] : null;
+  }
+
+  void setBand(int instrumentId, @Nullable BandGuard band) {
+    if (instrumentId >= bandsById.length) {
+      bandsById = Arrays.copyOf(bandsById, booksById.length);
+    }
+    bandsById[instrumentId] = band;
   }
 
   /** Returns whether the limits allow one more resting order of {@code firm}. */
@@ -103,10 +116,8 @@ final class Markets {
     Supplier<OrderStore> capturedOrders = orders.captureCopy();
     long[] counters =
         config.instruments().stream()
-            .map(instrument -> getMarket(instrument.id()))
-            .flatMapToLong(
-                market ->
-                    LongStream.of(market.getFillCount(), market.getBook().getLevelChangeCount()))
+            .map(instrument -> getBook(instrument.id()))
+            .flatMapToLong(book -> LongStream.of(book.getFillCount(), book.getLevelChangeCount()))
             .toArray();
     return writer -> {
       capturedConfig.writeTo(writer);
@@ -132,16 +143,15 @@ final class Markets {
       terms.getClientOrderId().readFrom(reader);
       long orderId = reader.readVarLong();
       long remainingQuantity = reader.readVarLong();
-      int order =
-          getMarket(terms.getInstrumentId()).getBook().addOrder(orderId, terms, remainingQuantity);
+      int order = getBook(terms.getInstrumentId()).addOrder(orderId, terms, remainingQuantity);
       if ((flags & HAS_SESSION) != 0) {
         orders.setSessionId(order, reader.readLong());
       }
     }
     for (InstrumentConfig instrument : config.instruments()) {
-      Market market = getMarket(instrument.id());
-      market.setFillCount(reader.readVarLong());
-      market.getBook().setLevelChangeCount(reader.readVarLong());
+      OrderBook book = getBook(instrument.id());
+      book.setFillCount(reader.readVarLong());
+      book.setLevelChangeCount(reader.readVarLong());
     }
   }
 

@@ -12,7 +12,6 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.Objects;
 
@@ -31,10 +30,8 @@ final class MatchingEngine implements FillListener {
   private final BulkCanceller bulkCanceller;
   private final SelfTradeGuard selfTradeGuard;
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
-  // A copy of the request that is being decided. Under G1, storing a reference costs a fence.
-  private final OrderRequest request = new OrderRequest();
   private long sessionId;
-  // The worst price at which that request may trade, and whether a price band applies to it.
+  // The worst price at which the current request may trade, and whether a price band applies to it.
   private long limitPrice;
   private boolean banded;
 
@@ -59,7 +56,7 @@ final class MatchingEngine implements FillListener {
   }
 
   /**
-   * Gives {@code admitted} its final result. Its firm and instrument must exist, and its client
+   * Gives {@code request} its final result. Its firm and instrument must exist, and its client
    * order ID must be unused.
    *
    * @param senderSessionId the session that will own a resting order, or {@link
@@ -67,102 +64,103 @@ final class MatchingEngine implements FillListener {
    * @return false if the call must be repeated, because the result depends on a pending read of the
    *     history or a mass cancel is unfinished
    */
-  boolean decideRequest(OrderRequest admitted, long senderSessionId, ResultListener results) {
-    request.copyFrom(admitted);
+  boolean decideRequest(OrderRequest request, long senderSessionId, ResultListener results) {
     sessionId = senderSessionId;
     Action action = request.getAction();
     if (action == Action.MASS_CANCEL) {
-      return cancelFirmOrders(results);
+      return cancelFirmOrders(request, results);
     }
-    Market market = markets.getMarket(request.getInstrumentId());
+    OrderBook book = markets.getBook(request.getInstrumentId());
     if (action != Action.CANCEL) {
-      Reason reason = OrderValidator.validateTerms(request, market.getTickSize());
+      Reason reason = OrderValidator.validateTerms(request, book);
       if (reason == Reason.NONE) {
-        reason = checkControls(market);
+        reason = checkControls(request, book);
       }
       if (reason != Reason.NONE) {
-        rejectRequest(reason, results);
+        rejectRequest(request, reason, results);
         return true;
       }
     }
     if (action == Action.NEW) {
-      enterOrder(market.getBook(), results);
+      enterOrder(request, book, results);
       return true;
     }
     int order = markets.findOriginalOrder(request);
     if (order == OrderStore.NONE) {
-      return rejectMissingOrder(results);
+      return rejectMissingOrder(request, results);
     }
     Lookup closedOriginal = history.findClosedOriginal(request);
     if (closedOriginal == Lookup.PENDING) {
       return false;
     }
     if (closedOriginal == Lookup.FOUND) {
-      rejectRequest(Reason.ORDER_NOT_LIVE, results);
+      rejectRequest(request, Reason.ORDER_NOT_LIVE, results);
     } else if (action == Action.CANCEL) {
-      cancelOrder(order, results);
+      cancelOrder(request, order, results);
     } else {
-      replaceOrder(market.getBook(), order, results);
+      replaceOrder(request, book, order, results);
     }
     return true;
   }
 
   @Override
-  public void onFill(int restingOrder, long price, long quantity) {
-    int instrumentId = request.getInstrumentId();
+  public void onFill(
+      OrderRequest request, int restingOrder, long fillSequence, long price, long quantity) {
     int restingFirm = orders.getFirm(restingOrder);
     history.appendFill(
-        markets.getMarket(instrumentId).recordFill(request.getSide(), price, quantity),
+        fillSequence,
         price,
         quantity,
         orders.getOrderId(restingOrder),
         restingFirm,
         orders.loadClientOrderId(restingOrder, restingClientOrderId),
         orders.getRemainingQuantity(restingOrder));
-    boolean buying = request.getSide() == Side.BUY;
-    int buyFirm = buying ? request.getFirm() : restingFirm;
-    int sellFirm = buying ? restingFirm : request.getFirm();
-    epochs.addFill(instrumentId, buyFirm, sellFirm, price, quantity);
+    // Swaps the firms for a sell order, without a branch.
+    int swapBits = (request.getFirm() ^ restingFirm) & -request.getSideCode();
+    epochs.addFill(
+        request.getInstrumentId(),
+        request.getFirm() ^ swapBits,
+        restingFirm ^ swapBits,
+        price,
+        quantity);
   }
 
-  private Reason checkControls(Market market) {
-    BandGuard band = market.getBand();
+  private Reason checkControls(OrderRequest request, OrderBook book) {
+    BandGuard band = markets.findBand(request.getInstrumentId());
     banded = band != null;
     limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
-    Reason reason = riskChecker.checkOrder(request, limitPrice, market.getBook());
+    Reason reason = riskChecker.checkOrder(request, limitPrice, book);
     return band != null && reason == Reason.NONE && band.rejectsOrder(request)
         ? Reason.PRICE_BAND
         : reason;
   }
 
-  private void enterOrder(OrderBook book, ResultListener results) {
-    if (violatesPostOnly(book)) {
-      rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
+  private void enterOrder(OrderRequest request, OrderBook book, ResultListener results) {
+    if (violatesPostOnly(request, book)) {
+      rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
       return;
     }
-    if (OrderValidator.canRest(request)
-        && !markets.hasCapacity(request.getFirm())
-        && !canFill(book)) {
-      rejectRequest(Reason.BOOK_FULL, results);
+    if (request.canRest() && !markets.hasCapacity(request.getFirm()) && !canFill(request, book)) {
+      rejectRequest(request, Reason.BOOK_FULL, results);
       return;
     }
     long orderId;
-    if (request.getTimeInForce() == TimeInForce.FOK && !canFill(book)) {
+    if (request.isFillOrKill() && !canFill(request, book)) {
       orderId = history.beginOrder(request);
-      finishOrder(false, false, false);
+      finishOrder(request, false, false, false);
     } else {
       long preventedQuantity =
           selfTradeGuard.preventSelfTrades(book, request, limitPrice, request.getQuantity());
       orderId = history.beginOrder(request);
-      executeOrder(book, orderId, request.getQuantity(), preventedQuantity);
+      executeOrder(request, book, orderId, request.getQuantity(), preventedQuantity);
     }
     sendResult(results, Reason.NONE, orderId);
   }
 
-  private void cancelOrder(int order, ResultListener results) {
+  private void cancelOrder(OrderRequest request, int order, ResultListener results) {
     Side side = request.getCancelSide();
     if (side != null && side != orders.getSide(order)) {
-      rejectRequest(Reason.SIDE_MISMATCH, results);
+      rejectRequest(request, Reason.SIDE_MISMATCH, results);
       return;
     }
     long orderId = orders.getOrderId(order);
@@ -171,7 +169,7 @@ final class MatchingEngine implements FillListener {
   }
 
   /** Uses the request's ID last, so that an unfinished mass cancel is not its own duplicate. */
-  private boolean cancelFirmOrders(ResultListener results) {
+  private boolean cancelFirmOrders(OrderRequest request, ResultListener results) {
     int cancelledCount = bulkCanceller.executeMassCancel(request);
     if (cancelledCount == BulkCanceller.SUSPENDED) {
       return false;
@@ -181,15 +179,16 @@ final class MatchingEngine implements FillListener {
     return true;
   }
 
-  private void replaceOrder(OrderBook book, int order, ResultListener results) {
+  private void replaceOrder(
+      OrderRequest request, OrderBook book, int order, ResultListener results) {
     long filledQuantity = orders.getFilledQuantity(order);
     long remainingQuantity = Math.max(0, request.getQuantity() - filledQuantity);
     if (request.getSide() != orders.getSide(order)) {
-      rejectRequest(Reason.SIDE_MISMATCH, results);
+      rejectRequest(request, Reason.SIDE_MISMATCH, results);
       return;
     }
-    if (remainingQuantity > 0 && violatesPostOnly(book)) {
-      rejectRequest(Reason.POST_ONLY_WOULD_TRADE, results);
+    if (remainingQuantity > 0 && violatesPostOnly(request, book)) {
+      rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
       return;
     }
     long orderId = orders.getOrderId(order);
@@ -205,52 +204,53 @@ final class MatchingEngine implements FillListener {
       history.finishOrder(true);
     } else {
       book.cancelOrder(order);
-      executeOrder(book, orderId, remainingQuantity, preventedQuantity);
+      executeOrder(request, book, orderId, remainingQuantity, preventedQuantity);
     }
     sendResult(results, Reason.NONE, orderId);
   }
 
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
-  private void executeOrder(OrderBook book, long orderId, long quantity, long preventedQuantity) {
+  private void executeOrder(
+      OrderRequest request, OrderBook book, long orderId, long quantity, long preventedQuantity) {
     long remainingQuantity =
-        book.matchOrder(request.getSide(), limitPrice, quantity - preventedQuantity, this);
-    boolean resting =
-        preventedQuantity == 0 && remainingQuantity > 0 && OrderValidator.canRest(request);
+        book.matchOrder(request, limitPrice, quantity - preventedQuantity, this);
+    boolean resting = preventedQuantity == 0 && remainingQuantity > 0 && request.canRest();
     if (resting) {
       orders.setSessionId(book.addOrder(orderId, request, remainingQuantity), sessionId);
     }
-    finishOrder(resting, preventedQuantity > 0, remainingQuantity < quantity - preventedQuantity);
+    finishOrder(
+        request, resting, preventedQuantity > 0, remainingQuantity < quantity - preventedQuantity);
   }
 
-  private void finishOrder(boolean resting, boolean selfTrading, boolean traded) {
+  private void finishOrder(
+      OrderRequest request, boolean resting, boolean selfTrading, boolean traded) {
     CancelCause cause = resting ? CancelCause.NONE : CancelCause.UNFILLED;
     if (banded) {
-      Market market = markets.getMarket(request.getInstrumentId());
-      BandGuard band = Objects.requireNonNull(market.getBand());
+      BandGuard band = Objects.requireNonNull(markets.findBand(request.getInstrumentId()));
       cause = resting ? cause : band.findCancelCause(request);
       if (traded) {
-        band.followTrade(market.getLastPrice());
+        band.followTrade(markets.getBook(request.getInstrumentId()).getLastPrice());
       }
     }
     history.finishOrder(selfTrading ? CancelCause.SELF_TRADE : cause);
   }
 
-  private boolean rejectMissingOrder(ResultListener results) {
+  private boolean rejectMissingOrder(OrderRequest request, ResultListener results) {
     Lookup lookup = history.findOriginal(request);
     if (lookup == Lookup.FOUND) {
-      rejectRequest(Reason.ORDER_NOT_LIVE, results);
+      rejectRequest(request, Reason.ORDER_NOT_LIVE, results);
       return true;
     }
-    return lookup == Lookup.ABSENT && rejectUnusedOriginal(results);
+    return lookup == Lookup.ABSENT && rejectUnusedOriginal(request, results);
   }
 
-  private boolean rejectUnusedOriginal(ResultListener results) {
+  private boolean rejectUnusedOriginal(OrderRequest request, ResultListener results) {
     switch (history.findEarlierOriginal(request)) {
       case FOUND -> {
         history.appendEarlierOriginal(request);
         sendResult(results, Reason.ORDER_NOT_LIVE, OrderIds.NONE);
       }
-      case ABSENT -> rejectRequest(Reason.UNKNOWN_ORDER, results);
+      case ABSENT -> rejectRequest(request, Reason.UNKNOWN_ORDER, results);
       case PENDING -> {
         return false;
       }
@@ -258,7 +258,7 @@ final class MatchingEngine implements FillListener {
     return true;
   }
 
-  private void rejectRequest(Reason reason, ResultListener results) {
+  private void rejectRequest(OrderRequest request, Reason reason, ResultListener results) {
     history.appendRejected(request, reason);
     sendResult(results, reason, OrderIds.NONE);
   }
@@ -267,12 +267,12 @@ final class MatchingEngine implements FillListener {
     results.onResult(reason, orderId, history.getDays().getOpenDay());
   }
 
-  private boolean violatesPostOnly(OrderBook book) {
+  private boolean violatesPostOnly(OrderRequest request, OrderBook book) {
     return request.isPostOnly()
         && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
   }
 
-  private boolean canFill(OrderBook book) {
+  private boolean canFill(OrderRequest request, OrderBook book) {
     return book.canFill(request.getSide(), limitPrice, request.getQuantity());
   }
 }

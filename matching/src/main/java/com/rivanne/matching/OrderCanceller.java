@@ -33,7 +33,7 @@ final class OrderCanceller {
         orders.getPrice(order),
         orders.getFilledQuantity(order),
         orders.getRemainingQuantity(order));
-    markets.getMarket(cancel.getInstrumentId()).getBook().cancelOrder(order);
+    markets.getBook(cancel.getInstrumentId()).cancelOrder(order);
   }
 
   /** Cancels an order that no cancel names. */

@@ -1,21 +1,21 @@
 package com.rivanne.matching;
 
-import com.rivanne.protocol.Action;
+import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.TimeInForce;
 
 /** The checks of a new order or a replace that do not depend on the book. */
 final class OrderValidator {
   private OrderValidator() {}
 
   /** Returns the reason to reject {@code request}, or {@link Reason#NONE}. */
-  static Reason validateTerms(OrderRequest request, long tickSize) {
+  static Reason validateTerms(OrderRequest request, OrderBook book) {
     long price = request.getPrice();
-    if (request.getAction() == Action.REPLACE && !canRest(request)) {
+    // A replace must be able to rest.
+    if (request.countOriginalIds() > request.countRestingTerms()) {
       return Reason.CONFLICTING_OPTIONS;
     }
     if (!Limits.isValidQuantity(request.getQuantity())) {
@@ -28,15 +28,11 @@ final class OrderValidator {
     if (!Limits.isValidPrice(price)) {
       return Reason.INVALID_PRICE;
     }
-    if (price % tickSize != 0) {
+    if (!book.isOnTick(price)) {
       return Reason.PRICE_OFF_TICK;
     }
     return Limits.isValidNotional(price, request.getQuantity())
         ? Reason.NONE
         : Reason.NOTIONAL_TOO_LARGE;
-  }
-
-  static boolean canRest(OrderRequest request) {
-    return request.getOrderType() == OrderType.LIMIT && request.getTimeInForce() == TimeInForce.DAY;
   }
 }

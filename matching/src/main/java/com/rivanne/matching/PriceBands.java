@@ -6,6 +6,7 @@ import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.Prices;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,20 +24,20 @@ final class PriceBands {
   }
 
   void setBand(int instrumentId, @Nullable PriceBand band) {
-    Market market = markets.getMarket(instrumentId);
+    OrderBook book = markets.getBook(instrumentId);
     if (band == null) {
-      market.setBand(null);
+      markets.setBand(instrumentId, null);
       return;
     }
     long referencePrice =
-        band.referencePrice() == Prices.NONE ? market.getLastPrice() : band.referencePrice();
-    market.setBand(new BandGuard(band.withReferencePrice(referencePrice), market.getBook()));
+        band.referencePrice() == Prices.NONE ? book.getLastPrice() : band.referencePrice();
+    markets.setBand(instrumentId, new BandGuard(band.withReferencePrice(referencePrice), book));
   }
 
   List<InstrumentBand> listBands() {
     List<InstrumentBand> bands = new ArrayList<>();
     for (InstrumentConfig instrument : markets.getConfig().instruments()) {
-      BandGuard guard = markets.getMarket(instrument.id()).getBand();
+      BandGuard guard = markets.findBand(instrument.id());
       if (guard != null) {
         bands.add(new InstrumentBand(instrument.id(), guard.getBand()));
       }
@@ -48,12 +49,12 @@ final class PriceBands {
    * Call where cluster version 1 ends. Its snapshots lack last prices, so replicas differ in them.
    */
   void clearLastPrices() {
-    streamMarkets().forEach(market -> market.setLastPrice(Prices.NONE));
+    streamBooks().forEach(book -> book.setLastPrice(Prices.NONE));
   }
 
   /** Returns an encoder of the current state that any thread may run. */
   Consumer<ByteWriter> captureState() {
-    long[] lastPrices = streamMarkets().mapToLong(Market::getLastPrice).toArray();
+    long[] lastPrices = streamBooks().mapToLong(OrderBook::getLastPrice).toArray();
     List<InstrumentBand> bands = listBands();
     return writer -> {
       Arrays.stream(lastPrices).forEach(writer::writeVarLong);
@@ -62,15 +63,15 @@ final class PriceBands {
   }
 
   void restoreState(ByteReader reader) {
-    streamMarkets().forEach(market -> market.setLastPrice(reader.readVarLong()));
+    streamBooks().forEach(book -> book.setLastPrice(reader.readVarLong()));
     for (InstrumentBand stored : ListCodec.readList(reader, InstrumentBand::readFrom)) {
-      Market market = markets.getMarket(stored.instrumentId());
-      market.setBand(new BandGuard(stored.band(), market.getBook()));
+      OrderBook book = markets.getBook(stored.instrumentId());
+      markets.setBand(stored.instrumentId(), new BandGuard(stored.band(), book));
     }
   }
 
-  private Stream<Market> streamMarkets() {
+  private Stream<OrderBook> streamBooks() {
     return markets.getConfig().instruments().stream()
-        .map(instrument -> markets.getMarket(instrument.id()));
+        .map(instrument -> markets.getBook(instrument.id()));
   }
 }

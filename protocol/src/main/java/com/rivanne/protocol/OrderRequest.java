@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderRequest {
   private static final int ACTION_MASK = 0b11;
-  private static final int SELL = 1 << 2;
-  private static final int MARKET = 1 << 3;
+  private static final int SIDE_SHIFT = 2;
+  private static final int SELL = 1 << SIDE_SHIFT;
+  private static final int ORDER_TYPE_SHIFT = 3;
+  private static final int MARKET = 1 << ORDER_TYPE_SHIFT;
   private static final int TIME_IN_FORCE_SHIFT = 4;
   private static final int TIME_IN_FORCE_MASK = 0b11 << TIME_IN_FORCE_SHIFT;
+  private static final int FILL_OR_KILL = TimeInForce.FOK.getCode() << TIME_IN_FORCE_SHIFT;
   private static final int POST_ONLY = 1 << 6;
   private static final int ATTRIBUTES_MASK = 0x7F;
 
@@ -114,8 +117,7 @@ public final class OrderRequest {
 
   /** Returns whether this is a cancel or a replace, which names an order. */
   public boolean hasOriginalId() {
-    int code = attributes & ACTION_MASK;
-    return code == Action.CANCEL.getCode() || code == Action.REPLACE.getCode();
+    return countOriginalIds() != 0;
   }
 
   /** Returns whether this is a new order or a replace, which has a price and a quantity. */
@@ -124,8 +126,41 @@ public final class OrderRequest {
     return (attributes & 1) == 0;
   }
 
+  /** Returns {@link #hasOriginalId} as 0 or 1, without a branch. */
+  public int countOriginalIds() {
+    // Only the codes of a cancel and a replace have two different bits.
+    return (attributes ^ (attributes >> 1)) & 1;
+  }
+
+  /** Returns {@link #hasTerms} as 0 or 1, without a branch. */
+  public int countTerms() {
+    return ~attributes & 1;
+  }
+
+  /** Returns whether the terms are those of a limit order for the day, which can rest. */
+  public boolean canRest() {
+    return (attributes & (MARKET | TIME_IN_FORCE_MASK)) == 0;
+  }
+
+  /** Returns {@link #canRest} as 0 or 1, without a branch. */
+  public int countRestingTerms() {
+    return ((attributes & (MARKET | TIME_IN_FORCE_MASK)) - 1) >>> 31;
+  }
+
+  public boolean isFillOrKill() {
+    return (attributes & TIME_IN_FORCE_MASK) == FILL_OR_KILL;
+  }
+
   public Side getSide() {
-    return Side.fromCode((attributes & SELL) / SELL);
+    return Side.fromCode(getSideCode());
+  }
+
+  public int getSideCode() {
+    return (attributes & SELL) >> SIDE_SHIFT;
+  }
+
+  public int getOrderTypeCode() {
+    return (attributes & MARKET) >> ORDER_TYPE_SHIFT;
   }
 
   public OrderRequest setSide(Side value) {

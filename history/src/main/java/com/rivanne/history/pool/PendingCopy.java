@@ -1,41 +1,71 @@
 package com.rivanne.history.pool;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
 /**
- * A copy of pages that two threads make together: a worker copies all of them, and their owner
- * those that it must write first. Thread-safe.
+ * A copy of pages that two threads make together, in chunks: a worker copies all of them, and their
+ * owner those that it must write first. Thread-safe.
  */
 final class PendingCopy {
-  private final long[][] sourcePages;
-  // Null once the worker has taken them, so that they are garbage as soon as it is done.
-  private long @Nullable [][] copiedPages;
+  private static final long[][] NO_PAGES = {};
 
-  PendingCopy(long[][] sourcePages) {
+  private final int chunkCount;
+  private final int chunksPerPage;
+  private final int firstChunkOffset;
+  private final int chunkWords;
+  private final BitSet copiedChunks = new BitSet();
+  // Both are dropped once the worker has taken the copy, so that it is garbage as soon as possible.
+  private long[][] sourcePages;
+  private long[][] copiedPages;
+  private volatile boolean finished;
+
+  PendingCopy(
+      long[][] sourcePages,
+      int chunkCount,
+      int chunksPerPage,
+      int firstChunkOffset,
+      int chunkWords) {
     this.sourcePages = sourcePages;
+    this.chunkCount = chunkCount;
+    this.chunksPerPage = chunksPerPage;
+    this.firstChunkOffset = firstChunkOffset;
+    this.chunkWords = chunkWords;
     copiedPages = new long[sourcePages.length][];
   }
 
-  synchronized boolean isFinished() {
-    return copiedPages == null;
+  boolean isFinished() {
+    return finished;
   }
 
-  /** Returns once the source page may be written. */
-  synchronized void preservePage(int pageIndex) {
-    if (copiedPages != null && pageIndex < copiedPages.length && copiedPages[pageIndex] == null) {
-      copiedPages[pageIndex] = sourcePages[pageIndex].clone();
+  /** Returns once the source's chunk may be written. */
+  synchronized void preserveChunk(int chunk) {
+    if (chunk >= chunkCount || copiedChunks.get(chunk)) {
+      return;
     }
+    int pageIndex = chunk / chunksPerPage;
+    long[] source = sourcePages[pageIndex];
+    if (copiedPages[pageIndex] == null) {
+      copiedPages[pageIndex] = new long[source.length];
+    }
+    int offset = firstChunkOffset + chunk % chunksPerPage * chunkWords;
+    int wordCount = Math.min(chunkWords, source.length - offset);
+    System.arraycopy(source, offset, copiedPages[pageIndex], offset, wordCount);
+    copiedChunks.set(chunk);
   }
 
-  /** Copies the remaining pages, and returns all. Call once. */
+  /** Copies the remaining chunks, and returns all pages. Call once. */
   long[][] finishCopy() {
-    for (int pageIndex = 0; pageIndex < sourcePages.length; pageIndex++) {
-      preservePage(pageIndex);
+    if (finished) {
+      throw new IllegalStateException("the copy is finished already");
+    }
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      preserveChunk(chunk);
     }
     synchronized (this) {
-      long[][] pages = Objects.requireNonNull(copiedPages, "the copy is finished already");
-      copiedPages = null;
+      long[][] pages = copiedPages;
+      sourcePages = NO_PAGES;
+      copiedPages = NO_PAGES;
+      finished = true;
       return pages;
     }
   }

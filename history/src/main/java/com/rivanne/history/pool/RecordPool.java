@@ -2,43 +2,57 @@ package com.rivanne.history.pool;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * Fixed-size records of longs, addressed by index. Not thread-safe.
  *
- * <p>Records live in small pages, so growth never copies them. The pool keeps its pages when it is
- * copied, so the garbage collector does not have to promote new ones after every snapshot.
+ * <p>Records live in large pages. G1 never copies an array above half a region, and starts it at a
+ * region boundary, so an eight-word record is exactly one cache line. Only the first page grows,
+ * which bounds the time of an allocation.
  */
 public final class RecordPool {
-  public static final int NONE = -1;
+  /** A record that is never allocated. Callers may read and write it to avoid a branch. */
+  public static final int NONE = 0;
 
-  private static final int PAGE_SHIFT = 10;
+  private static final int PAGE_SHIFT = 17;
   private static final int RECORDS_PER_PAGE = 1 << PAGE_SHIFT;
+  // The unit of copy-on-write.
+  private static final int CHUNK_SHIFT = 10;
+  // With the array's header, these words fill a cache line.
+  private static final int PADDING_WORDS = 6;
+  // Each capacity is one below a power of two, which leaves room for the header and the padding.
+  private static final int INITIAL_CAPACITY = 15;
+  private static final int REGION_CAPACITY = (1 << 14) - 1;
   private static final int FREE_LINK_WORD = 0;
 
   private final int wordsPerRecord;
-  private long[][] pages = new long[1][];
-  private final List<PendingCopy> pendingCopies = new ArrayList<>();
-  // True for a page that no pending copy still needs.
-  private boolean[] exclusive = new boolean[1];
-  private int indexLimit;
+  private long[][] pages;
+  private int capacity = INITIAL_CAPACITY;
+  private int indexLimit = NONE + 1;
   private int firstFreeIndex = NONE;
+
+  private final List<PendingCopy> pendingCopies = new ArrayList<>();
+  // The chunks that a pending copy may still need.
+  private final BitSet sharedChunks = new BitSet();
+  private boolean shared;
 
   public RecordPool(int wordsPerRecord) {
     this.wordsPerRecord = wordsPerRecord;
+    pages = new long[][] {new long[getPageLength(capacity)]};
   }
 
   /** Returns the index of a record with unspecified content. */
   public int allocateRecord() {
-    if (firstFreeIndex != NONE) {
-      int index = firstFreeIndex;
+    int index = firstFreeIndex;
+    if (index != NONE) {
       firstFreeIndex = (int) getWord(index, FREE_LINK_WORD);
       return index;
     }
-    if (indexLimit % RECORDS_PER_PAGE == 0) {
-      addPage(indexLimit >>> PAGE_SHIFT);
+    if (indexLimit == capacity) {
+      growCapacity();
     }
     return indexLimit++;
   }
@@ -67,52 +81,80 @@ public final class RecordPool {
     return getWord(index, 0) + getWord(index, wordsPerRecord - 1);
   }
 
-  /** Returns the array that holds a record at {@link #getOffset}, for reading. */
+  /** Returns the array that holds a record at {@link #getOffset}, until the next allocation. */
   public long[] getPage(int index) {
     return pages[index >>> PAGE_SHIFT];
   }
 
-  /** As {@link #getPage}, but the array may be written until the next capture. */
+  /** As {@link #getPage}, but the record may be written until the next capture. */
   public long[] getWritablePage(int index) {
-    int pageIndex = index >>> PAGE_SHIFT;
-    if (!exclusive[pageIndex]) {
-      preservePage(pageIndex);
+    if (shared) {
+      preserveChunk(index >>> CHUNK_SHIFT);
     }
-    return pages[pageIndex];
+    return getPage(index);
+  }
+
+  public int getOffset(int index) {
+    return PADDING_WORDS + (index & (RECORDS_PER_PAGE - 1)) * wordsPerRecord;
   }
 
   /**
-   * Captures the current records, in time proportional to the page count. Any thread may call the
-   * result once, to get a read-only pool of them.
+   * Captures the current records without copying them. Any thread may call the result once, to get
+   * a read-only pool of them.
    */
   public Supplier<RecordPool> captureCopy() {
     RecordPool copy = new RecordPool(wordsPerRecord);
     copy.indexLimit = indexLimit;
-    var pending = new PendingCopy(Arrays.copyOf(pages, Math.ceilDiv(indexLimit, RECORDS_PER_PAGE)));
+    int chunkCount = Math.ceilDiv(indexLimit, 1 << CHUNK_SHIFT);
+    var pending =
+        new PendingCopy(
+            pages.clone(),
+            chunkCount,
+            RECORDS_PER_PAGE >>> CHUNK_SHIFT,
+            PADDING_WORDS,
+            wordsPerRecord << CHUNK_SHIFT);
     pendingCopies.removeIf(PendingCopy::isFinished);
     pendingCopies.add(pending);
-    Arrays.fill(exclusive, false);
+    sharedChunks.set(0, chunkCount);
+    shared = true;
     return () -> {
       copy.pages = pending.finishCopy();
       return copy;
     };
   }
 
-  public int getOffset(int index) {
-    return (index & (RECORDS_PER_PAGE - 1)) * wordsPerRecord;
+  private int getPageLength(int recordCount) {
+    return PADDING_WORDS + recordCount * wordsPerRecord;
   }
 
-  private void addPage(int pageIndex) {
-    if (pageIndex == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * pageIndex);
-      exclusive = Arrays.copyOf(exclusive, 2 * pageIndex);
+  private void growCapacity() {
+    if (capacity >= RECORDS_PER_PAGE) {
+      pages = Arrays.copyOf(pages, pages.length + 1);
+      pages[pages.length - 1] = new long[getPageLength(RECORDS_PER_PAGE)];
+      capacity += RECORDS_PER_PAGE;
+      return;
     }
-    pages[pageIndex] = new long[RECORDS_PER_PAGE * wordsPerRecord];
-    exclusive[pageIndex] = true;
+    // A small page grows faster, so that few pools have an array that G1 must copy.
+    capacity =
+        capacity < REGION_CAPACITY ? Math.min(8 * capacity + 7, REGION_CAPACITY) : 2 * capacity + 1;
+    if (capacity == RECORDS_PER_PAGE - 1) {
+      capacity = RECORDS_PER_PAGE;
+    }
+    pages[0] = Arrays.copyOf(pages[0], getPageLength(capacity));
   }
 
-  private void preservePage(int pageIndex) {
-    pendingCopies.forEach(pending -> pending.preservePage(pageIndex));
-    exclusive[pageIndex] = true;
+  private void preserveChunk(int chunk) {
+    for (int index = 0; sharedChunks.get(chunk) && index < pendingCopies.size(); index++) {
+      pendingCopies.get(index).preserveChunk(chunk);
+    }
+    sharedChunks.clear(chunk);
+    shared = !sharedChunks.isEmpty() && !areCopiesFinished();
+  }
+
+  private boolean areCopiesFinished() {
+    while (!pendingCopies.isEmpty() && pendingCopies.getLast().isFinished()) {
+      pendingCopies.removeLast();
+    }
+    return pendingCopies.isEmpty();
   }
 }

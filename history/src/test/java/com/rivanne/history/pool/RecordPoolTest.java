@@ -3,6 +3,8 @@ package com.rivanne.history.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordPoolTest {
   private final RecordPool pool = new RecordPool(2);
@@ -16,28 +18,29 @@ class RecordPoolTest {
 
     assertThat(new int[] {pool.allocateRecord(), pool.allocateRecord()})
         .containsOnly(first, second);
-    assertThat(pool.getIndexLimit()).isEqualTo(2);
+    assertThat(pool.getIndexLimit()).isEqualTo(3);
   }
 
-  @Test
-  void shouldIsolateEachCopyFromLaterWritesAndGrowth() {
-    int recordCount = 4000;
-    for (int index = 0; index < recordCount; index++) {
+  /** The larger counts grow the first page, and add pages, while a copy is pending. */
+  @ParameterizedTest
+  @ValueSource(ints = {14, 4000, 100_000, 200_000})
+  void shouldIsolateEachCopyFromLaterWritesAndGrowth(int recordCount) {
+    for (int index = 1; index <= recordCount; index++) {
       pool.setWord(pool.allocateRecord(), 1, index);
     }
     var firstCapture = pool.captureCopy();
-    for (int index = 0; index < recordCount; index++) {
+    for (int index = 1; index <= recordCount; index++) {
       pool.setWord(index, 1, -index);
     }
     RecordPool secondCopy = pool.captureCopy().get();
-    for (int index = 0; index < recordCount; index++) {
+    for (int index = 1; index <= recordCount; index++) {
       pool.setWord(index, 1, 7);
       pool.setWord(pool.allocateRecord(), 1, 7);
     }
 
     RecordPool firstCopy = firstCapture.get();
-    assertThat(firstCopy.getIndexLimit()).isEqualTo(recordCount);
-    for (int index = 0; index < recordCount; index++) {
+    assertThat(firstCopy.getIndexLimit()).isEqualTo(recordCount + 1);
+    for (int index = 1; index <= recordCount; index++) {
       assertThat(firstCopy.getWord(index, 1)).isEqualTo(index);
       assertThat(secondCopy.getWord(index, 1)).isEqualTo(-index);
       assertThat(pool.getWord(index, 1)).isEqualTo(7);

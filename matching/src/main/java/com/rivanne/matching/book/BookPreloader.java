@@ -1,8 +1,7 @@
 package com.rivanne.matching.book;
 
+import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Side;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,23 +11,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One request is a chain of dependent cache misses, and Java has no prefetch instruction. So
  * each stage here is a short loop that follows one link of every chain, and whose misses overlap.
- * No stage may branch unpredictably on a value that it is the first to load. An overlapped miss is
- * not free, so memory that a request only writes is left out; see journal/shard-state-machine.md.
+ * No stage may branch unpredictably, least of all on a value that it is the first to load.
  */
 public final class BookPreloader {
-  // A level in the cache line next to that of the best level.
-  private static final int NEAR_DEPTH = 3;
-
   private final OrderStore orders;
+  private final HashIndex keyIndex;
   private final IntFunction<@Nullable OrderBook> booksByInstrument;
+  // The indexes of the new orders and replaces, and of the cancels and replaces.
+  private final int[] enteringRequests;
+  private final int[] namingRequests;
   private final int[] keyHashes;
-  // The requests with a valid instrument that can trade or rest, and the side that each will use.
-  // Neither holds references, whose stores cost a fence under G1.
-  private final int[] requestIndexes;
-  private final int[] sideCodes;
-  // The orders that cancels and replaces name, and then those that will be filled first.
+  // The orders that namingRequests name, and then those adjacent to enteringRequests.
   private final int[] usedOrders;
-  private int usedOrderCount;
+  private int enteringCount;
+  private int namingCount;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
@@ -38,103 +34,112 @@ public final class BookPreloader {
   public BookPreloader(
       OrderStore orders, IntFunction<@Nullable OrderBook> booksByInstrument, int maxRequestCount) {
     this.orders = orders;
+    keyIndex = orders.getKeyIndex();
     this.booksByInstrument = booksByInstrument;
+    enteringRequests = new int[maxRequestCount];
+    namingRequests = new int[maxRequestCount];
     keyHashes = new int[maxRequestCount];
-    requestIndexes = new int[maxRequestCount];
-    sideCodes = new int[maxRequestCount];
     usedOrders = new int[2 * maxRequestCount];
   }
 
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
-    if (orders.getOrderCount() == 0) {
-      return;
-    }
-    preloadNamedOrders(requests, requestCount);
-    int namedCount = usedOrderCount;
-    int enteringCount = preloadBooks(requests, requestCount);
-    selectSides(requests, enteringCount);
-    preloadLevels(requests, enteringCount);
-    preloadOrders(namedCount);
-    long sum = 0;
-    for (int index = namedCount; index < usedOrderCount; index++) {
-      sum += orders.preloadReferences(usedOrders[index]);
-    }
-    loadSink += sum;
+    classifyRequests(requests, requestCount);
+    long sum = preloadBooks(requests, requestCount) + preloadOwnKeys(requests);
+    sum += preloadNamedKeys(requests);
+    findAdjacentOrders(requests);
+    findNamedOrders();
+    loadSink = sum + preloadOrders(namingCount + enteringCount) + preloadReferences(requests);
   }
 
   /** Preloads only the orders that cancels and replaces name. */
   public void preloadNamedOrders(OrderRequest[] requests, int requestCount) {
-    if (orders.getOrderCount() == 0) {
-      return;
-    }
-    int namedCount = 0;
-    for (int index = 0; index < requestCount; index++) {
-      if (requests[index].hasOriginalId()) {
-        keyHashes[namedCount++] = orders.hashOriginalKey(requests[index]);
-      }
-    }
-    long sum = 0;
-    for (int index = 0; index < namedCount; index++) {
-      sum += orders.preloadKey(keyHashes[index]);
-    }
-    loadSink += sum;
-    for (int index = 0; index < namedCount; index++) {
-      usedOrders[index] = orders.findCandidateOrder(keyHashes[index]);
-    }
-    usedOrderCount = namedCount;
-    preloadOrders(0);
+    classifyRequests(requests, requestCount);
+    long sum = preloadNamedKeys(requests);
+    findNamedOrders();
+    loadSink = sum + preloadOrders(namingCount);
   }
 
-  /** Fills {@link #requestIndexes}, and returns their number. */
-  private int preloadBooks(OrderRequest[] requests, int requestCount) {
-    int enteringCount = 0;
+  private void classifyRequests(OrderRequest[] requests, int requestCount) {
+    int entering = 0;
+    int naming = 0;
+    for (int index = 0; index < requestCount; index++) {
+      enteringRequests[entering] = index;
+      entering += requests[index].countTerms();
+      namingRequests[naming] = index;
+      naming += requests[index].countOriginalIds();
+    }
+    enteringCount = entering;
+    namingCount = naming;
+  }
+
+  private long preloadBooks(OrderRequest[] requests, int requestCount) {
     long sum = 0;
     for (int index = 0; index < requestCount; index++) {
       OrderBook book = booksByInstrument.apply(requests[index].getInstrumentId());
-      if (book != null) {
-        sum += book.getLevels(Side.BUY).getBestRank() + book.getLevels(Side.SELL).getBestRank();
-        requestIndexes[enteringCount] = index;
-        enteringCount += requests[index].hasTerms() ? 1 : 0;
-      }
+      sum += book == null ? 0 : book.preloadHeaders();
     }
-    loadSink += sum;
-    return enteringCount;
+    return sum;
   }
 
-  private void selectSides(OrderRequest[] requests, int enteringCount) {
-    for (int index = 0; index < enteringCount; index++) {
-      OrderRequest request = requests[requestIndexes[index]];
-      boolean trades =
-          getBook(request).canTrade(request.getSide(), OrderBook.getLimitPrice(request));
-      sideCodes[index] = request.getSide().getCode() ^ (trades ? 1 : 0);
+  /** Also fills {@link #keyHashes}. */
+  private long preloadNamedKeys(OrderRequest[] requests) {
+    long sum = 0;
+    for (int index = 0; index < namingCount; index++) {
+      OrderRequest request = requests[namingRequests[index]];
+      keyHashes[index] = orders.hashKey(request, request.getOriginalClientOrderId());
+      sum += keyIndex.preloadRecentSlot(keyHashes[index]);
     }
+    for (int index = 0; index < namingCount; index++) {
+      sum += keyIndex.preloadLookup(keyHashes[index]);
+    }
+    return sum;
   }
 
-  private void preloadLevels(OrderRequest[] requests, int enteringCount) {
-    int orderCount = usedOrderCount;
+  private long preloadOwnKeys(OrderRequest[] requests) {
     long sum = 0;
     for (int index = 0; index < enteringCount; index++) {
-      OrderRequest request = requests[requestIndexes[index]];
-      LevelTree levels = getBook(request).getLevels(Side.fromCode(sideCodes[index]));
-      int tradeCount = sideCodes[index] ^ request.getSide().getCode();
-      usedOrders[orderCount] = OrderBook.getHead(levels.preloadLevel(0));
-      orderCount += tradeCount;
-      sum += levels.preloadLevel(NEAR_DEPTH * (1 - tradeCount));
+      OrderRequest request = requests[enteringRequests[index]];
+      int keyHash = orders.hashKey(request, request.getClientOrderId());
+      sum += keyIndex.preloadRecentSlot(keyHash & -request.countRestingTerms());
     }
-    usedOrderCount = orderCount;
-    loadSink += sum;
+    return sum;
   }
 
-  private void preloadOrders(int firstIndex) {
+  private void findAdjacentOrders(OrderRequest[] requests) {
+    for (int index = 0; index < enteringCount; index++) {
+      OrderRequest request = requests[enteringRequests[index]];
+      OrderBook book = booksByInstrument.apply(request.getInstrumentId());
+      usedOrders[namingCount + index] =
+          book == null ? OrderStore.NONE : book.guessAdjacentOrder(request);
+    }
+  }
+
+  private void findNamedOrders() {
+    for (int index = 0; index < namingCount; index++) {
+      usedOrders[index] = keyIndex.guessEntry(keyHashes[index]);
+    }
+  }
+
+  private long preloadOrders(int orderCount) {
     long sum = 0;
-    for (int index = firstIndex; index < usedOrderCount; index++) {
+    for (int index = 0; index < orderCount; index++) {
       sum += orders.preloadOrder(usedOrders[index]);
     }
-    loadSink += sum;
+    return sum;
   }
 
-  private OrderBook getBook(OrderRequest request) {
-    return Objects.requireNonNull(booksByInstrument.apply(request.getInstrumentId()));
+  private long preloadReferences(OrderRequest[] requests) {
+    long sum = 0;
+    for (int index = 0; index < namingCount + enteringCount; index++) {
+      sum += orders.preloadReferences(usedOrders[index]);
+    }
+    for (int index = 0; index < namingCount; index++) {
+      int order = usedOrders[index];
+      OrderBook book = booksByInstrument.apply(requests[namingRequests[index]].getInstrumentId());
+      sum += orders.preloadOrder(orders.getPrevious(order));
+      sum += book == null ? 0 : book.preloadLevel(order);
+    }
+    return sum;
   }
 }

@@ -3,7 +3,7 @@ package com.rivanne.matching.book;
 import java.util.Arrays;
 
 /**
- * The price levels of one side of a book: a B+ tree from a rank to a quantity and an opaque queue
+ * The far levels of one side of a book: a B+ tree from a rank to a quantity and an opaque queue
  * word. A higher rank is a better price. Not thread-safe.
  *
  * <p>A branch entry holds a lower bound on the ranks of its subtree and their total quantity, so
@@ -11,11 +11,11 @@ import java.util.Arrays;
  * searched from the best entry, which is last, because most activity is near the best price.
  */
 final class LevelTree {
-  /** Below every rank. */
-  static final long NO_RANK = Long.MIN_VALUE;
+  /** Below every rank. Adding a rank to it does not overflow. */
+  static final long NO_RANK = Long.MIN_VALUE / 2;
 
   /** The queue word of a level that {@link #addQuantity} has just created. */
-  static final long EMPTY_QUEUE = -1;
+  static final long EMPTY_QUEUE = 0;
 
   private static final int NODE_CAPACITY = 64;
   private static final int RANK = 0;
@@ -70,28 +70,16 @@ final class LevelTree {
     selectLevel(node, index);
   }
 
-  /**
-   * Selects the best level of a non-empty tree, and subtracts and returns up to {@code
-   * maxQuantity}.
-   */
-  long takeBestQuantity(long maxQuantity) {
+  /** Selects the best level of a non-empty tree, and subtracts and returns its whole quantity. */
+  long takeBestQuantity() {
     Node leaf = findBestLeaf();
-    long quantity = Math.min(maxQuantity, leaf.getQuantity(leaf.count - 1));
+    long quantity = leaf.getQuantity(leaf.count - 1);
     leaf.addQuantity(leaf.count - 1, -quantity);
     for (Node node = root; !node.leaf; node = node.children[node.count - 1]) {
       node.addQuantity(node.count - 1, -quantity);
     }
     selectLevel(leaf, leaf.count - 1);
     return quantity;
-  }
-
-  /**
-   * Reads the level that is {@code depth} below the best into the CPU cache, and returns its queue
-   * word. If there is none, it returns an arbitrary earlier queue word, which avoids a branch.
-   */
-  long preloadLevel(int depth) {
-    Node leaf = findBestLeaf();
-    return leaf.getQueue(Math.max(leaf.count - 1 - depth, 0));
   }
 
   long getSelectedQuantity() {

@@ -4,7 +4,6 @@ import static com.rivanne.matching.book.OrderStore.NONE;
 
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import org.jspecify.annotations.Nullable;
@@ -13,20 +12,40 @@ import org.jspecify.annotations.Nullable;
  * The resting orders of one instrument, in price-time priority. Not thread-safe.
  *
  * <p>Orders are handles into an {@link OrderStore}, which many books can share. The caller
- * validates prices and quantities. No operation allocates, except to grow a table.
+ * validates prices and quantities. No operation allocates, except to grow a table. Sides are
+ * unpredictable, so they enter only arithmetic, by their codes.
  */
-public final class OrderBook {
+public final class OrderBook extends PriceLevels {
   private final OrderStore orders;
-  // Indexed by the code of the side, so that selecting one takes no unpredictable branch.
-  private final LevelTree[] sides = {new LevelTree(), new LevelTree()};
 
-  // Replicated, so that market data has the same sequences under every leader.
+  // Both are replicated, so that market data has the same sequences under every leader.
+  private long fillCount;
   private long levelChangeCount;
+  private long lastPrice = Prices.NONE;
   // Null unless this replica leads and the instrument has a subscriber.
   private @Nullable BookObserver observer;
 
-  public OrderBook(OrderStore orders) {
+  /** The price of every resting order must be a multiple of {@code tickSize}. */
+  public OrderBook(OrderStore orders, long tickSize) {
+    super(tickSize);
     this.orders = orders;
+  }
+
+  public long getFillCount() {
+    return fillCount;
+  }
+
+  public void setFillCount(long value) {
+    fillCount = value;
+  }
+
+  /** Returns the price of the latest fill, or {@link Prices#NONE}. */
+  public long getLastPrice() {
+    return lastPrice;
+  }
+
+  public void setLastPrice(long value) {
+    lastPrice = value;
   }
 
   public long getLevelChangeCount() {
@@ -50,159 +69,177 @@ public final class OrderBook {
    * Returns false if {@code visitor} stopped.
    */
   public boolean visitLevels(Side side, long afterPrice, LevelVisitor visitor) {
-    long maxRank = afterPrice == Prices.NONE ? Long.MAX_VALUE : toRank(side, afterPrice) - 1;
-    return getLevels(side).visitLevels(maxRank, visitor);
+    long maxRank =
+        afterPrice == Prices.NONE ? Long.MAX_VALUE : toRank(side.getCode(), afterPrice) - 1;
+    return visitLevelsFrom(side.getCode(), maxRank, visitor);
   }
 
   /** Returns the worst price at which {@code request} may trade. */
   public static long getLimitPrice(OrderRequest request) {
-    if (request.getOrderType() == OrderType.LIMIT) {
-      return request.getPrice();
-    }
-    return request.getSide() == Side.BUY ? Limits.MAX_PRICE : Limits.MIN_PRICE;
+    long marketPrice =
+        Limits.MAX_PRICE - request.getSideCode() * (Limits.MAX_PRICE - Limits.MIN_PRICE);
+    long limitMask = request.getOrderTypeCode() - 1L;
+    return (request.getPrice() & limitMask) | (marketPrice & ~limitMask);
   }
 
   /** Returns whether an incoming order would get at least one fill. */
   public boolean canTrade(Side side, long limitPrice) {
-    Side restingSide = side.getOpposite();
-    return getLevels(restingSide).getBestRank() >= toRank(restingSide, limitPrice);
+    int restingSide = side.getCode() ^ 1;
+    return getBestRank(restingSide) >= toRank(restingSide, limitPrice);
   }
 
   /** Returns whether an incoming order would be filled completely. */
   public boolean canFill(Side side, long limitPrice, long quantity) {
-    return sumTradableQuantity(side, limitPrice) >= quantity;
+    int restingSide = side.getCode() ^ 1;
+    return sumQuantity(restingSide, toRank(restingSide, limitPrice), quantity) >= quantity;
   }
 
   /** Returns the largest quantity that an incoming order could trade. */
   public long sumTradableQuantity(Side side, long limitPrice) {
-    Side restingSide = side.getOpposite();
-    return getLevels(restingSide).sumQuantity(toRank(restingSide, limitPrice));
+    int restingSide = side.getCode() ^ 1;
+    return sumQuantity(restingSide, toRank(restingSide, limitPrice), Long.MAX_VALUE);
   }
 
   /**
-   * Trades an incoming order against the book, and deletes the resting orders that it exhausts.
+   * Trades up to {@code quantity} of {@code incoming} against the book, and deletes the resting
+   * orders that it exhausts.
    *
    * @return the quantity that was not filled
    */
-  public long matchOrder(Side side, long limitPrice, long quantity, FillListener listener) {
-    Side restingSide = side.getOpposite();
-    LevelTree levels = getLevels(restingSide);
+  public long matchOrder(
+      OrderRequest incoming, long limitPrice, long quantity, FillListener listener) {
+    int restingSide = incoming.getSideCode() ^ 1;
     long minRank = toRank(restingSide, limitPrice);
     long remainingQuantity = quantity;
-    while (remainingQuantity > 0 && levels.getBestRank() >= minRank) {
-      remainingQuantity -= fillBestLevel(levels, remainingQuantity, listener);
+    while (remainingQuantity > 0 && getBestRank(restingSide) >= minRank) {
+      remainingQuantity -= fillBestLevel(incoming, restingSide, remainingQuantity, listener);
     }
     return remainingQuantity;
   }
 
   /** Returns the order of {@code side} with the highest priority, or {@link OrderStore#NONE}. */
   public int findBestOrder(Side side) {
-    return getHead(getLevels(side).findQueueBelow(Long.MAX_VALUE));
+    return getHead(getQueue(getBestLevel(side.getCode())));
   }
 
   /** Returns the order that follows {@code order} in priority, or {@link OrderStore#NONE}. */
   public int findNextOrder(int order) {
     int next = orders.getNext(order);
     long rank = orders.getRank(order);
-    return next != NONE ? next : getHead(getLevelsOfRank(rank).findQueueBelow(rank));
+    return next != NONE ? next : getHead(findQueueBelow(getSideCode(rank), rank));
   }
 
   /** Queues an order, which must not cross the book, last at its price. Returns its handle. */
   public int addOrder(long orderId, OrderRequest terms, long remainingQuantity) {
-    Side side = terms.getSide();
-    LevelTree levels = getLevels(side);
+    int side = terms.getSideCode();
     long rank = toRank(side, terms.getPrice());
-    levels.addQuantity(rank, remainingQuantity);
-    publishSelectedLevel(levels, rank);
-    long queue = levels.getSelectedQueue();
+    int level = addQuantity(side, rank, remainingQuantity);
+    publishLevel(level, rank);
+    long queue = getQueue(level);
     int tail = getTail(queue);
-    int order = orders.createOrder(orderId, terms, remainingQuantity, tail);
-    if (tail == NONE) {
-      levels.setSelectedQueue(toQueue(order, order));
-    } else {
-      orders.setNext(tail, order);
-      levels.setSelectedQueue(toQueue(getHead(queue), order));
-    }
+    int order = orders.createOrder(orderId, terms, rank, remainingQuantity, tail);
+    orders.setNext(tail, order);
+    setQueue(side, level, toQueue(selectIfNone(tail, order, getHead(queue)), order));
     return order;
   }
 
   /** Lowers an order's quantity by less than its remaining quantity. It keeps its priority. */
   public void reduceOrder(int order, long reduction) {
     long rank = orders.getRank(order);
-    LevelTree levels = getLevelsOfRank(rank);
-    levels.subtractQuantity(rank, reduction);
-    publishSelectedLevel(levels, rank);
+    publishLevel(subtractQuantity(getSideCode(rank), rank, reduction), rank);
     orders.reduceQuantity(order, reduction);
   }
 
   /** Removes an order from the book and deletes it from the store. */
   public void cancelOrder(int order) {
     long rank = orders.getRank(order);
-    LevelTree levels = getLevelsOfRank(rank);
-    levels.subtractQuantity(rank, orders.getRemainingQuantity(order));
-    publishSelectedLevel(levels, rank);
-    removeFromSelectedLevel(levels, order);
+    int previous = orders.getPrevious(order);
+    int next = orders.getNext(order);
+    int side = getSideCode(rank);
+    int level = subtractQuantity(side, rank, orders.getRemainingQuantity(order));
+    publishLevel(level, rank);
+    orders.setNext(previous, next);
+    orders.setPrevious(next, previous);
+    long queue = getQueue(level);
+    int head = selectIfNone(previous, next, getHead(queue));
+    shortenQueue(side, level, toQueue(head, selectIfNone(next, previous, getTail(queue))));
+    orders.deleteOrder(order);
+  }
+
+  /**
+   * Returns the order that {@code request}, which need not be valid, would probably fill first or
+   * queue behind, or {@link OrderStore#NONE}. Reads its level into the CPU cache.
+   */
+  int guessAdjacentOrder(OrderRequest request) {
+    int side = request.getSideCode();
+    long rank = toRank(side, getLimitPrice(request));
+    int restsMask = (int) ((getBestRank(side ^ 1) + rank) >> 63);
+    long queue =
+        getQueue((guessLevel(side, rank) & restsMask) | (getBestLevel(side ^ 1) & ~restsMask));
+    return (getTail(queue) & restsMask) | (getHead(queue) & ~restsMask);
+  }
+
+  /** Reads the level of {@code order} into the CPU cache, and returns an arbitrary value. */
+  long preloadLevel(int order) {
+    long rank = orders.getRank(order);
+    return getQueue(guessLevel(getSideCode(rank), rank));
   }
 
   /** Returns the quantity that was filled. */
-  private long fillBestLevel(LevelTree levels, long maxQuantity, FillListener listener) {
-    long rank = levels.getBestRank();
-    long quantity = levels.takeBestQuantity(maxQuantity);
+  private long fillBestLevel(
+      OrderRequest incoming, int side, long maxQuantity, FillListener listener) {
+    long rank = getBestRank(side);
+    long price = Math.abs(rank);
+    int level = getBestLevel(side);
+    long queue = getQueue(level);
+    long quantity = takeQuantity(level, maxQuantity);
     long unfilledQuantity = quantity;
-    while (unfilledQuantity > 0) {
-      int order = getHead(levels.getSelectedQueue());
+    int order = getHead(queue);
+    do {
       long orderQuantity = orders.getRemainingQuantity(order);
       long fillQuantity = Math.min(unfilledQuantity, orderQuantity);
       unfilledQuantity -= fillQuantity;
       orders.setRemainingQuantity(order, orderQuantity - fillQuantity);
-      listener.onFill(order, Math.abs(rank), fillQuantity);
-      if (unfilledQuantity == 0) {
-        publishSelectedLevel(levels, rank);
+      fillCount++;
+      if (observer != null) {
+        observer.onTrade(fillCount, incoming.getSide(), price, fillQuantity);
       }
-      if (fillQuantity == orderQuantity) {
-        removeFromSelectedLevel(levels, order);
+      listener.onFill(incoming, order, fillCount, price, fillQuantity);
+      if (fillQuantity < orderQuantity) {
+        break;
       }
-    }
+      int next = orders.getNext(order);
+      orders.deleteOrder(order);
+      order = next;
+    } while (unfilledQuantity > 0);
+    lastPrice = price;
+    orders.setPrevious(order, NONE);
+    publishLevel(level, rank);
+    shortenQueue(side, level, toQueue(order, selectIfNone(order, NONE, getTail(queue))));
     return quantity;
   }
 
-  private void publishSelectedLevel(LevelTree levels, long rank) {
+  private void publishLevel(int level, long rank) {
     levelChangeCount++;
     if (observer != null) {
-      Side side = rank > 0 ? Side.BUY : Side.SELL;
-      observer.onLevelChange(levelChangeCount, side, Math.abs(rank), levels.getSelectedQuantity());
+      Side side = Side.fromCode(getSideCode(rank));
+      observer.onLevelChange(levelChangeCount, side, Math.abs(rank), getQuantity(level));
     }
-  }
-
-  private void removeFromSelectedLevel(LevelTree levels, int order) {
-    int previous = orders.getPrevious(order);
-    int next = orders.getNext(order);
-    if (previous == NONE && next == NONE) {
-      levels.removeSelectedLevel();
-    } else if (previous == NONE) {
-      orders.setPrevious(next, NONE);
-      levels.setSelectedQueue(toQueue(next, getTail(levels.getSelectedQueue())));
-    } else if (next == NONE) {
-      orders.setNext(previous, NONE);
-      levels.setSelectedQueue(toQueue(getHead(levels.getSelectedQueue()), previous));
-    } else {
-      orders.setNext(previous, next);
-      orders.setPrevious(next, previous);
-    }
-    orders.deleteOrder(order);
-  }
-
-  LevelTree getLevels(Side side) {
-    return sides[side.getCode()];
-  }
-
-  LevelTree getLevelsOfRank(long rank) {
-    return sides[(int) (rank >>> 63)];
   }
 
   /** Negates ask prices, so that on both sides a higher rank is better. */
-  static long toRank(Side side, long price) {
-    return price * (1 - 2L * side.getCode());
+  private static long toRank(int side, long price) {
+    return (price ^ -side) + side;
+  }
+
+  static int getSideCode(long rank) {
+    return (int) (rank >>> 63);
+  }
+
+  /** Returns {@code order == NONE ? ifNone : otherwise} without a branch. */
+  private static int selectIfNone(int order, int ifNone, int otherwise) {
+    int noneMask = (order - 1) >> 31;
+    return (ifNone & noneMask) | (otherwise & ~noneMask);
   }
 
   /** Packs the ends of a queue. {@link LevelTree#EMPTY_QUEUE} unpacks to NONE for both. */
@@ -210,11 +247,11 @@ public final class OrderBook {
     return ((long) head << Integer.SIZE) | tail;
   }
 
-  static int getHead(long queue) {
+  private static int getHead(long queue) {
     return (int) (queue >> Integer.SIZE);
   }
 
-  static int getTail(long queue) {
+  private static int getTail(long queue) {
     return (int) queue;
   }
 }

@@ -26,6 +26,7 @@ public final class OrderStore {
   public static final long NO_SESSION = 0;
 
   // Each link has its own word, so that relinking a neighbor is a store that waits for no load.
+  // The links of NONE absorb the stores for a missing neighbor.
   private static final int PREVIOUS = 0;
   private static final int NEXT = 1;
   // Zero in a free record.
@@ -41,7 +42,7 @@ public final class OrderStore {
   // Bounds the scan that starts the counts by firm.
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
 
-  private final long hashSeed;
+  private final long hashMultiplier;
   private final RecordPool records;
   private final ClientOrderIdPool clientOrderIds;
   private final HashIndex keyIndex = new HashIndex();
@@ -57,11 +58,11 @@ public final class OrderStore {
 
   /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
   public OrderStore(long hashSeed) {
-    this(hashSeed, new RecordPool(WORD_COUNT), new ClientOrderIdPool());
+    this(BitMixer.mixBits(hashSeed) | 1, new RecordPool(WORD_COUNT), new ClientOrderIdPool());
   }
 
-  private OrderStore(long hashSeed, RecordPool records, ClientOrderIdPool clientOrderIds) {
-    this.hashSeed = hashSeed;
+  private OrderStore(long hashMultiplier, RecordPool records, ClientOrderIdPool clientOrderIds) {
+    this.hashMultiplier = hashMultiplier;
     this.records = records;
     this.clientOrderIds = clientOrderIds;
   }
@@ -132,7 +133,7 @@ public final class OrderStore {
   }
 
   public Side getSide(int order) {
-    return getRank(order) > 0 ? Side.BUY : Side.SELL;
+    return Side.fromCode(OrderBook.getSideCode(getRank(order)));
   }
 
   public long getPrice(int order) {
@@ -162,7 +163,7 @@ public final class OrderStore {
     int capturedCount = orderCount;
     long[] capturedSessionIds = sessionIds == null ? null : sessionIds.clone();
     return () -> {
-      OrderStore copy = new OrderStore(hashSeed, capturedRecords.get(), capturedIds.get());
+      OrderStore copy = new OrderStore(hashMultiplier, capturedRecords.get(), capturedIds.get());
       copy.orderCount = capturedCount;
       copy.sessionIds = capturedSessionIds;
       return copy;
@@ -186,33 +187,27 @@ public final class OrderStore {
             });
   }
 
-  int hashOriginalKey(OrderRequest request) {
-    return hashKey(
-        packInts(request.getFirm(), request.getInstrumentId()), request.getOriginalClientOrderId());
+  int hashKey(OrderRequest request, ClientOrderId clientOrderId) {
+    return hashKey(packInts(request.getFirm(), request.getInstrumentId()), clientOrderId);
   }
 
-  long preloadKey(int keyHash) {
-    return keyIndex.preloadSlot(keyHash);
+  HashIndex getKeyIndex() {
+    return keyIndex;
   }
 
-  /** Returns a record, possibly a free one, that is probably the order of a key, or NONE. */
-  int findCandidateOrder(int keyHash) {
-    return keyIndex.findCandidateEntry(keyHash);
-  }
-
-  /** Reads both cache lines of a record. For NONE it reads record 0, which avoids a branch. */
+  /** Reads a record, which may be free or NONE, into the CPU cache. */
   long preloadOrder(int order) {
-    return records.preloadRecord(Math.max(order, 0));
+    return getRemainingQuantity(order);
   }
 
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */
   long preloadReferences(int order) {
-    int record = Math.max(order, 0);
-    return preloadOrder(getNext(record))
-        + clientOrderIds.preloadId(records.getWord(record, CLIENT_ORDER_ID));
+    return preloadOrder(getNext(order))
+        + clientOrderIds.preloadId(records.getWord(order, CLIENT_ORDER_ID));
   }
 
-  int createOrder(long orderId, OrderRequest request, long remainingQuantity, int previous) {
+  int createOrder(
+      long orderId, OrderRequest request, long rank, long remainingQuantity, int previous) {
     int order = records.allocateRecord();
     long[] page = records.getWritablePage(order);
     int offset = records.getOffset(order);
@@ -221,7 +216,7 @@ public final class OrderStore {
     page[offset + REMAINING_QUANTITY] = remainingQuantity;
     page[offset + ORDER_ID] = orderId;
     page[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
-    page[offset + RANK] = OrderBook.toRank(request.getSide(), request.getPrice());
+    page[offset + RANK] = rank;
     page[offset + QUANTITY] = request.getQuantity();
     addKey(order, request.getClientOrderId());
     orderCount++;
@@ -300,14 +295,14 @@ public final class OrderStore {
   }
 
   private void removeKey(int order) {
-    loadClientOrderId(order, storedId);
+    long idReference = records.getWord(order, CLIENT_ORDER_ID);
+    clientOrderIds.loadId(idReference, storedId);
     keyIndex.removeEntry(hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), storedId), order);
-    clientOrderIds.releaseId(records.getWord(order, CLIENT_ORDER_ID));
+    clientOrderIds.releaseId(idReference);
   }
 
   private int hashKey(long firmAndInstrument, ClientOrderId clientOrderId) {
-    long seed = BitMixer.mixBits(hashSeed + firmAndInstrument);
-    return (int) clientOrderId.computeHash(seed);
+    return (int) clientOrderId.computeHash(hashMultiplier * firmAndInstrument);
   }
 
   private static long packInts(int high, int low) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * A multimap from a 32-bit hash to non-negative record indexes. Not thread-safe.
+ * A multimap from a 32-bit hash to the indexes of a {@link RecordPool}. Not thread-safe.
  *
  * <p>Entries are in linear-probing segments. A small index is one segment, which doubles as it
  * fills. A segment of the largest size is split instead, by the next of the hash's top bits
@@ -14,72 +14,40 @@ import java.util.function.IntPredicate;
  * <p>Almost every access to a segment misses the CPU cache, and most entries are removed soon. So a
  * new entry stays in a small direct-mapped table until another displaces it. Updates of segments
  * are buffered and applied in groups, whose slots are first read in a loop that overlaps the
- * misses.
+ * misses. Whether an update is needed is unpredictable, so it is buffered without a branch.
  */
 public final class HashIndex {
   private static final int INITIAL_SEGMENT_CAPACITY = 8;
   private static final int MAX_SEGMENT_CAPACITY = 1 << 16;
   // The hash bits that no slot number uses.
   private static final int MAX_PREFIX_BITS = 16;
+  private static final int MIN_SLOTS_PER_ENTRY = 4;
   private static final int RECENT_CAPACITY = 512;
-  private static final int UPDATE_BUFFER_CAPACITY = 32;
+  private static final int BUFFER_CAPACITY = 32;
   private static final long EMPTY = 0;
-  private static final long REMOVAL_FLAG = 1L << 31;
 
   // Indexed by the top directoryBits of a hash. A segment with a shorter prefix occurs repeatedly.
   private Segment[] directory = {new Segment(0, INITIAL_SEGMENT_CAPACITY)};
   private int directoryBits;
 
   private final long[] recentEntries = new long[RECENT_CAPACITY];
-  private final long[] updates = new long[UPDATE_BUFFER_CAPACITY];
-  private int updateCount;
+  private final long[] additions = new long[BUFFER_CAPACITY];
+  private final long[] removals = new long[BUFFER_CAPACITY];
+  private int additionCount;
+  private int removalCount;
 
   // Only written, so that the compiler cannot remove the reads that warm the cache.
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
   /**
-   * Returns an index under {@code hash} that {@code matcher} accepts, or {@link RecordPool#NONE}.
-   * The matcher may also be offered recently removed indexes, so it must check the record itself.
+   * Returns the most probable index under {@code hash}, or {@link RecordPool#NONE}. The guess can
+   * be wrong in either direction.
    */
-  public int findEntry(int hash, IntPredicate matcher) {
-    int recentIndex = findRecentEntry(hash);
-    if (recentIndex != RecordPool.NONE && matcher.test(recentIndex)) {
-      return recentIndex;
-    }
-    long[] entries = getSegment(hash).entries;
-    int mask = entries.length - 1;
-    for (int slot = hash & mask; entries[slot] != EMPTY; slot = (slot + 1) & mask) {
-      int recordIndex = getRecordIndex(entries[slot]);
-      if (getHash(entries[slot]) == hash && matcher.test(recordIndex)) {
-        return recordIndex;
-      }
-    }
-    for (int index = 0; index < updateCount; index++) {
-      long update = updates[index];
-      if (getHash(update) == hash
-          && (update & REMOVAL_FLAG) == 0
-          && matcher.test(getRecordIndex(update))) {
-        return getRecordIndex(update);
-      }
-    }
-    return RecordPool.NONE;
-  }
-
-  /** Reads the first slot of {@code hash} into the CPU cache, and returns an arbitrary value. */
-  public long preloadSlot(int hash) {
-    long[] entries = getSegment(hash).entries;
-    return entries[hash & (entries.length - 1)];
-  }
-
-  /**
-   * Returns the first index under {@code hash}, ignoring buffered updates, or {@link
-   * RecordPool#NONE}.
-   */
-  public int findCandidateEntry(int hash) {
-    int recentIndex = findRecentEntry(hash);
-    if (recentIndex != RecordPool.NONE) {
-      return recentIndex;
+  public int guessEntry(int hash) {
+    long recent = recentEntries[getRecentSlot(hash)];
+    if (getHash(recent) == hash) {
+      return (int) recent;
     }
     long[] entries = getSegment(hash).entries;
     int mask = entries.length - 1;
@@ -87,58 +55,95 @@ public final class HashIndex {
     while (getHash(entries[slot]) != hash && entries[slot] != EMPTY) {
       slot = (slot + 1) & mask;
     }
-    return getRecordIndex(entries[slot]);
+    return (int) entries[slot];
+  }
+
+  /**
+   * Returns an index under {@code hash} that {@code matcher} accepts, or {@link RecordPool#NONE}.
+   * The matcher may also be offered recently removed indexes, so it must check the record itself.
+   */
+  public int findEntry(int hash, IntPredicate matcher) {
+    long recent = recentEntries[getRecentSlot(hash)];
+    if (isMatch(recent, hash, matcher)) {
+      return (int) recent;
+    }
+    long[] entries = getSegment(hash).entries;
+    int mask = entries.length - 1;
+    for (int slot = hash & mask; entries[slot] != EMPTY; slot = (slot + 1) & mask) {
+      if (isMatch(entries[slot], hash, matcher)) {
+        return (int) entries[slot];
+      }
+    }
+    for (int index = 0; index < additionCount; index++) {
+      if (isMatch(additions[index], hash, matcher)) {
+        return (int) additions[index];
+      }
+    }
+    return RecordPool.NONE;
+  }
+
+  /** Reads the slot that {@link #addEntry} uses into the CPU cache. Returns an arbitrary value. */
+  public long preloadRecentSlot(int hash) {
+    return recentEntries[getRecentSlot(hash)];
+  }
+
+  /** Reads the slots that a lookup uses into the CPU cache. Returns an arbitrary value. */
+  public long preloadLookup(int hash) {
+    long hashDifference = recentEntries[getRecentSlot(hash)] ^ createEntry(hash, 0);
+    return preloadSlot(hash & -countNonZero(hashDifference >>> Integer.SIZE));
   }
 
   public void addEntry(int hash, int recordIndex) {
     long displaced = recentEntries[getRecentSlot(hash)];
     recentEntries[getRecentSlot(hash)] = createEntry(hash, recordIndex);
-    if (displaced != EMPTY) {
-      bufferUpdate(displaced);
+    additions[additionCount] = displaced;
+    additionCount += countNonZero(displaced);
+    if (additionCount == BUFFER_CAPACITY) {
+      applyUpdates();
     }
   }
 
   public void removeEntry(int hash, int recordIndex) {
     long entry = createEntry(hash, recordIndex);
-    if (recentEntries[getRecentSlot(hash)] == entry) {
-      recentEntries[getRecentSlot(hash)] = EMPTY;
-    } else {
-      bufferUpdate(entry | REMOVAL_FLAG);
-    }
-  }
-
-  private int findRecentEntry(int hash) {
-    long entry = recentEntries[getRecentSlot(hash)];
-    return getHash(entry) == hash ? getRecordIndex(entry) : RecordPool.NONE;
-  }
-
-  private void bufferUpdate(long update) {
-    updates[updateCount++] = update;
-    if (updateCount == UPDATE_BUFFER_CAPACITY) {
+    int displacedCount = countNonZero(recentEntries[getRecentSlot(hash)] ^ entry);
+    recentEntries[getRecentSlot(hash)] &= -displacedCount;
+    removals[removalCount] = entry;
+    removalCount += displacedCount;
+    if (removalCount == BUFFER_CAPACITY) {
       applyUpdates();
     }
   }
 
+  private long preloadSlot(int hash) {
+    long[] entries = getSegment(hash).entries;
+    return entries[hash & (entries.length - 1)];
+  }
+
+  /** Additions come first, because a removal may concern one of them. */
   private void applyUpdates() {
-    long slotSum = 0;
-    for (long update : updates) {
-      slotSum += preloadSlot(getHash(update));
+    prefetchSink = preloadSlots(additions, additionCount) + preloadSlots(removals, removalCount);
+    for (int index = 0; index < additionCount; index++) {
+      applyAddition(additions[index]);
     }
-    prefetchSink = slotSum;
-    for (long update : updates) {
-      if ((update & REMOVAL_FLAG) == 0) {
-        applyAddition(update);
-      } else {
-        applyRemoval(update & ~REMOVAL_FLAG);
-      }
+    for (int index = 0; index < removalCount; index++) {
+      applyRemoval(removals[index]);
     }
-    updateCount = 0;
+    additionCount = 0;
+    removalCount = 0;
+  }
+
+  private long preloadSlots(long[] updates, int updateCount) {
+    long sum = 0;
+    for (int index = 0; index < updateCount; index++) {
+      sum += preloadSlot(getHash(updates[index]));
+    }
+    return sum;
   }
 
   private void applyAddition(long entry) {
     Segment segment = getSegment(getHash(entry));
     segment.insertEntry(entry);
-    if (2 * segment.entryCount > segment.entries.length) {
+    if (MIN_SLOTS_PER_ENTRY * segment.entryCount > segment.entries.length) {
       growSegment(segment, getHash(entry));
     }
   }
@@ -151,7 +156,7 @@ public final class HashIndex {
     int gap = hash & mask;
     for (; entries[gap] != entry; gap = (gap + 1) & mask) {
       if (entries[gap] == EMPTY) {
-        throw new IllegalStateException("record " + getRecordIndex(entry) + " is not indexed");
+        throw new IllegalStateException("record " + (int) entry + " is not indexed");
       }
     }
     // Backward-shift deletion: move up each later entry whose probe sequence crosses the gap.
@@ -202,16 +207,21 @@ public final class HashIndex {
     return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryBits));
   }
 
+  private static boolean isMatch(long entry, int hash, IntPredicate matcher) {
+    return getHash(entry) == hash && entry != EMPTY && matcher.test((int) entry);
+  }
+
+  /** Returns 1 unless {@code value} is 0, without a branch. */
+  private static int countNonZero(long value) {
+    return (int) ((value | -value) >>> 63);
+  }
+
   private static int getRecentSlot(int hash) {
     return hash & (RECENT_CAPACITY - 1);
   }
 
   private static long createEntry(int hash, int recordIndex) {
-    return ((long) hash << Integer.SIZE) | (recordIndex + 1L);
-  }
-
-  private static int getRecordIndex(long entry) {
-    return (int) entry - 1;
+    return ((long) hash << Integer.SIZE) | recordIndex;
   }
 
   private static int getHash(long entry) {
@@ -221,7 +231,7 @@ public final class HashIndex {
   /** The entries whose hashes agree in their top {@code prefixBits}. */
   private static final class Segment {
     final int prefixBits;
-    // An entry holds the hash in its high half and the record index plus 1 in its low half.
+    // An entry holds the hash in its high half and the record index in its low half.
     final long[] entries;
     int entryCount;
 

@@ -41,9 +41,8 @@ class LevelTreeTest {
           .isEqualTo(expected.isEmpty() ? LevelTree.NO_RANK : expected.lastKey());
       if (step % 50 == 0 && !expected.isEmpty()) {
         long minRank = random.nextLong(expected.firstKey() - 10, expected.lastKey() + 10);
-        long takenQuantity = Math.min(500, expected.lastEntry().getValue());
-        assertThat(tree.takeBestQuantity(500)).isEqualTo(takenQuantity);
-        expected.merge(expected.lastKey(), -takenQuantity, Long::sum);
+        assertThat(tree.takeBestQuantity()).isEqualTo(expected.pollLastEntry().getValue());
+        tree.removeSelectedLevel();
         assertThat(tree.sumQuantity(minRank))
             .isEqualTo(
                 expected.tailMap(minRank).values().stream().mapToLong(Long::longValue).sum());

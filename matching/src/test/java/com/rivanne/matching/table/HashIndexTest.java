@@ -3,7 +3,6 @@ package com.rivanne.matching.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.rivanne.history.pool.RecordPool;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import net.jqwik.api.Example;
@@ -21,10 +20,9 @@ class HashIndexTest {
     HashIndex index = new HashIndex();
     BitSet indexed = new BitSet();
     for (int step = 0; step < 3000; step++) {
-      int record = random.nextInt(RECORD_COUNT);
+      int record = random.nextInt(1, RECORD_COUNT);
       if (indexed.get(record)) {
-        assertThat(index.findEntry(hashes[record], candidate -> candidate == record))
-            .isEqualTo(record);
+        assertThat(hasEntry(index, hashes[record], record)).isTrue();
         index.removeEntry(hashes[record], record);
       } else {
         index.addEntry(hashes[record], record);
@@ -32,10 +30,8 @@ class HashIndexTest {
       indexed.flip(record);
     }
     flushUpdates(index);
-    for (int record = 0; record < RECORD_COUNT; record++) {
-      int expected = record;
-      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected))
-          .isEqualTo(indexed.get(record) ? record : RecordPool.NONE);
+    for (int record = 1; record < RECORD_COUNT; record++) {
+      assertThat(hasEntry(index, hashes[record], record)).isEqualTo(indexed.get(record));
     }
   }
 
@@ -45,14 +41,12 @@ class HashIndexTest {
     // Skewed toward zero, so that prefixes of several lengths coexist.
     int[] hashes = random.ints(300_000).map(hash -> hash >>> random.nextInt(4)).toArray();
     HashIndex index = new HashIndex();
-    for (int record = 0; record < hashes.length; record++) {
+    for (int record = 1; record < hashes.length; record++) {
       index.addEntry(hashes[record], record);
     }
 
-    for (int record = 0; record < hashes.length; record++) {
-      int expected = record;
-      assertThat(index.findEntry(hashes[record], candidate -> candidate == expected))
-          .isEqualTo(record);
+    for (int record = 1; record < hashes.length; record++) {
+      assertThat(hasEntry(index, hashes[record], record)).isTrue();
       index.removeEntry(hashes[record], record);
     }
   }
@@ -60,14 +54,16 @@ class HashIndexTest {
   @Example
   void shouldFailToRemoveAnAbsentEntry() {
     HashIndex index = new HashIndex();
-    index.removeEntry(5, 0);
+    index.removeEntry(5, 1);
 
     assertThatIllegalStateException().isThrownBy(() -> flushUpdates(index));
   }
 
-  /**
-   * Adds enough unrelated entries to overflow the table of recent entries and the update buffer.
-   */
+  private static boolean hasEntry(HashIndex index, int hash, int record) {
+    return index.findEntry(hash, candidate -> candidate == record) == record;
+  }
+
+  /** Adds enough unrelated entries to overflow the table of recent entries and the buffers. */
   private static void flushUpdates(HashIndex index) {
     for (int record = RECORD_COUNT; record < 4 * RECORD_COUNT; record++) {
       index.addEntry(record, record);

@@ -1,0 +1,293 @@
+package com.rivanne.matching.book;
+
+import static com.rivanne.matching.book.LevelTree.EMPTY_QUEUE;
+import static com.rivanne.matching.book.LevelTree.NO_RANK;
+
+/**
+ * The price levels of both sides of a book. A level has a rank, a quantity and an opaque queue
+ * word; a higher rank is a better price, and every rank is a multiple of the tick size. A side is
+ * given by its code. Not thread-safe.
+ *
+ * <p>The best levels of a side are in a <em>window</em>: an array of 64 consecutive ticks with a
+ * bitmap of those in use. All others are <em>far</em> levels in a {@link LevelTree}. Every far
+ * level is worse than every level of the window, and a side with levels has one in the window. An
+ * operation moves at most two windows' worth of levels, so it stays logarithmic.
+ *
+ * <p>A level's handle is valid until the next call that adds a quantity or removes a level. This is
+ * the superclass of {@link OrderBook} because a second object would cost a dependent cache miss.
+ */
+abstract class PriceLevels {
+  private static final int WINDOW_TICKS = Long.SIZE;
+  // The index at which a moved window has the best level.
+  private static final int BEST_INDEX = 40;
+  // A new level below the window moves it only if it is this close to the best.
+  private static final int NEAR_TICKS = 16;
+
+  // The words of a side's header.
+  private static final int BITMAP = 0;
+  private static final int BASE_RANK = 1;
+  private static final int BEST_FAR_RANK = 2;
+  private static final int HEADER_WORDS = 3;
+
+  // The words of a level, which are zero while it is unused. A handle is the index of the first.
+  private static final int QUANTITY = 0;
+  private static final int QUEUE = 1;
+  private static final int LEVEL_WORDS = 2;
+
+  // A copy of the selected level of a tree.
+  private static final int FAR_LEVEL = 2 * HEADER_WORDS;
+  private static final int FIRST_WINDOW = FAR_LEVEL + LEVEL_WORDS;
+
+  private final long[] words = new long[FIRST_WINDOW + 2 * WINDOW_TICKS * LEVEL_WORDS];
+  private final LevelTree[] farLevels = {new LevelTree(), new LevelTree()};
+  private final long tickSize;
+  // The inverse, modulo 2^64, of the odd factor of tickSize.
+  private final long tickInverse;
+
+  PriceLevels(long tickSize) {
+    if (tickSize < 1) {
+      throw new IllegalArgumentException("tickSize " + tickSize + " is not positive");
+    }
+    this.tickSize = tickSize;
+    tickInverse = invertOdd(tickSize >>> Long.numberOfTrailingZeros(tickSize));
+    words[BEST_FAR_RANK] = NO_RANK;
+    words[HEADER_WORDS + BEST_FAR_RANK] = NO_RANK;
+  }
+
+  /** Returns whether a non-negative {@code price} is a multiple of the tick size. */
+  public final boolean isOnTick(long price) {
+    long tickCount = toTicks(price);
+    return (Math.unsignedMultiplyHigh(tickCount, tickSize) | (tickCount * tickSize - price)) == 0;
+  }
+
+  /** Reads both sides' headers into the CPU cache, and returns an arbitrary value. */
+  final long preloadHeaders() {
+    return words[2 * HEADER_WORDS - 1] + tickInverse;
+  }
+
+  /** Returns the rank of the best level, or a value below every rank if there is none. */
+  final long getBestRank(int side) {
+    long bitmap = words[side * HEADER_WORDS + BITMAP];
+    return bitmap == 0 ? NO_RANK : getRank(side, getHighestIndex(bitmap));
+  }
+
+  /** Returns the best level, or an unused one if the side is empty. */
+  final int getBestLevel(int side) {
+    return getLevel(side, getHighestIndex(words[side * HEADER_WORDS + BITMAP] | 1));
+  }
+
+  /** Returns the level at {@code rank} if it is in the window, and otherwise an arbitrary one. */
+  final int guessLevel(int side, long rank) {
+    return getLevel(side, (int) toIndex(side, rank) & (WINDOW_TICKS - 1));
+  }
+
+  final long getQuantity(int level) {
+    return words[level + QUANTITY];
+  }
+
+  final long getQueue(int level) {
+    return words[level + QUEUE];
+  }
+
+  /** Adds {@code quantity} to the level at {@code rank}, creating it if absent, and returns it. */
+  final int addQuantity(int side, long rank, long quantity) {
+    long index = toIndex(side, rank);
+    if (!isInWindow(side, index, rank)) {
+      if (!extendWindow(side, rank)) {
+        farLevels[side].addQuantity(rank, quantity);
+        return copyFarLevel(side);
+      }
+      index = toIndex(side, rank);
+    }
+    int level = getLevel(side, (int) index);
+    words[side * HEADER_WORDS + BITMAP] |= 1L << index;
+    words[level + QUANTITY] += quantity;
+    return level;
+  }
+
+  /** Subtracts {@code quantity} from the existing level at {@code rank}, and returns it. */
+  final int subtractQuantity(int side, long rank, long quantity) {
+    if (rank <= words[side * HEADER_WORDS + BEST_FAR_RANK]) {
+      farLevels[side].subtractQuantity(rank, quantity);
+      return copyFarLevel(side);
+    }
+    int level = guessLevel(side, rank);
+    words[level + QUANTITY] -= quantity;
+    return level;
+  }
+
+  /** Subtracts up to {@code maxQuantity} from the best level, and returns how much. */
+  final long takeQuantity(int bestLevel, long maxQuantity) {
+    long quantity = Math.min(maxQuantity, words[bestLevel + QUANTITY]);
+    words[bestLevel + QUANTITY] -= quantity;
+    return quantity;
+  }
+
+  /** Sets the queue word of a level whose quantity is positive. */
+  final void setQueue(int side, int level, long queue) {
+    words[level + QUEUE] = queue;
+    if (level == FAR_LEVEL) {
+      farLevels[side].setSelectedQueue(queue);
+    }
+  }
+
+  /** As {@link #setQueue}, but removes the level if its quantity is zero and its queue empty. */
+  final void shortenQueue(int side, int level, long queue) {
+    if (level == FAR_LEVEL) {
+      shortenFarQueue(side, queue);
+      return;
+    }
+    words[level + QUEUE] = queue;
+    // Whether a level empties is unpredictable, so its bit is cleared without a branch.
+    long emptyBit = (words[level + QUANTITY] - 1) >>> 63;
+    int header = side * HEADER_WORDS;
+    words[header + BITMAP] &= ~(emptyBit << ((level - FIRST_WINDOW) >> 1));
+    if (words[header + BITMAP] == 0 && words[header + BEST_FAR_RANK] != NO_RANK) {
+      moveWindow(side, words[header + BEST_FAR_RANK]);
+      promoteLevels(side, words[header + BEST_FAR_RANK]);
+    }
+  }
+
+  /**
+   * Returns the total quantity of the levels at {@code minRank} or higher, or any part of it that
+   * reaches {@code enoughQuantity}.
+   */
+  final long sumQuantity(int side, long minRank, long enoughQuantity) {
+    long sum = 0;
+    for (long bits = words[side * HEADER_WORDS + BITMAP]; bits != 0; bits = clearHighest(bits)) {
+      int index = getHighestIndex(bits);
+      if (sum >= enoughQuantity || getRank(side, index) < minRank) {
+        return sum;
+      }
+      sum += getQuantity(getLevel(side, index));
+    }
+    return sum >= enoughQuantity ? sum : sum + farLevels[side].sumQuantity(minRank);
+  }
+
+  /** Visits the levels at {@code maxRank} or lower. Returns false if {@code visitor} stopped. */
+  final boolean visitLevelsFrom(int side, long maxRank, LevelVisitor visitor) {
+    for (long bits = words[side * HEADER_WORDS + BITMAP]; bits != 0; bits = clearHighest(bits)) {
+      int index = getHighestIndex(bits);
+      long rank = getRank(side, index);
+      if (rank <= maxRank
+          && !visitor.visitLevel(Math.abs(rank), getQuantity(getLevel(side, index)))) {
+        return false;
+      }
+    }
+    return farLevels[side].visitLevels(maxRank, visitor);
+  }
+
+  /** Returns the queue word of the best level below the existing one at {@code rank}, if any. */
+  final long findQueueBelow(int side, long rank) {
+    long index = toIndex(side, rank);
+    long lowerBits = words[side * HEADER_WORDS + BITMAP] & ((1L << index) - 1);
+    return isInWindow(side, index, rank) && lowerBits != 0
+        ? getQueue(getLevel(side, getHighestIndex(lowerBits)))
+        : farLevels[side].findQueueBelow(rank);
+  }
+
+  private boolean isInWindow(int side, long index, long rank) {
+    return (index & -WINDOW_TICKS) == 0 && rank > words[side * HEADER_WORDS + BEST_FAR_RANK];
+  }
+
+  /** Makes the window the home of {@code rank}, or returns false if it is too far from the best. */
+  private boolean extendWindow(int side, long rank) {
+    long bestRank = getBestRank(side);
+    if (bestRank == NO_RANK || (toIndex(side, rank) & -WINDOW_TICKS) != 0) {
+      if (rank < bestRank && toTicks(bestRank - rank) > NEAR_TICKS) {
+        return false;
+      }
+      moveWindow(side, Math.max(rank, bestRank));
+    }
+    promoteLevels(side, rank);
+    return true;
+  }
+
+  /** Empties the window into the tree, and positions it around {@code bestRank}. */
+  private void moveWindow(int side, long bestRank) {
+    int header = side * HEADER_WORDS;
+    LevelTree tree = farLevels[side];
+    for (long bits = words[header + BITMAP]; bits != 0; bits &= bits - 1) {
+      int index = Long.numberOfTrailingZeros(bits);
+      int level = getLevel(side, index);
+      tree.addQuantity(getRank(side, index), getQuantity(level));
+      tree.setSelectedQueue(getQueue(level));
+      words[level + QUANTITY] = 0;
+      words[level + QUEUE] = EMPTY_QUEUE;
+    }
+    words[header + BITMAP] = 0;
+    words[header + BASE_RANK] = bestRank - BEST_INDEX * tickSize;
+    words[header + BEST_FAR_RANK] = tree.getBestRank();
+  }
+
+  /**
+   * Moves the far levels at {@code minRank} or higher into the window. The others wait until they
+   * are needed, so a best price that jumps back and forth moves few levels.
+   */
+  private void promoteLevels(int side, long minRank) {
+    int header = side * HEADER_WORDS;
+    LevelTree tree = farLevels[side];
+    while (tree.getBestRank() >= minRank) {
+      int index = (int) toIndex(side, tree.getBestRank());
+      int level = getLevel(side, index);
+      words[header + BITMAP] |= 1L << index;
+      words[level + QUANTITY] = tree.takeBestQuantity();
+      words[level + QUEUE] = tree.getSelectedQueue();
+      tree.removeSelectedLevel();
+    }
+    words[header + BEST_FAR_RANK] = tree.getBestRank();
+  }
+
+  private int copyFarLevel(int side) {
+    LevelTree tree = farLevels[side];
+    words[side * HEADER_WORDS + BEST_FAR_RANK] = tree.getBestRank();
+    words[FAR_LEVEL + QUANTITY] = tree.getSelectedQuantity();
+    words[FAR_LEVEL + QUEUE] = tree.getSelectedQueue();
+    return FAR_LEVEL;
+  }
+
+  private void shortenFarQueue(int side, long queue) {
+    LevelTree tree = farLevels[side];
+    if (queue == EMPTY_QUEUE) {
+      tree.removeSelectedLevel();
+      words[side * HEADER_WORDS + BEST_FAR_RANK] = tree.getBestRank();
+    } else {
+      tree.setSelectedQueue(queue);
+    }
+  }
+
+  private long getRank(int side, int index) {
+    return words[side * HEADER_WORDS + BASE_RANK] + index * tickSize;
+  }
+
+  /** Returns a value outside 0 to 63 for a rank outside the window. */
+  private long toIndex(int side, long rank) {
+    return toTicks(rank - words[side * HEADER_WORDS + BASE_RANK]);
+  }
+
+  /** Divides a non-negative multiple of the tick size by it. A bijection on all longs. */
+  private long toTicks(long amount) {
+    return Long.rotateRight(amount * tickInverse, Long.numberOfTrailingZeros(tickSize));
+  }
+
+  private static int getLevel(int side, int index) {
+    return FIRST_WINDOW + (side * WINDOW_TICKS + index) * LEVEL_WORDS;
+  }
+
+  private static int getHighestIndex(long bits) {
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
+  }
+
+  private static long clearHighest(long bits) {
+    return bits ^ Long.highestOneBit(bits);
+  }
+
+  /** Newton's iteration, which doubles the number of correct bits from three. */
+  private static long invertOdd(long value) {
+    long inverse = value;
+    while (inverse * value != 1) {
+      inverse *= 2 - inverse * value;
+    }
+    return inverse;
+  }
+}
