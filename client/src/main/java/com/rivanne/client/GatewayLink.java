@@ -49,6 +49,7 @@ final class GatewayLink {
   private final boolean monitored;
   private final long maxHeartbeatIntervalNs;
   private final Handler handler;
+  private final SilenceDetector silence = new SilenceDetector();
   private @Nullable Attempt attempt;
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
@@ -65,6 +66,7 @@ final class GatewayLink {
   private long idleSinceNs;
   private long frameCount;
   private long checkedFrameCount;
+  private boolean hadPendingMessages;
   // Silence counts from a message that needs an answer, so a pause of this process is not silence.
   private boolean awaitingFrame;
   private long responseDeadlineNs;
@@ -167,13 +169,23 @@ final class GatewayLink {
       returning = false;
       drainReason = null;
     }
+    // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
+    boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && !readingPaused;
+    silence.countTick(
+        mayLeaveEarly
+            && hadPendingMessages
+            && hasPendingMessages
+            && frameCount == checkedFrameCount);
+    hadPendingMessages = hasPendingMessages;
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
     }
-    if (awaitingFrame && !readingPaused && nowNs - responseDeadlineNs >= 0) {
+    if (silence.checkTimeout()
+        || (awaitingFrame && !readingPaused && nowNs - responseDeadlineNs >= 0)) {
       reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
-    } else if (loggedOn && isHeartbeatDue(nowNs, hasPendingMessages)) {
+    } else if (loggedOn
+        && (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages))) {
       sendHeartbeat(nowNs);
     }
   }

@@ -57,12 +57,26 @@ class RivanneClientTest {
     venue.getCurrentGateway().pauseProcess();
 
     var result = client.submitRequest(ORDER);
-    fixture.simulator.runUntil(result::isDone, Duration.ofSeconds(3));
+    fixture.simulator.runUntil(result::isDone, Duration.ofMillis(450));
 
     assertThat(result.join().isAccepted()).isTrue();
     assertThat(venue.logons.get(1).streamId()).isEqualTo(venue.logons.get(0).streamId());
     assertThat(venue.logons.get(1).referenceDigest())
         .isEqualTo(client.getReferenceData().getDigest());
+  }
+
+  @Test
+  void shouldKeepItsConnectionThroughShortPauseOfTheGateway() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    var gateway = venue.getCurrentGateway();
+    gateway.pauseProcess();
+
+    var result = client.submitRequest(ORDER);
+    fixture.runForMs(240);
+    gateway.resumeProcess();
+
+    assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
+    assertThat(venue.logons).hasSize(1);
   }
 
   @Test
