@@ -1,7 +1,5 @@
 package com.rivanne.gateway;
 
-import com.rivanne.cluster.ledger.EpochSlice;
-import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.protocol.ReportTopic;
@@ -10,6 +8,7 @@ import com.rivanne.transport.DeferredTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +27,10 @@ final class NetsFeed {
   private static final int MAX_SHARED_PAGE_EPOCHS = 50;
   // The head advances by one page in each round trip, which must hold all that settled meanwhile.
   private static final int HEAD_PAGE_FACTOR = 16;
+
+  // With the default page size, a part holds about 3,000 rows. Each part also visits every cursor.
+  private static final int PARTS_PER_PAGE = 4;
+  private static final int MIN_PART_BYTES_PER_CURSOR = 16;
 
   // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
   private static final int IDLE_NOTICES_PER_EPOCH = 128;
@@ -128,11 +131,28 @@ final class NetsFeed {
           skipArchivedEpochs(archivedEpoch);
         },
         page -> {
-          pollHead(page.next());
-          List<NetsCursor> members = new ArrayList<>(cursors.values());
-          members.removeIf(cursor -> cursor.getSubscription().getFilterVersion() > coveredVersion);
-          deliverPage(from, page, members);
+          int partBytes =
+              Math.max(
+                  context.limits().pageBytes() / PARTS_PER_PAGE,
+                  MIN_PART_BYTES_PER_CURSOR * cursors.size());
+          deliverHeadParts(
+              from, NetsPagePart.splitPage(page, partBytes).iterator(), coveredVersion);
         });
+  }
+
+  /** Delivers one part in each loop iteration, so that requests and results pass in between. */
+  private void deliverHeadParts(
+      NetsPosition from, Iterator<NetsPagePart> parts, long coveredVersion) {
+    NetsPagePart part = parts.next();
+    if (parts.hasNext()) {
+      head = part.next();
+      context.loop().execute(() -> deliverHeadParts(part.next(), parts, coveredVersion));
+    } else {
+      pollHead(part.next());
+    }
+    List<NetsCursor> members = new ArrayList<>(cursors.values());
+    members.removeIf(cursor -> cursor.getSubscription().getFilterVersion() > coveredVersion);
+    deliverParts(from, List.of(part), members);
   }
 
   private void pollCatchUpPage() {
@@ -151,7 +171,9 @@ final class NetsFeed {
         firms.toFirmSet(),
         context.limits().pageBytes(),
         this::skipArchivedEpochs,
-        page -> pageScheduler.chargePage(deliverPage(from, page, members)));
+        page ->
+            pageScheduler.chargePage(
+                deliverParts(from, NetsPagePart.splitPage(page, Integer.MAX_VALUE), members)));
   }
 
   private void skipArchivedEpochs(long archivedEpoch) {
@@ -172,28 +194,29 @@ final class NetsFeed {
     return head == null || cursor.getPosition().compareTo(head) < 0;
   }
 
-  /** Returns the number of rows in {@code page}. */
-  private int deliverPage(NetsPosition from, NetsPage page, List<NetsCursor> members) {
-    members.forEach(member -> member.beginPage(from, page.next()));
-    int rowCount = page.slices().stream().mapToInt(this::deliverSlice).sum();
+  /** Delivers consecutive {@code parts} as one page, and returns the number of their rows. */
+  private int deliverParts(NetsPosition from, List<NetsPagePart> parts, List<NetsCursor> members) {
+    NetsPosition next = parts.getLast().next();
+    members.forEach(member -> member.beginPage(from, next));
+    int rowCount = parts.stream().mapToInt(this::deliverRows).sum();
     int idleIntervalEpochs = Math.ceilDiv(cursors.size(), IDLE_NOTICES_PER_EPOCH);
-    members.forEach(member -> member.endPage(page.next(), idleIntervalEpochs));
+    members.forEach(member -> member.endPage(next, idleIntervalEpochs));
     requestCatchUpPage();
     return rowCount;
   }
 
-  private int deliverSlice(EpochSlice slice) {
+  private int deliverRows(NetsPagePart part) {
     int rowCount = 0;
-    rows.wrap(slice.rows());
+    rows.wrap(part.rows(), part.offset(), part.length());
     while (rows.nextFirm()) {
       NetsCursor[] subscribers = cursorsByFirm.getSubscribers(rows.getFirm());
       boolean metered = subscribers.length > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS;
       for (NetsCursor cursor : subscribers) {
-        cursor.beginFirm(slice.epoch(), rows.getFirm(), metered);
+        cursor.beginFirm(part.epoch(), rows.getFirm(), metered);
       }
       while (rows.nextRow()) {
         for (NetsCursor cursor : subscribers) {
-          cursor.offerRow(slice.epoch(), rows, metered);
+          cursor.offerRow(part.epoch(), rows, metered);
         }
         rowCount++;
       }

@@ -1,5 +1,6 @@
 package com.rivanne.gateway;
 
+import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ReportSelection;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
@@ -10,9 +11,13 @@ import java.util.SequencedSet;
 
 /** The subscriptions of one loop that select execution reports, by firm and topic. Loop-owned. */
 final class ReportSubscribers {
+  private static final int MAX_PREFETCHED_FIRMS = 1_024;
+
   private final SequencedSet<Subscription> subscriptions = new LinkedHashSet<>();
   private final SubscriberIndex<Subscription> fills;
   private final SubscriberIndex<Subscription> orderEvents;
+
+  private final int[] prefetchedFirms = new int[MAX_PREFETCHED_FIRMS];
 
   // Keeps the JIT compiler from removing the loads of prefetchSubscribers.
   @SuppressWarnings("UnusedVariable")
@@ -51,9 +56,15 @@ final class ReportSubscribers {
         .getSubscribers(report.getFirm());
   }
 
-  /** Loads a firm's entry into the CPU cache. The misses of consecutive calls overlap. */
-  void prefetchSubscribers(int firm) {
-    prefetchSink += fills.getSubscribers(firm).length;
+  /** Loads the entries of the firms in {@code frame} into the CPU cache. */
+  void prefetchSubscribers(ReportReader frame) {
+    int firmCount = frame.peekFirms(prefetchedFirms);
+    // Only in a loop this short do many cache misses overlap.
+    int sum = 0;
+    for (int index = 0; index < firmCount; index++) {
+      sum += fills.getSubscribers(prefetchedFirms[index]).length;
+    }
+    prefetchSink = sum;
   }
 
   ReportSelection getSelection() {

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -36,6 +35,9 @@ final class ShardFeed {
   private static final int PAGE_TIMEOUT_TICKS = 50;
   private static final int BACKLOG_PAGE_COUNT = 32;
 
+  // A cursor that stays behind gets larger pages, up to a millisecond's work for the loop.
+  private static final int MAX_PAGE_FACTOR = 8;
+
   // Subscriptions share a page if their cursors are this close. Others take turns.
   private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 18;
 
@@ -43,7 +45,6 @@ final class ShardFeed {
   private final int shard;
   private final LeaderTracker leader;
   private final ReportSubscribers subscribers;
-  private final IntConsumer subscriberPrefetcher;
   private final DeferredTask pageTask;
   private final PageScheduler<Subscription> pageScheduler;
   // In order of filter version.
@@ -57,7 +58,10 @@ final class ShardFeed {
   private long pageId;
   private int pageAgeTicks;
   private int pageReportCount;
+  private int pageFactor = 1;
   private long position = UNKNOWN_POSITION;
+  private long highestLiveCursor;
+  private boolean allAtPosition;
   private long filterVersion;
   private long openEpoch;
   private long archivedSequence;
@@ -67,7 +71,6 @@ final class ShardFeed {
     this.shard = shard;
     this.leader = leader;
     this.subscribers = subscribers;
-    subscriberPrefetcher = subscribers::prefetchSubscribers;
     backlog = new FeedBacklog(BACKLOG_PAGE_COUNT * context.limits().pageBytes());
     pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
     ToLongFunction<Subscription> cursorGetter = subscription -> subscription.getCursor(shard);
@@ -143,7 +146,9 @@ final class ShardFeed {
       filterVersion = frame.getFilterVersion();
       admitJoiningSubscriptions();
     }
-    frame.forEachFirm(subscriberPrefetcher);
+    subscribers.prefetchSubscribers(frame);
+    // Then no report needs a look at its subscriptions' cursors.
+    allAtPosition = joining.isEmpty() && lagging.isEmpty() && highestLiveCursor <= position;
     while (frame.hasNextReport()) {
       PackedReport report = readReport(frame);
       if (report.getSequence() > position) {
@@ -186,6 +191,14 @@ final class ShardFeed {
       backlog.replayReports(replayedSequence, this::deliverPageReport);
     }
     pageScheduler.chargePage(pageReportCount);
+    // The rest of a larger page would be wasted on a client that reads too slowly.
+    boolean needsLargerPage =
+        pageMembers.stream()
+            .anyMatch(
+                member ->
+                    member.getCursor(shard) == page.getThroughSequence()
+                        && !member.isReceivingPage());
+    pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
     pageMembers.forEach(this::finishPage);
     pageMembers.clear();
     // A busy leader answers with an empty range, and is asked again at the next tick.
@@ -223,9 +236,10 @@ final class ShardFeed {
     Subscription[] receivers = subscribers.getSubscribers(report);
     boolean missed = false;
     for (Subscription subscription : receivers) {
-      if (!subscription.isLive(shard)) {
+      if (!allAtPosition && !subscription.isLive(shard)) {
         missed = true;
-      } else if (!trySendReport(subscription, report, receivers.length)) {
+      } else if ((allAtPosition || isAfterCursor(subscription, report))
+          && !trySendReport(subscription, report, receivers.length)) {
         startLagging(subscription);
         missed = true;
       }
@@ -240,18 +254,20 @@ final class ShardFeed {
     Subscription[] receivers = subscribers.getSubscribers(report);
     for (Subscription subscription : receivers) {
       if (subscription.isReceivingPage()
+          && isAfterCursor(subscription, report)
           && !trySendReport(subscription, report, receivers.length)) {
         subscription.setReceivingPage(false);
       }
     }
   }
 
+  private boolean isAfterCursor(Subscription subscription, PackedReport report) {
+    return report.getSequence() > subscription.getCursor(shard);
+  }
+
   /** Returns false, with the cursor just before {@code report}, if the session must wait. */
   private boolean trySendReport(
       Subscription subscription, PackedReport report, int subscriberCount) {
-    if (report.getSequence() <= subscription.getCursor(shard)) {
-      return true;
-    }
     Session session = subscription.getSession();
     if (session.checkCongestion()
         || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS
@@ -300,6 +316,7 @@ final class ShardFeed {
   private void classifySubscription(Subscription subscription) {
     if (subscription.getCursor(shard) >= position) {
       subscription.setLive(shard, true);
+      highestLiveCursor = Math.max(highestLiveCursor, subscription.getCursor(shard));
     } else {
       startLagging(subscription);
     }
@@ -307,6 +324,7 @@ final class ShardFeed {
 
   private void startLagging(Subscription subscription) {
     subscription.setLive(shard, false);
+    allAtPosition = false;
     lagging.put(subscription, position);
     requestPage();
   }
@@ -340,7 +358,8 @@ final class ShardFeed {
     ReportSelection selection =
         new ReportSelection(fillFirms.toFirmSet(), orderEventFirms.toFirmSet());
     pageAgeTicks = 0;
-    new PageRequest(shard, ++pageId, afterSequence, context.limits().pageBytes(), selection)
+    new PageRequest(
+            shard, ++pageId, afterSequence, pageFactor * context.limits().pageBytes(), selection)
         .send(connection);
   }
 }

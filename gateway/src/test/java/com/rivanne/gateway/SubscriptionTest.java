@@ -194,6 +194,45 @@ class SubscriptionTest {
   }
 
   @Test
+  void shouldDeliverNetsInPartsWithoutGapOrRepeat() {
+    GatewayFixture tiny =
+        new GatewayFixture(
+            1,
+            1,
+            new GatewayLimits(8, 8, 8, 8, 8, 8, 1 << 20, 1 << 20, 4, 4, CredentialLimits.SMALL));
+    TestClient early = tiny.logOn("bureau");
+    early.subscribeFromNow(GatewayFixture.ALL_FIRMS);
+    tiny.runForMs(10);
+    tiny.runEpochs(5);
+    TestClient late = tiny.logOn("bureau");
+    late.sendSubscribe(GatewayFixture.ALL_FIRMS, ReportTopic.NETS.getMask(), 0, 0, 0);
+    tiny.runEpochs(5);
+
+    List<TestClient.Net> expected = FakeLedgerNode.selectNets(GatewayFixture.ALL_FIRMS, 0, 10);
+    assertThat(early.nets).isEqualTo(expected);
+    assertThat(late.nets).isEqualTo(expected);
+    assertThat(List.of(early.settledEpoch, late.settledEpoch)).containsOnly(10L);
+  }
+
+  @Test
+  void shouldReadLargerPagesForCursorThatIsFarBehind() {
+    GatewayFixture roomy =
+        new GatewayFixture(
+            1,
+            1,
+            new GatewayLimits(8, 8, 8, 8, 8, 8, 1 << 20, 1 << 20, 512, 4, CredentialLimits.SMALL));
+    for (int count = 0; count < 2_000; count++) {
+      roomy.publishReport(0, 1, ReportKind.FILL);
+    }
+    TestClient reader = roomy.logOn("firm-1");
+    reader.sendSubscribe(FIRM_ONE, ReportTopic.FILLS.getMask(), 0, 0, 0);
+    roomy.runUntil(() -> reader.reports.size() == 2_000);
+
+    // A page of 512 bytes holds at most 27 reports.
+    assertThat(roomy.shards.get(0).pageCount).isLessThan(2_000 / 27 / 3);
+  }
+
+  @Test
   void shouldRemoveFirmFromFilterAfterItsLastSubscriber() {
     TestClient bureau = fixture.logOn("bureau");
     bureau.subscribeFromNow(FirmSet.of(1, 2));

@@ -3,7 +3,6 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.wire.PackedReport;
-import java.util.function.IntConsumer;
 
 /** Decodes the frames of a {@link ReportWriter} without allocating. Not thread-safe. */
 public final class ReportReader {
@@ -69,12 +68,14 @@ public final class ReportReader {
     return report.readFrom(records);
   }
 
-  /** Passes the firm of each remaining report to {@code action}, and consumes no report. */
-  public void forEachFirm(IntConsumer action) {
+  /** Copies as many of the remaining reports' firms as fit, and returns their number. */
+  public int peekFirms(int[] firms) {
     lookahead.wrap(records.getArray(), records.getPosition(), records.getRemaining());
-    while (lookahead.hasRemaining()) {
-      action.accept(PackedReport.skipReport(lookahead));
+    int firmCount = 0;
+    while (firmCount < firms.length && lookahead.hasRemaining()) {
+      firms[firmCount++] = PackedReport.skipReport(lookahead);
     }
+    return firmCount;
   }
 
   private ReportReader wrapRange(ByteReader frame) {
