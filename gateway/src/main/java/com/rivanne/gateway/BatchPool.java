@@ -10,15 +10,29 @@ final class BatchPool {
   private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
   private final WaitingSessions waitingSessions = new WaitingSessions();
   private final LoopContext context;
+  private final int[] holderCounts;
   private int requestCount;
 
   BatchPool(LoopContext context) {
     this.context = context;
+    holderCounts = new int[context.cluster().getShardCount()];
   }
 
   /** Returns the number of requests in batches that are not released. */
   int getRequestCount() {
     return requestCount;
+  }
+
+  /** Returns the number of credentials that have an unanswered request for {@code shard}. */
+  int getHolderCount(int shard) {
+    return holderCounts[shard];
+  }
+
+  /** Counts a request that {@code session} has sent (1) or got an answer to (-1). */
+  void addRequestCount(Session session, int shard, int change) {
+    int previousCount = session.getUsage().getRequestCount(shard);
+    session.addRequestCount(shard, change);
+    holderCounts[shard] += Math.min(previousCount + change, 1) - Math.min(previousCount, 1);
   }
 
   void countRequest() {
@@ -28,7 +42,7 @@ final class BatchPool {
   PendingBatch acquireBatch(int shard, long tick) {
     PendingBatch batch =
         freeBatches.isEmpty()
-            ? new PendingBatch(context, waitingSessions)
+            ? new PendingBatch(context, this, waitingSessions)
             : freeBatches.removeLast();
     batch.reset(shard, tick);
     return batch;

@@ -36,8 +36,8 @@ public record GatewayLimits(
       new GatewayLimits(
           32_768,
           4_096,
+          1_048_576,
           524_288,
-          131_072,
           Limits.MAX_IN_FLIGHT_PER_SHARD,
           8_192,
           4 << 20,

@@ -18,6 +18,7 @@ final class PendingBatch {
   private static final int REQUESTS_PER_PREFETCH = 16;
 
   private final ByteWriter records = new ByteWriter();
+  private final BatchPool pool;
   private final WaitingSessions sessions;
   private final LoopContext context;
   // For each request, the index of its session and its sequence.
@@ -30,7 +31,8 @@ final class PendingBatch {
   private int answeredCount;
   private boolean possiblyApplied;
 
-  PendingBatch(LoopContext context, WaitingSessions sessions) {
+  PendingBatch(LoopContext context, BatchPool pool, WaitingSessions sessions) {
+    this.pool = pool;
     this.context = context;
     this.sessions = sessions;
   }
@@ -83,7 +85,7 @@ final class PendingBatch {
     request.writeTo(records);
     senders[offset] = sessions.addRequest(session);
     senders[offset + 1] = request.getSequence();
-    session.addRequestCount(shard, 1);
+    pool.addRequestCount(session, shard, 1);
   }
 
   /** Records that a copy was sent whose outcome the gateway will never learn. */
@@ -104,7 +106,7 @@ final class PendingBatch {
       context.activity().recordRefusal(sentReason);
     }
     session.sendResult(shard, senders[offset + 1], sentReason, orderId, tradingDay);
-    session.addRequestCount(shard, -1);
+    pool.addRequestCount(session, shard, -1);
   }
 
   void recordSendTime() {

@@ -35,6 +35,7 @@ final class RequestQueue {
   private final LeaderTracker leader;
   private final BatchPool pool;
   private final DeferredTask sendTask;
+  private final OverloadLimit overload;
   // This many requests fit whatever the other shards hold.
   private final int reservedRequestCount;
 
@@ -58,6 +59,7 @@ final class RequestQueue {
     this.leader = leader;
     this.pool = pool;
     reservedRequestCount = limits.maxRequests() / context.cluster().getShardCount();
+    overload = new OverloadLimit(limits.credential().requestWindow());
     sendTask = new DeferredTask(context.loop(), this::sendBatches);
   }
 
@@ -69,7 +71,10 @@ final class RequestQueue {
     if (tick < diskFullExpiryTick) {
       return Reason.DISK_FULL;
     }
-    if (!hasQueueSpace(session)) {
+    if (session.followsRefusal(shard, request)
+        || !hasQueueSpace(session)
+        || exceedsOverloadLimit(session, request)) {
+      session.recordRefusal(shard, request.getSequence());
       return Reason.GATEWAY_QUEUE_FULL;
     }
     ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());
@@ -80,9 +85,17 @@ final class RequestQueue {
       sendTask.requestRunBeforeWrite(leader.getConnection());
     }
     batch.appendRequest(session, request);
+    session.clearRefusal(shard);
     requestCount++;
     pool.countRequest();
     return Reason.NONE;
+  }
+
+  /** Returns whether a request has been unanswered for a whole tick, or has no leader to go to. */
+  boolean isDelayed() {
+    PendingBatch oldest = inFlightBatches.peekFirst();
+    return leader.getConnection() == null
+        || (oldest != null && oldest.getCreationTick() < tick - 1);
   }
 
   void onResults(MatchingLink source, BatchReply reply, ByteReader results) {
@@ -99,6 +112,7 @@ final class RequestQueue {
       batch.answerNextRequest(reason, reply.getOrderId(), reply.getTradingDay());
     }
     lastResultTick = tick;
+    overload.recordAnswers(batch.getRequestCount());
     inFlightRequestCount -= batch.getRequestCount();
     batch.recordLatency();
     releaseBatch(inFlightBatches.removeFirst());
@@ -129,11 +143,14 @@ final class RequestQueue {
       requeueLastBatch();
     }
     lastBatchNumber = 0;
+    overload.clearLimit();
     sendTask.requestRun();
   }
 
   void onTick() {
     tick++;
+    // A client that fills its own window and then waits for results does not overload a shard.
+    overload.onTick(requestCount, pool.getRequestCount() > limits.maxSessionRequests());
     long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
     // A shard that still answers will reach every forwarded batch. A timeout would only discard
     // those results and cause retries, which add load to an overloaded shard.
@@ -184,6 +201,18 @@ final class RequestQueue {
         && FairShare.canAcquire(credentialRequestCount, requestCount, limits.maxShardRequests())
         && (requestCount < reservedRequestCount
             || FairShare.canAcquire(requestCount, pool.getRequestCount(), limits.maxRequests()));
+  }
+
+  /** Cancels pass, and so does a credential that holds less than an equal part of the limit. */
+  private boolean exceedsOverloadLimit(Session session, RequestRecord request) {
+    int limit = overload.getLimit();
+    if (requestCount < limit
+        || !request.getRequest().hasTerms()
+        || session.getUsage().getRequestCount(shard) * (long) pool.getHolderCount(shard) < limit) {
+      return false;
+    }
+    overload.recordRefusal();
+    return true;
   }
 
   private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {

@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
@@ -42,6 +43,10 @@ final class Session {
   private long sessionId;
   private int gracePeriodMs;
   private int[] requestCounts = NO_COUNTS;
+
+  // For each shard, the sequence of the last request if the gateway refused it, or else 0. Null
+  // until the first refusal.
+  private long @Nullable [] refusedSequences;
 
   private int waitingIndex = WaitingSessions.NO_INDEX;
   private int shardQueryCount;
@@ -188,6 +193,30 @@ final class Session {
   void addRequestCount(int shard, int change) {
     requestCounts[shard] += change;
     getUsage().addRequestCount(shard, change);
+  }
+
+  void recordRefusal(int shard, long sequence) {
+    if (refusedSequences == null) {
+      refusedSequences = new long[requestCounts.length];
+    }
+    refusedSequences[shard] = sequence;
+  }
+
+  void clearRefusal(int shard) {
+    if (refusedSequences != null) {
+      refusedSequences[shard] = 0;
+    }
+  }
+
+  /**
+   * Returns whether {@code request} requires a predecessor that the gateway has just refused. The
+   * shard would refuse it too, but only after replicating it.
+   */
+  boolean followsRefusal(int shard, RequestRecord request) {
+    return refusedSequences != null
+        && request.isPredecessorRequired()
+        && refusedSequences[shard] != 0
+        && refusedSequences[shard] == request.getSequence() - 1;
   }
 
   /**

@@ -64,6 +64,8 @@ final class SessionMover {
         registry.getSessions().stream()
             .filter(
                 session -> session.getLoad() > maxLoad / MIN_LOAD_DIVISOR && session.isMovable())
+            // The pause would pass that shard's delay on to the session's other shards.
+            .filter(session -> !router.awaitsDelayedShard(session))
             .sorted(Comparator.comparingLong(Session::getLoad).reversed())
             .toList();
     long remainingLoad = maxLoad;

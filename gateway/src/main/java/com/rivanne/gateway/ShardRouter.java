@@ -105,6 +105,13 @@ final class ShardRouter implements MatchingLink.Listener {
     return subscriptions;
   }
 
+  /** Returns whether {@code session} awaits a result from a shard that answers late. */
+  boolean awaitsDelayedShard(Session session) {
+    return IntStream.range(0, shards.length)
+        .anyMatch(
+            shard -> session.getRequestCount(shard) > 0 && shards[shard].requests().isDelayed());
+  }
+
   List<Integer> getUnreachableShards() {
     return IntStream.range(0, shards.length)
         .filter(shard -> shards[shard].leader().getConnection() == null)

@@ -37,6 +37,8 @@ final class FakeMatchingNode {
   /** If set, collects the sending of each batch's results for the test to run. */
   List<Runnable> withheldResults;
 
+  final List<Integer> withheldRequestCounts = new ArrayList<>();
+
   boolean droppingFeedFrames;
   final List<Integer> queryFirms = new ArrayList<>();
 
@@ -160,6 +162,7 @@ final class FakeMatchingNode {
           };
       if (withheldResults != null) {
         withheldResults.add(sendResults);
+        withheldRequestCounts.add(batch.getRequestCount());
       } else if (!droppingResults) {
         sendResults.run();
       }

@@ -67,9 +67,17 @@ final class TestClient implements ConnectionHandler {
 
   /** Sends an order whose sequence and client order ID are both {@code number}. */
   void sendOrder(int firm, int instrumentId, long number) {
+    sendRequest(createOrder(firm, instrumentId, number), number, false);
+  }
+
+  static OrderRequest createOrder(int firm, int instrumentId, long number) {
     OrderRequest request = new OrderRequest().setFirm(firm).setInstrumentId(instrumentId);
     request.setPrice(100).setQuantity(1).getClientOrderId().setNumber(number);
-    sendFrame(frame -> encoder.writeRequest(frame, request, number, false));
+    return request;
+  }
+
+  void sendRequest(OrderRequest request, long sequence, boolean requiresPredecessor) {
+    sendFrame(frame -> encoder.writeRequest(frame, request, sequence, requiresPredecessor));
   }
 
   void sendOrders(int firm, int instrumentId, long firstNumber, long lastNumber) {

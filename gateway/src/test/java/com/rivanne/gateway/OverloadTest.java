@@ -1,0 +1,153 @@
+package com.rivanne.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shard 0 answers at most {@link #CAPACITY} requests in each step of 10 ms. */
+class OverloadTest {
+  private static final int CAPACITY = 20;
+  private static final int STEPS_PER_SECOND = 100;
+  private static final int SESSION_COUNT = 20;
+  private static final int MAX_SESSION_REQUESTS = 512;
+  private static final GatewayLimits LIMITS =
+      new GatewayLimits(
+          64,
+          32,
+          1 << 20,
+          1 << 20,
+          MAX_SESSION_REQUESTS,
+          64,
+          1 << 20,
+          1 << 24,
+          512,
+          4,
+          new CredentialLimits(128, 8, 2, 100_000, 50, 500_000));
+
+  private final GatewayFixture fixture = new GatewayFixture(1, 1, LIMITS);
+  private final FakeMatchingNode leader = fixture.matchingNodes.get(0);
+  private final List<TestClient> clients =
+      IntStream.range(0, SESSION_COUNT).mapToObj(_ -> fixture.logOn("bureau")).toList();
+  private int sentCount;
+  private int answerCredit;
+
+  OverloadTest() {
+    fixture.simulator.getNetwork().setSocketBufferBytes(1 << 20);
+    leader.withheldResults = new ArrayList<>();
+  }
+
+  @Test
+  void shouldServeItsCapacityAndRefuseTheExcessAtOnce() {
+    runSteps(2 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    long earlyCount = countResults(Reason.NONE);
+    runSteps(4 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+
+    assertThat(countResults(Reason.NONE) - earlyCount)
+        .isGreaterThan(4L * STEPS_PER_SECOND * CAPACITY * 95 / 100);
+    assertThat(countUnanswered()).isLessThan(CAPACITY * STEPS_PER_SECOND / 4);
+
+    runSteps(STEPS_PER_SECOND / 2, CAPACITY / 4, CAPACITY);
+    long refusedCount = countResults(Reason.GATEWAY_QUEUE_FULL);
+    assertThat(countUnanswered()).isLessThan(CAPACITY);
+
+    // The limit has ended, so the next stall is absorbed.
+    runSteps(STEPS_PER_SECOND, CAPACITY / 4, CAPACITY);
+    runSteps(STEPS_PER_SECOND / 2, CAPACITY, 0);
+    assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isEqualTo(refusedCount);
+  }
+
+  @Test
+  void shouldPassCancelsLightCredentialsAndOtherShards() {
+    TestClient quiet = fixture.logOn("firm-2");
+    TestClient canceller = fixture.logOn("bureau");
+    OrderRequest cancel = new OrderRequest().setAction(Action.CANCEL).setFirm(1);
+    cancel.getOriginalClientOrderId().setNumber(1);
+    for (int number = 1; number <= 40; number++) {
+      runSteps(10, 2 * CAPACITY, CAPACITY);
+      quiet.sendOrder(2, 0, number);
+      cancel.getClientOrderId().setNumber(1_000_000L + number);
+      canceller.sendRequest(cancel, number, false);
+      canceller.sendOrder(1, 1, number);
+    }
+    runSteps(STEPS_PER_SECOND, 0, CAPACITY);
+
+    assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isPositive();
+    assertThat(quiet.getReasons()).hasSize(40).containsOnly(Reason.NONE);
+    assertThat(canceller.getReasons()).hasSize(80).containsOnly(Reason.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 90, 150})
+  void shouldRefuseNothingAfterStallWithinCapacity(int stallSteps) {
+    int rate = CAPACITY * 9 / 10;
+    runSteps(STEPS_PER_SECOND, rate, CAPACITY);
+    runSteps(stallSteps, rate, 0);
+    runSteps(3 * STEPS_PER_SECOND, rate, CAPACITY);
+    runSteps(2 * STEPS_PER_SECOND, 0, CAPACITY);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldRefuseNothingInShortBurstAboveCapacity() {
+    runSteps(STEPS_PER_SECOND, CAPACITY / 2, CAPACITY);
+    runSteps(40, 4 * CAPACITY, CAPACITY);
+    runSteps(4 * STEPS_PER_SECOND, CAPACITY / 2, CAPACITY);
+    runSteps(10, 0, CAPACITY);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldNotForwardRequestsThatRequireARefusedPredecessor() {
+    TestClient client = clients.getFirst();
+    long refusedNumber = MAX_SESSION_REQUESTS + 1;
+    client.sendOrders(1, 0, 1, refusedNumber);
+    runSteps(STEPS_PER_SECOND, 0, CAPACITY);
+    client.results.clear();
+    client.sendRequest(TestClient.createOrder(1, 0, refusedNumber + 1), refusedNumber + 1, true);
+    client.sendRequest(TestClient.createOrder(1, 0, refusedNumber + 2), refusedNumber + 2, true);
+    client.sendOrder(1, 0, refusedNumber);
+    client.sendRequest(TestClient.createOrder(1, 0, refusedNumber + 1), refusedNumber + 1, true);
+    runSteps(10, 0, CAPACITY);
+
+    assertThat(client.getReasons())
+        .containsExactly(
+            Reason.GATEWAY_QUEUE_FULL, Reason.GATEWAY_QUEUE_FULL, Reason.NONE, Reason.NONE);
+    assertThat(fixture.shards.get(0).appliedRequests).hasSize(MAX_SESSION_REQUESTS + 2);
+  }
+
+  private void runSteps(int stepCount, int offeredPerStep, int answeredPerStep) {
+    for (int step = 0; step < stepCount; step++) {
+      for (int count = 0; count < offeredPerStep; count++) {
+        sentCount++;
+        clients.get(sentCount % SESSION_COUNT).sendOrder(1, 0, sentCount);
+      }
+      answerCredit = Math.min(answerCredit, 0) + answeredPerStep;
+      while (answerCredit > 0 && !leader.withheldResults.isEmpty()) {
+        answerCredit -= leader.withheldRequestCounts.removeFirst();
+        leader.host.getEventLoop(0).execute(leader.withheldResults.removeFirst());
+      }
+      fixture.runForMs(10);
+    }
+  }
+
+  private long countResults(Reason reason) {
+    return clients.stream()
+        .flatMap(client -> client.getReasons().stream())
+        .filter(reason::equals)
+        .count();
+  }
+
+  private int countUnanswered() {
+    return sentCount - clients.stream().mapToInt(client -> client.results.size()).sum();
+  }
+}
