@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.rivanne.load.FakeVenue.Account;
+import com.rivanne.load.warmup.PrivateVenue.Account;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.load.workload.WorkloadLoader;
 import com.rivanne.protocol.ExecutionReport;
@@ -98,8 +98,8 @@ class LoadRunTest {
   void shouldRetryRefusalsAndCountLatencyFromTheScheduledTime() {
     burstAction =
         () -> {
-          venue.isBusy = true;
-          simulator.schedule(Duration.ofMillis(500), () -> venue.isBusy = false);
+          venue.busyShards = _ -> true;
+          simulator.schedule(Duration.ofMillis(500), () -> venue.busyShards = _ -> false);
         };
 
     LoadReport report = runWorkload(shrinkWorkload("open", 3));

@@ -1,4 +1,4 @@
-package com.rivanne.load;
+package com.rivanne.load.warmup;
 
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
@@ -16,29 +16,30 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
-/** A naive shard with one instrument. */
-final class FakeMarket {
+/** A naive order book of one instrument, for a {@link PrivateVenue}. */
+final class PrivateMarket {
   private static final Comparator<Order> PRIORITY =
       Comparator.comparingLong(Order::getSignedPrice).thenComparingLong(order -> order.sequence);
 
   private final int shard;
+  private final LongSupplier reportSequences;
   private final BiConsumer<ExecutionReport, ExecutionReport> fillListener;
-  private final Map<String, Result> resultsById = new HashMap<>();
-  private final Map<String, Order> restingOrdersById = new HashMap<>();
-  private final Map<Side, NavigableSet<Order>> ordersBySide =
-      Map.of(Side.BUY, new TreeSet<>(PRIORITY), Side.SELL, new TreeSet<>(PRIORITY));
-  private long reportSequence;
+  private final Map<RequestId, Result> resultsById = new HashMap<>();
+  private final Map<RequestId, Order> restingOrdersById = new HashMap<>();
+  private final NavigableSet<Order> bids = new TreeSet<>(PRIORITY);
+  private final NavigableSet<Order> asks = new TreeSet<>(PRIORITY);
   private long fillSequence;
 
   /** {@code fillListener} gets the aggressive and the passive side, without sequence and epoch. */
-  FakeMarket(int shard, BiConsumer<ExecutionReport, ExecutionReport> fillListener) {
+  PrivateMarket(
+      int shard,
+      LongSupplier reportSequences,
+      BiConsumer<ExecutionReport, ExecutionReport> fillListener) {
     this.shard = shard;
+    this.reportSequences = reportSequences;
     this.fillListener = fillListener;
-  }
-
-  long takeReportSequence() {
-    return ++reportSequence;
   }
 
   void clearResults() {
@@ -47,14 +48,15 @@ final class FakeMarket {
 
   Result submitRequest(OrderRequest request) {
     return resultsById.computeIfAbsent(
-        formatId(request, request.getClientOrderId()), _ -> applyRequest(request));
+        getRequestId(request, request.getClientOrderId()), _ -> applyRequest(request));
   }
 
   private Result applyRequest(OrderRequest request) {
-    long sequence = takeReportSequence();
+    long sequence = reportSequences.getAsLong();
     Order order = new Order(request, sequence, OrderIds.createOrderId(shard, sequence));
     if (request.getAction() != Action.NEW) {
-      Order original = restingOrdersById.get(formatId(request, request.getOriginalClientOrderId()));
+      Order original =
+          restingOrdersById.get(getRequestId(request, request.getOriginalClientOrderId()));
       if (original == null) {
         return new Result(Reason.ORDER_NOT_LIVE, OrderIds.NONE);
       }
@@ -64,15 +66,15 @@ final class FakeMarket {
     }
     matchOrder(order);
     if (order.remaining > 0 && request.getTimeInForce() == TimeInForce.DAY) {
-      restingOrdersById.put(formatId(request, request.getClientOrderId()), order);
-      ordersBySide.get(request.getSide()).add(order);
+      restingOrdersById.put(getRequestId(request, request.getClientOrderId()), order);
+      getOrders(request.getSide()).add(order);
     }
     return new Result(Reason.NONE, order.orderId);
   }
 
   /** Treats FOK as IOC, which the verifier cannot distinguish. */
   private void matchOrder(Order order) {
-    NavigableSet<Order> opposite = ordersBySide.get(order.terms.getSide().getOpposite());
+    NavigableSet<Order> opposite = getOrders(order.terms.getSide().getOpposite());
     while (order.remaining > 0 && !opposite.isEmpty() && order.crossesOrder(opposite.first())) {
       Order passive = opposite.first();
       long quantity = Math.min(order.remaining, passive.remaining);
@@ -102,14 +104,20 @@ final class FakeMarket {
         .setFillSequence(fillSequence);
   }
 
-  private void removeOrder(Order order) {
-    restingOrdersById.remove(formatId(order.terms, order.terms.getClientOrderId()));
-    ordersBySide.get(order.terms.getSide()).remove(order);
+  private NavigableSet<Order> getOrders(Side side) {
+    return side == Side.BUY ? bids : asks;
   }
 
-  private static String formatId(OrderRequest request, ClientOrderId id) {
-    return request.getFirm() + ":" + id;
+  private void removeOrder(Order order) {
+    restingOrdersById.remove(getRequestId(order.terms, order.terms.getClientOrderId()));
+    getOrders(order.terms.getSide()).remove(order);
   }
+
+  private static RequestId getRequestId(OrderRequest request, ClientOrderId id) {
+    return new RequestId(request.getFirm(), id);
+  }
+
+  private record RequestId(int firm, ClientOrderId id) {}
 
   record Result(Reason reason, long orderId) {}
 
