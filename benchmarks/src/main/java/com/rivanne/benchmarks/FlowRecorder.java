@@ -74,9 +74,9 @@ final class FlowRecorder implements AutoCloseable {
 
   /** Records the orders that fill the books. Call it once, before {@link #recordBurst}. */
   List<Round> recordFilling() {
-    generator.startPhases(0, 1, 0);
+    generator.startPhases(0, 1, 0, Integer.MAX_VALUE);
     List<Round> rounds = recordBurst(Integer.MAX_VALUE);
-    generator.startPhases(plan.getBurstIndex(), plan.getBurstIndex() + 1, nowNs);
+    generator.startPhases(plan.getBurstIndex(), plan.getBurstIndex() + 1, nowNs, Integer.MAX_VALUE);
     return rounds;
   }
 
@@ -126,7 +126,7 @@ final class FlowRecorder implements AutoCloseable {
       logs.forEach(
           log -> entries.add(log.commitEntry(new Round.Entry(log.shard, seal, new byte[0], 0))));
     }
-    tracker.expireEndedOrders((_, _) -> true, nowNs);
+    tracker.expireEndedOrders((_, _) -> true);
     return new Round(entries);
   }
 
@@ -173,7 +173,12 @@ final class FlowRecorder implements AutoCloseable {
 
     @Override
     public void onReport(ExecutionReport report) {
-      tracker.recordFill(tracker.findOrderKey(report), report);
+      tracker.recordFill(
+          tracker.findOrderKey(report),
+          report.getOrderId(),
+          report.getInstrumentId(),
+          report.getQuantity(),
+          report.getRemainingQuantity());
     }
   }
 }

@@ -1,12 +1,10 @@
 package com.rivanne.load;
 
 import com.rivanne.load.traffic.RequestTracker;
-import com.rivanne.load.verification.EpochVerifier;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
-import java.util.Arrays;
 
 /**
  * Collects the results and fills of one event loop's connections, and checks them together so that
@@ -17,38 +15,46 @@ import java.util.Arrays;
 final class AnswerBatch {
   private static final int CAPACITY = 64;
 
+  // The words of a fill.
+  private static final int KEY = 0;
+  private static final int ORDER_ID = 1;
+  private static final int INSTRUMENT_ID = 2;
+  private static final int QUANTITY = 3;
+  private static final int REMAINING_QUANTITY = 4;
+  private static final int EPOCH = 5;
+  private static final int AGGRESSOR_FLAG = 6;
+  private static final int FILL_WORDS = 7;
+
+  // The words of a result that follow its key and order ID.
+  private static final int REASON_CODE = 2;
+  private static final int RECONNECTED_FLAG = 3;
+  private static final int RESULT_WORDS = 4;
+
   private final EventLoop loop;
   private final RequestTracker tracker;
-  private final EpochVerifier verifier;
   private final Measurements measurements;
   private final DeferredTask checkTask;
 
-  private final long[] requestKeys = new long[CAPACITY];
-  private final Reason[] reasons = new Reason[CAPACITY];
-  private final long[] orderIds = new long[CAPACITY];
-  private final boolean[] reconnectedFlags = new boolean[CAPACITY];
+  private final long[] results = new long[RESULT_WORDS * CAPACITY];
   private int resultCount;
-
-  private final ExecutionReport[] fills = new ExecutionReport[CAPACITY];
+  private final long[] fills = new long[FILL_WORDS * CAPACITY];
   private final UnsettledFills[] fillDestinations = new UnsettledFills[CAPACITY];
-  private final long[] orderKeys = new long[CAPACITY];
+  private final int[] aggressorIndexes = new int[CAPACITY];
   private int fillCount;
 
-  AnswerBatch(
-      EventLoop loop, RequestTracker tracker, EpochVerifier verifier, Measurements measurements) {
+  AnswerBatch(EventLoop loop, RequestTracker tracker, Measurements measurements) {
     this.loop = loop;
     this.tracker = tracker;
-    this.verifier = verifier;
     this.measurements = measurements;
     checkTask = new DeferredTask(loop, this::checkAnswers);
-    Arrays.setAll(fills, _ -> new ExecutionReport());
   }
 
   void addResult(long requestKey, Reason reason, long orderId, boolean reconnected) {
-    reconnectedFlags[resultCount] = reconnected;
-    requestKeys[resultCount] = requestKey;
-    reasons[resultCount] = reason;
-    orderIds[resultCount] = orderId;
+    int offset = RESULT_WORDS * resultCount;
+    results[offset + KEY] = requestKey;
+    results[offset + ORDER_ID] = orderId;
+    results[offset + REASON_CODE] = reason.getCode();
+    results[offset + RECONNECTED_FLAG] = reconnected ? 1 : 0;
     checkTask.requestRun();
     if (++resultCount == CAPACITY) {
       checkAnswers();
@@ -57,9 +63,15 @@ final class AnswerBatch {
 
   /** Adds a copy of {@code fill}, which goes on to {@code destination} if it is aggressive. */
   void addFill(ExecutionReport fill, UnsettledFills destination) {
-    fills[fillCount].copyFrom(fill);
+    int offset = FILL_WORDS * fillCount;
+    fills[offset + KEY] = tracker.findOrderKey(fill);
+    fills[offset + ORDER_ID] = fill.getOrderId();
+    fills[offset + INSTRUMENT_ID] = fill.getInstrumentId();
+    fills[offset + QUANTITY] = fill.getQuantity();
+    fills[offset + REMAINING_QUANTITY] = fill.getRemainingQuantity();
+    fills[offset + EPOCH] = fill.getEpoch();
+    fills[offset + AGGRESSOR_FLAG] = fill.isAggressor() ? 1 : 0;
     fillDestinations[fillCount] = destination;
-    orderKeys[fillCount] = tracker.findOrderKey(fill);
     if (++fillCount == CAPACITY) {
       checkAnswers();
     }
@@ -67,53 +79,69 @@ final class AnswerBatch {
 
   /** Checks and measures the collected answers, and empties the batch. */
   void checkAnswers() {
+    if (fillCount + resultCount == 0) {
+      return;
+    }
     long nowNs = loop.getTimeNs();
     for (int index = 0; index < fillCount; index++) {
-      tracker.prefetchOrder(orderKeys[index]);
-    }
-    for (int index = 0; index < fillCount; index++) {
-      verifier.prefetchDigest(fills[index]);
+      tracker.prefetchOrder(fills[FILL_WORDS * index + KEY]);
     }
     for (int index = 0; index < resultCount; index++) {
-      tracker.prefetchRequest(requestKeys[index]);
+      tracker.prefetchRequest(results[RESULT_WORDS * index + KEY]);
     }
     // In this order, a cancel that is accepted after its order's last fill is always detected.
-    checkFills();
+    measureFills(checkFills(), nowNs);
     checkResults(nowNs);
   }
 
-  private void checkFills() {
+  /** Returns the number of aggressive fills of this run, whose indexes it collects. */
+  private int checkFills() {
+    int aggressorCount = 0;
     for (int index = 0; index < fillCount; index++) {
-      verifier.addFill(fills[index]);
-    }
-    for (int index = 0; index < fillCount; index++) {
-      ExecutionReport fill = fills[index];
-      long key = orderKeys[index];
-      if (tracker.recordFill(key, fill) && fill.isAggressor()) {
-        int phaseIndex = tracker.getPhaseIndex(key);
-        measurements.recordFill(phaseIndex);
-        fillDestinations[index].addFill(fill.getEpoch(), phaseIndex, tracker.getScheduledNs(key));
+      int offset = FILL_WORDS * index;
+      if (tracker.recordFill(
+          fills[offset + KEY],
+          fills[offset + ORDER_ID],
+          (int) fills[offset + INSTRUMENT_ID],
+          fills[offset + QUANTITY],
+          fills[offset + REMAINING_QUANTITY])) {
+        aggressorIndexes[aggressorCount] = index;
+        aggressorCount += (int) fills[offset + AGGRESSOR_FLAG];
       }
     }
     fillCount = 0;
+    return aggressorCount;
+  }
+
+  private void measureFills(int aggressorCount, long nowNs) {
+    for (int position = 0; position < aggressorCount; position++) {
+      int index = aggressorIndexes[position];
+      long key = fills[FILL_WORDS * index + KEY];
+      int phaseIndex = tracker.getPhaseIndex(key);
+      measurements.recordFill(phaseIndex);
+      fillDestinations[index].addFill(
+          fills[FILL_WORDS * index + EPOCH], phaseIndex, tracker.getScheduledNs(key), nowNs);
+    }
   }
 
   private void checkResults(long nowNs) {
     for (int index = 0; index < resultCount; index++) {
-      tracker.prefetchTarget(requestKeys[index]);
+      tracker.prefetchTarget(results[RESULT_WORDS * index + KEY]);
     }
     int firstResultCount = 0;
     for (int index = 0; index < resultCount; index++) {
-      long key = requestKeys[index];
-      if (tracker.recordResult(key, reasons[index], orderIds[index])) {
+      int offset = RESULT_WORDS * index;
+      long key = results[offset + KEY];
+      Reason reason = Reason.fromCode((int) results[offset + REASON_CODE]);
+      if (tracker.recordResult(key, reason, results[offset + ORDER_ID])) {
         firstResultCount++;
         int phaseIndex = tracker.getPhaseIndex(key);
         long latencyNs = nowNs - tracker.getScheduledNs(key);
         measurements.recordAckLatency(phaseIndex, tracker.getShard(key), latencyNs);
-        if (reconnectedFlags[index]) {
-          measurements.getPhase(phaseIndex).reconnectedAckLatency.recordLatency(latencyNs);
+        if (results[offset + RECONNECTED_FLAG] != 0) {
+          measurements.recordReconnectedAckLatency(phaseIndex, latencyNs);
         }
-        if (reasons[index] != Reason.NONE) {
+        if (reason != Reason.NONE) {
           measurements.recordRejection(phaseIndex);
         }
       }

@@ -9,7 +9,7 @@ import org.HdrHistogram.Histogram;
 
 /** Latencies in whole microseconds. A percentile is at most 1% too high. Not thread-safe. */
 final class LatencyHistogram {
-  private static final long MAX_LATENCY_US = TimeUnit.HOURS.toMicros(1);
+  static final long MAX_LATENCY_US = TimeUnit.HOURS.toMicros(1);
 
   private final Histogram histogram = new Histogram(MAX_LATENCY_US, 2);
 
@@ -27,8 +27,8 @@ final class LatencyHistogram {
     return Arrays.copyOf(buffer.array(), length);
   }
 
-  void recordLatency(long latencyNs) {
-    histogram.recordValue(Math.min(latencyNs / 1000, MAX_LATENCY_US));
+  void recordLatencies(long latencyUs, long count) {
+    histogram.recordValueWithCount(latencyUs, count);
   }
 
   void mergeFrom(LatencyHistogram other) {

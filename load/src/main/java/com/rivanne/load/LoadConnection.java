@@ -3,6 +3,7 @@ package com.rivanne.load;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
+import com.rivanne.load.traffic.TrafficPlan;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.NetChange;
@@ -20,13 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One client session, which sends for a set of firms and receives their fills and nets. */
 final class LoadConnection implements SessionListener {
+  // In seconds of the connection's requests: the fills of an epoch, and the requests of a write.
+  private static final double EXPECTED_FILLS_S = 0.125;
+  private static final double EXPECTED_DUE_S = 0.02;
+
   private final WorkerContext context;
   private final FirmSet firms;
   private final Runnable onFirstLogon;
-  private final UnsettledFills unsettledFills = new UnsettledFills();
+  private final UnsettledFills unsettledFills;
   private final long[] openEpochByShard;
   private final ClientSession session;
-  private final LongArrayList dueKeys = new LongArrayList();
+  private final LongArrayList dueKeys;
   private final DeferredTask submitTask;
   // Null while no request waits for its shard.
   private @Nullable ShardBacklogs backlogs;
@@ -39,13 +44,17 @@ final class LoadConnection implements SessionListener {
   LoadConnection(
       WorkerContext context,
       FirmSet firms,
-      int shardCount,
+      TrafficPlan plan,
       Function<SessionListener, ClientSession> sessionFactory,
       Runnable onFirstLogon) {
     this.onFirstLogon = onFirstLogon;
     this.context = context;
     this.firms = firms;
-    openEpochByShard = new long[shardCount];
+    openEpochByShard = new long[plan.getReferenceData().getShardCount()];
+    // Sized for the burst, so that its start allocates nothing.
+    double rate = plan.computeBurstRate(firms);
+    unsettledFills = new UnsettledFills(context.measurements(), (int) (rate * EXPECTED_FILLS_S));
+    dueKeys = new LongArrayList((int) (rate * EXPECTED_DUE_S), LongArrayList.DEFAULT_NULL_VALUE);
     submitTask = new DeferredTask(context.loop(), this::submitDueRequests);
     session = sessionFactory.apply(this);
   }
@@ -119,10 +128,8 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onReport(ExecutionReport fill) {
     recordOpenEpoch(fill.getEpoch());
+    context.verifier().addFill(fill);
     context.answers().addFill(fill, unsettledFills);
-    if (fill.isAggressor() && fill.getEpoch() <= settledEpoch) {
-      onEpochSettled(settledEpoch);
-    }
   }
 
   @Override
@@ -141,7 +148,7 @@ final class LoadConnection implements SessionListener {
     settledEpoch = epoch;
     context.measurements().recordSettledEpoch(epoch);
     context.answers().checkAnswers();
-    unsettledFills.settleFills(epoch, context.loop().getTimeNs(), context.measurements());
+    unsettledFills.settleFills(epoch, context.loop().getTimeNs());
   }
 
   private void resumeBacklogs() {

@@ -12,8 +12,8 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's part of a run: its own firms, connections, schedule and checks. */
 final class LoadWorker implements ReportPositions {
@@ -28,16 +28,16 @@ final class LoadWorker implements ReportPositions {
   private final List<FirmSet> firmsByConnection;
   private final RequestGenerator generator;
   private final List<LoadConnection> connections = new ArrayList<>();
-  private final int[] connectionIndexByFirm;
-  private final LongArrayList dueKeys = new LongArrayList();
-  private final IntArrayList dueConnectionIndexes = new IntArrayList();
+  private final LoadConnection[] connectionsByFirm;
+  private final LongArrayList dueKeys =
+      new LongArrayList(MAX_REQUESTS_PER_TICK, LongArrayList.DEFAULT_NULL_VALUE);
   private final long sendIntervalNs;
 
   // For each shard, the sequence last asked for and how many connections are known to have it.
   private final long[] awaitedSequenceByShard;
   private final int[] receiverCountByShard;
 
-  private int maxPendingCount;
+  private EventLoop.@Nullable Timer tickTimer;
 
   /** Callable on any thread, as is {@link #getLoop}. All other methods belong to {@code loop}. */
   LoadWorker(
@@ -58,9 +58,9 @@ final class LoadWorker implements ReportPositions {
     RequestTracker tracker = new RequestTracker(plan, firms, violations);
     EpochVerifier verifier = new EpochVerifier(plan.getReferenceData());
     Measurements measurements = new Measurements(plan);
-    AnswerBatch answers = new AnswerBatch(loop, tracker, verifier, measurements);
+    AnswerBatch answers = new AnswerBatch(loop, tracker, measurements);
     context = new WorkerContext(loop, tracker, verifier, measurements, violations, answers);
-    connectionIndexByFirm = new int[plan.getHighestFirm() + 1];
+    connectionsByFirm = new LoadConnection[plan.getHighestFirm() + 1];
     generator = new RequestGenerator(plan, firms, tracker, random, dueKeys::addLong);
   }
 
@@ -86,10 +86,11 @@ final class LoadWorker implements ReportPositions {
 
   /** Sends these phases, and postpones due requests while {@code maxPending} have no result. */
   void startPhases(int startIndex, int endIndex, long startNs, int maxPending) {
-    maxPendingCount = maxPending;
     context.measurements().startPhases(startIndex, endIndex, startNs);
-    generator.startPhases(startIndex, endIndex, startNs);
-    runTick();
+    generator.startPhases(startIndex, endIndex, startNs, maxPending);
+    if (tickTimer == null) {
+      tickTimer = context.loop().scheduleRepeating(sendIntervalNs, this::runTick);
+    }
   }
 
   void stopPhases() {
@@ -117,7 +118,6 @@ final class LoadWorker implements ReportPositions {
     generator.stopPhases();
     connections.forEach(connection -> connection.getSession().close());
     context.answers().checkAnswers();
-    context.measurements().flushAckLatencies();
     return context;
   }
 
@@ -147,37 +147,32 @@ final class LoadWorker implements ReportPositions {
         new LoadConnection(
             context,
             firms,
-            plan.getReferenceData().getShardCount(),
+            plan,
             listener -> cluster.openSession(group, cancelsOnDisconnect, listener),
             () -> openNextConnection(cluster, group));
     connections.add(connection);
-    firms.streamFirms().forEach(firm -> connectionIndexByFirm[firm] = connections.size() - 1);
+    firms.streamFirms().forEach(firm -> connectionsByFirm[firm] = connection);
   }
 
   private void runTick() {
     context.answers().checkAnswers();
     long nowNs = context.loop().getTimeNs();
-    int freeCount = maxPendingCount - context.tracker().getPendingCount();
-    generator.sendDueRequests(nowNs, Math.min(MAX_REQUESTS_PER_TICK, freeCount));
+    generator.sendDueRequests(nowNs, MAX_REQUESTS_PER_TICK);
     distributeDueRequests();
-    context.tracker().expireEndedOrders(this, generator.getLastScheduledNs());
+    context.tracker().expireEndedOrders(this);
     context.measurements().advanceClock(nowNs);
-    if (generator.isRunning()) {
-      long delayNs = Math.max(1, nowNs + sendIntervalNs - context.loop().getTimeNs());
-      context.loop().schedule(delayNs, this::runTick);
+    if (!generator.isRunning() && tickTimer != null) {
+      tickTimer.cancel();
+      tickTimer = null;
     }
   }
 
   private void distributeDueRequests() {
     // In a loop of their own, the cache misses of these lookups overlap.
     for (int index = 0; index < dueKeys.size(); index++) {
-      int firm = RequestTracker.getFirm(dueKeys.getLong(index));
-      dueConnectionIndexes.addInt(connectionIndexByFirm[firm]);
-    }
-    for (int index = 0; index < dueKeys.size(); index++) {
-      connections.get(dueConnectionIndexes.getInt(index)).addDueRequest(dueKeys.getLong(index));
+      long key = dueKeys.getLong(index);
+      connectionsByFirm[RequestTracker.getFirm(key)].addDueRequest(key);
     }
     dueKeys.clear();
-    dueConnectionIndexes.clear();
   }
 }

@@ -17,7 +17,6 @@ import java.util.function.Function;
 /** The workers of this process, one on each event loop. */
 final class LocalWorkers implements WorkerGroup {
   private final List<LoadWorker> workers = new ArrayList<>();
-  private final int phaseCount;
   private final RunObserver observer;
 
   /** Opens the connections of {@code assignments}, of which there must be at least one. */
@@ -28,7 +27,6 @@ final class LocalWorkers implements WorkerGroup {
       List<EventLoop> loops,
       RunObserver observer) {
     this.observer = observer;
-    phaseCount = plan.getPhases().size();
     for (WorkerAssignment assignment : assignments) {
       workers.add(
           new LoadWorker(
@@ -63,7 +61,7 @@ final class LocalWorkers implements WorkerGroup {
 
   @Override
   public CompletableFuture<WorkerResult> finishRun() {
-    return queryWorkers(worker -> WorkerResult.of(worker.closeConnections(), phaseCount))
+    return queryWorkers(worker -> WorkerResult.of(worker.closeConnections()))
         .thenApply(results -> results.stream().reduce(WorkerResult::mergeWith).orElseThrow());
   }
 

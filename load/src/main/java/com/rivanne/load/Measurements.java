@@ -5,22 +5,29 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** The latencies and counts of one event loop, which owns them. */
 final class Measurements {
-  private static final int ACK_BUFFER_SIZE = 4096;
+  private static final int ACK_BUFFER_SIZE = 1024;
+  // The rows of a phase in the latency table. One for each shard's acknowledgements follows.
+  private static final int SETTLE_ROW = 0;
+  private static final int RECONNECTED_ROW = 1;
+  private static final int FIRST_SHARD_ROW = 2;
 
   private final TrafficPlan plan;
   private final PhaseStatistics[] phases;
-  private LatencyHistogram intervalAckLatency = new LatencyHistogram();
+  private final int rowsPerPhase;
+  private final LatencyTable latencies;
+  private final LatencyTable intervalLatencies = new LatencyTable(1);
   private long intervalLagEpochs;
   private final Set<Reason> intervalRetryReasons = EnumSet.noneOf(Reason.class);
   private long settledEpoch;
 
-  // Latencies enter the shards' histograms in bulk, which loads each into the CPU cache only once.
-  private final LatencyHistogram[] ackHistograms = new LatencyHistogram[ACK_BUFFER_SIZE];
-  private final long[] ackLatenciesNs = new long[ACK_BUFFER_SIZE];
+  // Acknowledgements enter the table in bulk, where their cache misses overlap.
+  private final int[] ackRows = new int[ACK_BUFFER_SIZE];
+  private final int[] ackBuckets = new int[ACK_BUFFER_SIZE];
   private int bufferedAckCount;
   // The phase that the clock is in, which is ahead of the generator's under overload.
   private int clockPhaseIndex;
@@ -31,10 +38,23 @@ final class Measurements {
     this.plan = plan;
     phases = new PhaseStatistics[plan.getPhases().size()];
     Arrays.setAll(phases, _ -> new PhaseStatistics(plan.getReferenceData().getShardCount()));
+    rowsPerPhase = FIRST_SHARD_ROW + plan.getReferenceData().getShardCount();
+    latencies = new LatencyTable(rowsPerPhase * phases.length);
   }
 
-  PhaseStatistics getPhase(int phaseIndex) {
-    return phases[phaseIndex];
+  /** Returns the statistics of each phase, with all latencies so far. */
+  List<PhaseStatistics> collectPhases() {
+    flushAckLatencies();
+    for (int phaseIndex = 0; phaseIndex < phases.length; phaseIndex++) {
+      PhaseStatistics phase = phases[phaseIndex];
+      int firstRow = phaseIndex * rowsPerPhase;
+      latencies.moveRow(firstRow + SETTLE_ROW, phase.settleLatency);
+      latencies.moveRow(firstRow + RECONNECTED_ROW, phase.reconnectedAckLatency);
+      for (int shard = 0; shard < phase.ackLatencyByShard.length; shard++) {
+        latencies.moveRow(firstRow + FIRST_SHARD_ROW + shard, phase.ackLatencyByShard[shard]);
+      }
+    }
+    return List.of(phases);
   }
 
   int getClockPhaseIndex() {
@@ -55,20 +75,20 @@ final class Measurements {
   }
 
   void recordAckLatency(int phaseIndex, int shard, long latencyNs) {
-    ackHistograms[bufferedAckCount] = phases[phaseIndex].ackLatencyByShard[shard];
-    ackLatenciesNs[bufferedAckCount] = latencyNs;
+    ackRows[bufferedAckCount] = phaseIndex * rowsPerPhase + FIRST_SHARD_ROW + shard;
+    ackBuckets[bufferedAckCount] = LatencyTable.getBucket(latencyNs);
     if (++bufferedAckCount == ACK_BUFFER_SIZE) {
       flushAckLatencies();
     }
   }
 
-  /** Brings the histograms of acknowledgements up to date. */
-  void flushAckLatencies() {
-    for (int index = 0; index < bufferedAckCount; index++) {
-      ackHistograms[index].recordLatency(ackLatenciesNs[index]);
-      intervalAckLatency.recordLatency(ackLatenciesNs[index]);
-    }
-    bufferedAckCount = 0;
+  void recordReconnectedAckLatency(int phaseIndex, long latencyNs) {
+    latencies.addCount(
+        phaseIndex * rowsPerPhase + RECONNECTED_ROW, LatencyTable.getBucket(latencyNs));
+  }
+
+  void recordSettleLatency(int phaseIndex, long latencyNs) {
+    latencies.addCount(phaseIndex * rowsPerPhase + SETTLE_ROW, LatencyTable.getBucket(latencyNs));
   }
 
   void recordRejection(int phaseIndex) {
@@ -111,15 +131,24 @@ final class Measurements {
   /** Returns the measurements since the previous call. */
   Interval takeInterval() {
     flushAckLatencies();
+    LatencyHistogram intervalAckLatency = new LatencyHistogram();
+    intervalLatencies.moveRow(0, intervalAckLatency);
     long retriedCount =
         Arrays.stream(phases).mapToLong(phase -> phase.refusedCount + phase.unknownCount).sum();
     Interval interval =
         new Interval(
             intervalAckLatency, intervalLagEpochs, retriedCount, Set.copyOf(intervalRetryReasons));
     intervalRetryReasons.clear();
-    intervalAckLatency = new LatencyHistogram();
     intervalLagEpochs = 0;
     return interval;
+  }
+
+  private void flushAckLatencies() {
+    for (int index = 0; index < bufferedAckCount; index++) {
+      latencies.addCount(ackRows[index], ackBuckets[index]);
+      intervalLatencies.addCount(0, ackBuckets[index]);
+    }
+    bufferedAckCount = 0;
   }
 
   private long getClockPhaseDurationNs() {

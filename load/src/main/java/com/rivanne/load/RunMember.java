@@ -75,6 +75,7 @@ public final class RunMember implements ConnectionHandler {
           idleWorkers.thenComposeAsync(
               workers -> handleMessage(connection, message, workers), controlLoop);
     } else if (message instanceof Start start) {
+      observer.onJoined(start.workload());
       idleWorkers =
           new LoadRun(cluster, start.workload(), start.options())
               .startWorkers(start.assignments(), workerLoops, observer);

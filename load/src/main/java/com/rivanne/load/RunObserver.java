@@ -1,5 +1,7 @@
 package com.rivanne.load;
 
+import com.rivanne.load.workload.Workload;
+
 /** Follows a {@link LoadRun}. Every method is called on the run's first event loop. */
 @FunctionalInterface
 public interface RunObserver {
@@ -16,4 +18,7 @@ public interface RunObserver {
   default boolean shouldStop() {
     return false;
   }
+
+  /** Called in a process that has joined a run, before it connects. May block. */
+  default void onJoined(Workload workload) {}
 }

@@ -3,7 +3,6 @@ package com.rivanne.load;
 import com.rivanne.load.verification.FillSequenceCheck;
 import com.rivanne.load.verification.Violations;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,14 +17,14 @@ record WorkerResult(
     List<PhaseStatistics> phases,
     long restingCount,
     long peakTrackedCount) {
-  static WorkerResult of(WorkerContext worker, int phaseCount) {
+  static WorkerResult of(WorkerContext worker) {
     Violations netViolations = new Violations();
     FillSequenceCheck fillSequences = worker.verifier().finishChecks(netViolations);
     return new WorkerResult(
         worker.violations().getMessages(),
         netViolations.getMessages(),
         fillSequences,
-        IntStream.range(0, phaseCount).mapToObj(worker.measurements()::getPhase).toList(),
+        worker.measurements().collectPhases(),
         worker.tracker().getRestingCount(),
         worker.tracker().getPeakTrackedCount());
   }

@@ -111,6 +111,33 @@ class LoadRunTest {
   }
 
   @Test
+  void shouldPostponeOnlyTheOrdersOfAShardThatDoesNotAnswer() {
+    burstAction =
+        () -> {
+          venue.busyShards = shard -> shard == 0;
+          simulator.schedule(Duration.ofSeconds(12), () -> venue.busyShards = _ -> false);
+        };
+    String uniformFlow =
+        """
+        rate = 10000
+        resting_orders = 500
+        flow.instrument_skew = 0
+        [[phases]]
+        name = "burst"
+        duration_s = 14
+        """;
+
+    LoadReport report = runWorkload(WorkloadLoader.parseWorkload("uniform", uniformFlow));
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.burst().requestCount()).isCloseTo(140_000, withinPercentage(2));
+    // The shard's backlog is 30,000 requests, most of which wait without being sent.
+    assertThat(progress).allMatch(update -> update.pendingCount() < 8000);
+    assertThat(report.burst().worstShardAckP99Ms()).isGreaterThan(11_500);
+    assertThat(report.burst().medianShardAckP99Ms()).isLessThan(20);
+  }
+
+  @Test
   void shouldDetectADroppedFill() {
     injectFillFault(List::clear);
 

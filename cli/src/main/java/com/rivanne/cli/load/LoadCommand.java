@@ -12,6 +12,7 @@ import com.rivanne.console.InputException;
 import com.rivanne.console.output.JsonOutput;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
+import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.load.LoadOptions;
 import com.rivanne.load.LoadProgress;
 import com.rivanne.load.LoadReport;
@@ -19,6 +20,7 @@ import com.rivanne.load.workload.InvalidWorkloadException;
 import com.rivanne.load.workload.Settings;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.load.workload.WorkloadLoader;
+import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -132,6 +134,9 @@ public final class LoadCommand extends ClusterCommand {
         LoadRunner.createForOperator(getClusterDirectory(), loopCount, writeRate.getMaxWriteRate());
     getErr()
         .println("Running " + workloadName + " with --seed " + seed + " --threads " + loopCount);
+    LoadWarmUp.warmUp(
+        workload,
+        new CertificateFiles(getClusterDirectory()).readCredential(NodeCredential.OPERATOR_NAME));
     LoadReport report = runWorkload(runner, workload, options);
 
     printReport(report);

@@ -13,7 +13,6 @@ import com.rivanne.load.LoadReport;
 import com.rivanne.load.LoadRun;
 import com.rivanne.load.RunMember;
 import com.rivanne.load.RunObserver;
-import com.rivanne.load.workload.Phase;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.server.LoopPinning;
 import com.rivanne.transport.EventLoop;
@@ -59,10 +58,8 @@ public record LoadRunner(
 
   /** Returns a thread count that suits the peak rate of {@code workload} and this machine. */
   public static int chooseThreadCount(Workload workload) {
-    double peakFactor = workload.phases().stream().mapToDouble(Phase::rateFactor).max().orElse(1);
     int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
-    return Math.clamp(
-        (long) Math.ceil(workload.rate() * peakFactor / RATE_PER_THREAD), 1, maxCount);
+    return Math.clamp((long) Math.ceil(workload.computePeakRate() / RATE_PER_THREAD), 1, maxCount);
   }
 
   /** Blocks until the run ends. Throws {@link CommandException} if it cannot start. */
@@ -78,7 +75,8 @@ public record LoadRunner(
       Consumer<LoadProgress> progressListener,
       BooleanSupplier stopCondition) {
     LoadRun run = new LoadRun(getClusterAccess(), workload, options);
-    return runOnLoops(loops -> run.start(loops, new Observer(progressListener, stopCondition)));
+    return runOnLoops(
+        loops -> run.start(loops, new Observer(progressListener, stopCondition, _ -> {})));
   }
 
   /** Waits for {@code otherCount} processes to join at {@code address}, and runs with them. */
@@ -90,7 +88,7 @@ public record LoadRunner(
       int otherCount)
       throws IOException {
     LoadRun run = new LoadRun(getClusterAccess(), workload, options);
-    Observer observer = new Observer(progressListener, () -> false);
+    Observer observer = new Observer(progressListener, () -> false, _ -> {});
     try (var host = address.openListener()) {
       var joining = JoinedProcesses.acceptProcesses(host, otherCount, options.timeout());
       return runOnLoops(loops -> joining.thenCompose(others -> run.start(loops, others, observer)));
@@ -99,7 +97,9 @@ public record LoadRunner(
 
   /** Sends a share of the run at {@code address}. Returns false if that run had none to give. */
   boolean joinRun(CoordinatorAddress address, Duration timeout) {
-    Observer observer = new Observer(_ -> {}, () -> false);
+    Observer observer =
+        new Observer(
+            _ -> {}, () -> false, workload -> LoadWarmUp.warmUp(workload, address.operator()));
     try (NettyEventLoops control = address.openDialer()) {
       EventLoop controlLoop = control.getEventLoops().getFirst();
       return runOnLoops(
@@ -133,8 +133,16 @@ public record LoadRunner(
     }
   }
 
-  private record Observer(Consumer<LoadProgress> progressListener, BooleanSupplier stopCondition)
+  private record Observer(
+      Consumer<LoadProgress> progressListener,
+      BooleanSupplier stopCondition,
+      Consumer<Workload> joinListener)
       implements RunObserver {
+    @Override
+    public void onJoined(Workload workload) {
+      joinListener.accept(workload);
+    }
+
     @Override
     public void onProgress(LoadProgress progress) {
       progressListener.accept(progress);

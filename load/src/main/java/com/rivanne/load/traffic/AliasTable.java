@@ -1,14 +1,13 @@
 package com.rivanne.load.traffic;
 
 import java.util.Arrays;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 
 /** Draws a value in proportion to its weight with one memory access, by Vose's alias method. */
 final class AliasTable {
-  private static final int VALUE_BITS = 20;
+  private static final int VALUE_BITS = 23;
   private static final int VALUE_MASK = (1 << VALUE_BITS) - 1;
   private static final int THRESHOLD_SHIFT = 2 * VALUE_BITS;
   private static final int THRESHOLD_SCALE = 1 << (Long.SIZE - THRESHOLD_SHIFT);
@@ -21,7 +20,7 @@ final class AliasTable {
     this(IntStream.range(0, weights.length).toArray(), weights);
   }
 
-  /** {@code values} have 20 bits. If all {@code weights} are zero, all are equally likely. */
+  /** {@code values} have 23 bits. If all {@code weights} are zero, all are equally likely. */
   AliasTable(int[] values, double[] weights) {
     double scale = weights.length / Arrays.stream(weights).sum();
     double[] scaled = Arrays.stream(weights).map(weight -> weight * scale).toArray();
@@ -41,12 +40,6 @@ final class AliasTable {
       scaled[alias] -= 1 - scaled[index];
       (scaled[alias] < 1 ? underfull : overfull).pushInt(alias);
     }
-  }
-
-  /** Creates a table of the ordinals of {@code constants}; an absent weight is zero. */
-  static <E> AliasTable createForEnum(E[] constants, Map<E, Double> weights) {
-    return new AliasTable(
-        Arrays.stream(constants).mapToDouble(key -> weights.getOrDefault(key, 0.0)).toArray());
   }
 
   int drawValue(SplittableRandom random) {

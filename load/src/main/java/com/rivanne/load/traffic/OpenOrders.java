@@ -1,157 +1,140 @@
 package com.rivanne.load.traffic;
 
 import static com.rivanne.load.traffic.RequestTable.GENERATION;
-import static com.rivanne.load.traffic.RequestTable.INSTRUMENT_ID;
 import static com.rivanne.load.traffic.RequestTable.KEY;
 import static com.rivanne.load.traffic.RequestTable.NO_SLOT;
-import static com.rivanne.load.traffic.RequestTable.ORDER_ID;
-import static com.rivanne.load.traffic.RequestTable.SCHEDULED_NS;
+import static com.rivanne.load.traffic.RequestTable.SHARD;
 
 import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.ReferenceData;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * The orders for which a fill may still arrive. Owned by one event loop.
+ * The orders for which a fill may still arrive. Owned by one event loop. A {@code flag} parameter
+ * is one of {@link Flags}, and the call does nothing if it is 0.
  *
  * <p>Results can overtake reports by any amount, so a cancelled, replaced or immediate order stays
  * open after it has ended. Each shard collects such orders in generations. A new order that is sent
  * after a generation was closed applies after all of its fills, and its order ID contains its
  * report sequence. Once the report streams pass that barrier, the generation expires as a whole,
- * without a visit to its records.
+ * without a visit to its records. The two generations after the last expired one are the closed and
+ * the current one.
  */
 final class OpenOrders {
-  private static final int NOT_OPEN = 0;
-  private static final int LIVE = Integer.MAX_VALUE;
-  private static final long NO_BARRIER = 0;
+  // A live order has only this bit in place of a generation. Generation 0 is never open.
+  private static final int LIVE_BIT = 31;
+  private static final long NO_BARRIER = Long.MAX_VALUE;
+
+  // The words of a shard. The first three count the orders of an even, an odd and no generation.
+  private static final int LIVE_COUNT = 2;
+  private static final int LAST_EXPIRED = 3;
+  // The key counter at which the closed generation was closed.
+  private static final int CLOSING_COUNTER = 4;
+  private static final int BARRIER_SEQUENCE = 5;
+  private static final int HIGHEST_ACCEPTED_SEQUENCE = 6;
+  private static final int SHARD_WORDS = 8;
 
   private final RequestTable table;
-  private final ReferenceData referenceData;
-  private final Generations[] generationsByShard;
+  private final int shardCount;
+  private final long[] shardWords;
   private int nextExpiryShard;
   private int orderCount;
 
-  OpenOrders(RequestTable table, ReferenceData referenceData) {
+  OpenOrders(RequestTable table, int shardCount) {
     this.table = table;
-    this.referenceData = referenceData;
-    generationsByShard = new Generations[referenceData.getShardCount()];
-    Arrays.setAll(generationsByShard, Generations::new);
+    this.shardCount = shardCount;
+    shardWords = new long[SHARD_WORDS * shardCount];
   }
 
   int getOrderCount() {
     return orderCount;
   }
 
+  /** Opens the order of a new record. */
   void addOrder(int slot) {
-    table.setValue(slot, GENERATION, LIVE);
+    table.setValue(slot, GENERATION, 1L << LIVE_BIT);
     orderCount++;
   }
 
-  boolean isOpen(int slot) {
-    int generation = table.getInt(slot, GENERATION);
-    return generation == LIVE || generation > getGenerations(slot).lastExpired;
+  int testOpen(int slot) {
+    return Flags.testGreater(
+        table.getLong(slot, GENERATION), shardWords[getShardOffset(slot) + LAST_EXPIRED]);
   }
 
   /** Returns the slot of the open order with {@code key}, or {@link RequestTable#NO_SLOT}. */
   int findOrder(long key) {
     int slot = table.getSlot(key);
-    return key != RequestKeys.NONE && table.getLong(slot, KEY) == key && isOpen(slot)
+    return key != RequestKeys.NONE && table.getLong(slot, KEY) == key && testOpen(slot) != 0
         ? slot
         : NO_SLOT;
   }
 
   /** Notes the acceptance of a new order, which may serve as a barrier. */
-  void onOrderAccepted(int slot) {
-    Generations generations = getGenerations(slot);
-    long sequence = OrderIds.getReportSequence(table.getLong(slot, ORDER_ID));
-    generations.highestAcceptedSequence = Math.max(generations.highestAcceptedSequence, sequence);
-    if (generations.barrierSequence == NO_BARRIER
-        && table.getLong(slot, SCHEDULED_NS) - generations.closedAtNs > 0) {
-      generations.barrierSequence = sequence;
-    }
+  void onOrderAccepted(int slot, long orderId) {
+    int offset = getShardOffset(slot);
+    long sequence = OrderIds.getReportSequence(orderId);
+    long counter = RequestKeys.getCounter(table.getLong(slot, KEY));
+    int isAfterClosing = Flags.testGreater(counter, shardWords[offset + CLOSING_COUNTER]);
+    shardWords[offset + HIGHEST_ACCEPTED_SEQUENCE] =
+        Math.max(shardWords[offset + HIGHEST_ACCEPTED_SEQUENCE], sequence);
+    shardWords[offset + BARRIER_SEQUENCE] =
+        Math.min(
+            shardWords[offset + BARRIER_SEQUENCE],
+            Flags.selectValue(isAfterClosing, sequence, NO_BARRIER));
   }
 
   /** Keeps an order open only for the fills in transit. Does nothing unless it is live. */
-  void endOrder(int slot) {
-    if (table.getInt(slot, GENERATION) == LIVE) {
-      Generations generations = getGenerations(slot);
-      table.setValue(slot, GENERATION, generations.getCurrent());
-      generations.currentCount++;
-    }
+  void endOrder(int slot, int flag) {
+    int offset = getShardOffset(slot);
+    long generation = table.getLong(slot, GENERATION);
+    long current = shardWords[offset + LAST_EXPIRED] + 2;
+    int ends = flag & (int) (generation >>> LIVE_BIT);
+    shardWords[offset + getCountWord(current)] += ends;
+    table.setValue(slot, GENERATION, Flags.selectValue(ends, current, generation));
   }
 
-  /** Removes an order that can have no further fill. Does nothing unless it is open. */
-  void removeOrder(int slot) {
-    if (!isOpen(slot)) {
-      return;
-    }
-    int generation = table.getInt(slot, GENERATION);
-    if (generation != LIVE) {
-      getGenerations(slot).uncountOrder(generation);
-    }
-    table.setValue(slot, GENERATION, NOT_OPEN);
-    orderCount--;
+  /** Removes an open order that can have no further fill. */
+  void removeOrder(int slot, int flag) {
+    long generation = table.getLong(slot, GENERATION);
+    shardWords[getShardOffset(slot) + getCountWord(generation)] -= flag;
+    table.setValue(slot, GENERATION, Flags.selectValue(flag, 0, generation));
+    orderCount -= flag;
   }
 
   /** Expires the closed generation of one shard, if it can. Calls cover all shards in turn. */
-  void expireEndedOrders(ReportPositions positions, long lastScheduledNs) {
-    nextExpiryShard = (nextExpiryShard + 1) % generationsByShard.length;
-    orderCount -= generationsByShard[nextExpiryShard].expireClosed(positions, lastScheduledNs);
+  void expireEndedOrders(ReportPositions positions, long lastCounter) {
+    nextExpiryShard = (nextExpiryShard + 1) % shardCount;
+    int offset = SHARD_WORDS * nextExpiryShard;
+    long closed = shardWords[offset + LAST_EXPIRED] + 1;
+    long closedCount = shardWords[offset + getCountWord(closed)];
+    long barrier = shardWords[offset + BARRIER_SEQUENCE];
+    boolean isDue =
+        closedCount == 0
+            ? shardWords[offset + getCountWord(closed + 1)] > 0
+            : barrier != NO_BARRIER && positions.hasReceivedThrough(nextExpiryShard, barrier);
+    if (isDue) {
+      orderCount -= (int) closedCount;
+      shardWords[offset + getCountWord(closed)] = 0;
+      shardWords[offset + LAST_EXPIRED] = closed;
+      shardWords[offset + CLOSING_COUNTER] = lastCounter;
+      shardWords[offset + BARRIER_SEQUENCE] = NO_BARRIER;
+    }
   }
 
   /** Returns whether the report streams have reached every order that was accepted so far. */
   boolean haveReportsCaughtUp(ReportPositions positions) {
-    return Arrays.stream(generationsByShard)
-        .allMatch(each -> positions.hasReceivedThrough(each.shard, each.highestAcceptedSequence));
+    return IntStream.range(0, shardCount)
+        .allMatch(
+            shard ->
+                positions.hasReceivedThrough(
+                    shard, shardWords[SHARD_WORDS * shard + HIGHEST_ACCEPTED_SEQUENCE]));
   }
 
-  private Generations getGenerations(int slot) {
-    return generationsByShard[referenceData.getShard(table.getInt(slot, INSTRUMENT_ID))];
+  private int getShardOffset(int slot) {
+    return SHARD_WORDS * table.getInt(slot, SHARD);
   }
 
-  /** One shard's two generations after the last expired one: the closed and the current. */
-  private static final class Generations {
-    final int shard;
-    int lastExpired = NOT_OPEN;
-    int closedCount;
-    int currentCount;
-    long closedAtNs;
-    long barrierSequence;
-    long highestAcceptedSequence;
-
-    Generations(int shard) {
-      this.shard = shard;
-    }
-
-    int getCurrent() {
-      return lastExpired + 2;
-    }
-
-    void uncountOrder(int generation) {
-      if (generation == getCurrent()) {
-        currentCount--;
-      } else {
-        closedCount--;
-      }
-    }
-
-    /** Returns the number of orders that have expired. */
-    int expireClosed(ReportPositions positions, long lastScheduledNs) {
-      boolean isDue =
-          closedCount == 0
-              ? currentCount > 0
-              : barrierSequence != NO_BARRIER
-                  && positions.hasReceivedThrough(shard, barrierSequence);
-      if (!isDue) {
-        return 0;
-      }
-      int expiredCount = closedCount;
-      lastExpired++;
-      closedCount = currentCount;
-      currentCount = 0;
-      closedAtNs = lastScheduledNs;
-      barrierSequence = NO_BARRIER;
-      return expiredCount;
-    }
+  /** The count of live orders only absorbs updates, and is never read. */
+  private static int getCountWord(long generation) {
+    return (int) ((generation & 1) + LIVE_COUNT * (generation >>> LIVE_BIT));
   }
 }

@@ -122,7 +122,7 @@ public final class PhasePlan {
     return shares;
   }
 
-  private static <K> double normalizeWeight(Map<K, Double> weights, K key) {
+  static <K> double normalizeWeight(Map<K, Double> weights, K key) {
     return weights.getOrDefault(key, 0.0)
         / weights.values().stream().mapToDouble(Double::doubleValue).sum();
   }

@@ -3,20 +3,16 @@ package com.rivanne.load.traffic;
 import com.rivanne.load.workload.Flow;
 import com.rivanne.load.workload.Flow.AggressiveType;
 import com.rivanne.load.workload.Flow.CancelTarget;
-import com.rivanne.load.workload.Flow.IdScheme;
 import com.rivanne.load.workload.Flow.RequestKind;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Side;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /** Draws the fields of one phase's requests for the firms of one event loop, which owns it. */
 final class PhaseSampler {
-  private static final RequestKind[] REQUEST_KINDS = RequestKind.values();
-  private static final AggressiveType[] AGGRESSIVE_TYPES = AggressiveType.values();
-  private static final CancelTarget[] CANCEL_TARGETS = CancelTarget.values();
   private static final long MAX_PRICE_TICKS = 1_000_000;
 
   private final PhasePlan plan;
@@ -24,12 +20,15 @@ final class PhaseSampler {
   private final SplittableRandom random;
   private final int[] firms;
   private final double requestShare;
-  private final BufferedSampler takers;
-  private final BufferedSampler makers;
+  // Of makers, then of takers.
+  private final BufferedSampler[] senders;
   private final BufferedSampler instruments;
-  private final AliasTable kinds;
-  private final AliasTable aggressiveTypes;
-  private final AliasTable cancelTargets;
+  private final BufferedSampler templates;
+  private final double trendTicksPerNs;
+  private final double meanPassiveOffsetTicks;
+  private final int aggressiveOffsetTicks;
+  private final Flow.Sizes sizes;
+  private long startNs;
 
   PhaseSampler(PhasePlan plan, FirmSet firmSet, SplittableRandom random) {
     this.plan = plan;
@@ -37,15 +36,16 @@ final class PhaseSampler {
     this.random = random;
     firms = firmSet.streamFirms().toArray();
     requestShare = plan.sumRequestShares(firmSet);
-    takers = createFirmSampler(RequestKind.AGGRESSIVE);
-    makers = flow.marketMakers().share() == 0 ? takers : createFirmSampler(RequestKind.PASSIVE);
+    BufferedSampler takers = createFirmSampler(RequestKind.AGGRESSIVE);
+    BufferedSampler makers =
+        flow.marketMakers().share() == 0 ? takers : createFirmSampler(RequestKind.PASSIVE);
     instruments = new BufferedSampler(plan.getInstruments(), random);
-    // A loop with market makers sends more than its share of quotes.
-    Map<RequestKind, Double> localMix = new EnumMap<>(flow.mix());
-    localMix.replaceAll((kind, weight) -> weight * Arrays.stream(getFirmShares(kind)).sum());
-    kinds = AliasTable.createForEnum(REQUEST_KINDS, localMix);
-    aggressiveTypes = AliasTable.createForEnum(AGGRESSIVE_TYPES, flow.aggressiveTypes());
-    cancelTargets = AliasTable.createForEnum(CANCEL_TARGETS, flow.cancelTargets());
+    senders = new BufferedSampler[] {makers, takers};
+    templates = createTemplateSampler();
+    trendTicksPerNs = flow.prices().trendTicksPerS() * 1e-9;
+    meanPassiveOffsetTicks = flow.prices().meanPassiveOffsetTicks();
+    aggressiveOffsetTicks = flow.prices().aggressiveOffsetTicks();
+    sizes = flow.sizes();
   }
 
   Flow getFlow() {
@@ -57,66 +57,81 @@ final class PhaseSampler {
     return (int) Math.round(flow.retries().stormSize() * requestShare);
   }
 
-  IdScheme getIdScheme(int firm) {
-    return plan.getIdScheme(firm);
+  /** See {@link RequestKeys#packSender}. */
+  int getSender(int firm) {
+    return RequestKeys.packSender(firm, plan.getIdScheme(firm));
   }
 
-  ArrivalSchedule createSchedule(long startNs) {
+  ArrivalSchedule startSchedule(long phaseStartNs) {
+    startNs = phaseStartNs;
     long endNs = startNs + plan.getPhase().getDurationNs();
     return new ArrivalSchedule(
         startNs, endNs, plan.getRate() * requestShare, flow.microbursts(), random);
   }
 
-  RequestKind drawKind() {
-    return REQUEST_KINDS[kinds.drawValue(random)];
+  /** See {@link RequestTemplate}. */
+  int drawTemplate() {
+    return templates.drawValue();
   }
 
-  int drawFirm(RequestKind kind) {
-    return (kind.takesLiquidity() ? takers : makers).drawValue();
+  int drawSender(int template) {
+    return senders[RequestTemplate.testTaker(template)].drawValue();
   }
 
   int drawInstrument() {
     return instruments.drawValue();
   }
 
-  Side drawSide() {
-    return random.nextDouble() < flow.buyShare() ? Side.BUY : Side.SELL;
-  }
-
-  AggressiveType drawAggressiveType() {
-    return AGGRESSIVE_TYPES[aggressiveTypes.drawValue(random)];
-  }
-
-  CancelTarget drawCancelTarget() {
-    return CANCEL_TARGETS[cancelTargets.drawValue(random)];
-  }
-
-  int drawQuantity(RequestKind kind) {
-    Flow.Sizes sizes = flow.sizes();
+  int drawQuantity(int template) {
     int quantity =
-        switch (sizes.distribution()) {
-          case UNIFORM -> random.nextInt(sizes.min(), sizes.max() + 1);
-          case LOG_UNIFORM ->
-              (int)
-                  (sizes.min() * Math.pow((sizes.max() + 1.0) / sizes.min(), random.nextDouble()));
-        };
-    return kind == RequestKind.SWEEP ? quantity * sizes.sweepFactor() : quantity;
+        sizes.distribution() == Flow.SizeDistribution.UNIFORM
+            ? sizes.min()
+                + (int) Math.unsignedMultiplyHigh(random.nextLong(), sizes.max() + 1L - sizes.min())
+            : (int)
+                (sizes.min() * Math.pow((sizes.max() + 1.0) / sizes.min(), random.nextDouble()));
+    return quantity * (1 + RequestTemplate.testSweep(template) * (sizes.sweepFactor() - 1));
   }
 
-  /** Draws a limit price {@code elapsedNs} into the phase. */
-  long drawPriceTicks(RequestKind kind, Side side, long elapsedNs) {
-    Flow.Pricing prices = flow.prices();
-    long midTicks = (long) (plan.getInitialMidTicks() + prices.trendTicksPerS() * 1e-9 * elapsedNs);
+  /** Draws a limit price. {@code sellFlag} is one of {@link Flags}. */
+  long drawPriceTicks(int template, int sellFlag, long scheduledNs) {
+    long midTicks =
+        (long) (plan.getInitialMidTicks() + trendTicksPerNs * (double) (scheduledNs - startNs));
+    long passiveTicks = -1 - (long) (random.nextExponential() * meanPassiveOffsetTicks);
     long ticksPastMid =
-        kind.takesLiquidity()
-            ? prices.aggressiveOffsetTicks()
-            : -1 - (long) (random.nextExponential() * prices.meanPassiveOffsetTicks());
-    long priceTicks = side == Side.BUY ? midTicks + ticksPastMid : midTicks - ticksPastMid;
-    return Math.clamp(priceTicks, 1, MAX_PRICE_TICKS);
+        Flags.selectValue(RequestTemplate.testTaker(template), aggressiveOffsetTicks, passiveTicks);
+    return Math.clamp(midTicks + (1 - 2L * sellFlag) * ticksPastMid, 1, MAX_PRICE_TICKS);
+  }
+
+  private BufferedSampler createTemplateSampler() {
+    Map<Integer, Double> weights = new TreeMap<>();
+    for (RequestKind kind : RequestKind.values()) {
+      // A loop with market makers sends more than its share of quotes.
+      double kindWeight =
+          flow.mix().getOrDefault(kind, 0.0) * Arrays.stream(getFirmShares(kind)).sum();
+      for (AggressiveType type : AggressiveType.values()) {
+        for (CancelTarget target : CancelTarget.values()) {
+          double weight =
+              kindWeight
+                  * PhasePlan.normalizeWeight(flow.aggressiveTypes(), type)
+                  * PhasePlan.normalizeWeight(flow.cancelTargets(), target);
+          for (Side side : Side.values()) {
+            double sideShare = side == Side.BUY ? flow.buyShare() : 1 - flow.buyShare();
+            weights.merge(
+                RequestTemplate.packTemplate(kind, side, type, target),
+                weight * sideShare,
+                Double::sum);
+          }
+        }
+      }
+    }
+    int[] values = weights.keySet().stream().mapToInt(Integer::intValue).toArray();
+    double[] shares = weights.values().stream().mapToDouble(Double::doubleValue).toArray();
+    return new BufferedSampler(new AliasTable(values, shares), random);
   }
 
   private BufferedSampler createFirmSampler(RequestKind kind) {
-    return new BufferedSampler(new AliasTable(firms, getFirmShares(kind)), random);
+    int[] firmSenders = Arrays.stream(firms).map(this::getSender).toArray();
+    return new BufferedSampler(new AliasTable(firmSenders, getFirmShares(kind)), random);
   }
 
   private double[] getFirmShares(RequestKind kind) {

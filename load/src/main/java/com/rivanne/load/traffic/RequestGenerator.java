@@ -8,32 +8,45 @@ import static com.rivanne.load.traffic.RequestTable.PHASE_INDEX;
 import static com.rivanne.load.traffic.RequestTable.PRICE_TICKS;
 import static com.rivanne.load.traffic.RequestTable.QUANTITY;
 import static com.rivanne.load.traffic.RequestTable.SCHEDULED_NS;
+import static com.rivanne.load.traffic.RequestTable.SHARD;
 
-import com.rivanne.load.workload.Flow.AggressiveType;
-import com.rivanne.load.workload.Flow.RequestKind;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
-import com.rivanne.protocol.TimeInForce;
-import java.util.List;
+import com.rivanne.protocol.ReferenceData;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Generates the requests of one event loop's firms, without allocating. Owned by that loop. */
+/**
+ * Generates the requests of one event loop's firms, without allocating. Owned by that loop.
+ *
+ * <p>A shard may have as many pending requests as there is space left for all shards together. So
+ * one that does not answer takes half of the space, and only its own new orders are postponed.
+ */
 public final class RequestGenerator {
+  // Bounds the memory of a run that is far too fast for the cluster. Beyond it, all requests wait.
+  private static final int MAX_POSTPONED_PER_PENDING = 8;
+  // A shard that recovers must not delay the requests of the others for long.
+  private static final int MAX_RESUMED_PER_CALL = 1024;
+  private static final int CANCEL_ATTRIBUTES =
+      new OrderRequest().setAction(Action.CANCEL).getAttributes();
+
+  private final ReferenceData referenceData;
   private final RequestTracker tracker;
   private final RequestTable table;
   private final SplittableRandom random;
   private final LongConsumer sink;
-  private final List<PhaseSampler> phases;
+  private final PhaseSampler[] phases;
   private final RetryInjector retries;
+  private final PostponedOrders postponedOrders;
+  private final PostponedOrders.Sender orderSender = this::sendNewOrder;
   private final OrderRequest message = new OrderRequest();
-  private PhaseSampler phase;
   private int phaseIndex;
   private int endPhaseIndex;
-  private long lastScheduledNs;
+  private int maxPendingCount;
+  private int resumedShard;
   private @Nullable ArrivalSchedule schedule;
 
   /** {@code sink} gets the key of each request to send, for {@link RequestTracker#readRequest}. */
@@ -43,32 +56,36 @@ public final class RequestGenerator {
       RequestTracker tracker,
       SplittableRandom random,
       LongConsumer sink) {
+    this.referenceData = plan.getReferenceData();
     this.tracker = tracker;
     this.table = tracker.getTable();
     this.random = random;
     this.sink = sink;
-    phases = plan.getPhases().stream().map(each -> new PhaseSampler(each, firms, random)).toList();
-    phase = phases.getFirst();
-    retries = new RetryInjector(phases, tracker, random, this::sendAttempt);
+    phases =
+        plan.getPhases().stream()
+            .map(each -> new PhaseSampler(each, firms, random))
+            .toArray(PhaseSampler[]::new);
+    retries = new RetryInjector(Arrays.asList(phases), tracker, random, this::sendAttempt);
+    postponedOrders = new PostponedOrders(referenceData.getShardCount());
   }
 
-  /** Schedules the phases from {@code startIndex} up to, but not including, {@code endIndex}. */
-  public void startPhases(int startIndex, int endIndex, long startNs) {
+  /**
+   * Schedules the phases from {@code startIndex} up to, but not including, {@code endIndex}. At
+   * most {@code maxPending} requests, apart from deliberate retries, await their results.
+   */
+  public void startPhases(int startIndex, int endIndex, long startNs, int maxPending) {
     endPhaseIndex = endIndex;
+    maxPendingCount = maxPending;
     enterPhase(startIndex, startNs);
   }
 
   public void stopPhases() {
     schedule = null;
-  }
-
-  /** Returns the scheduled time of the latest request, which under overload trails the clock. */
-  public long getLastScheduledNs() {
-    return lastScheduledNs;
+    postponedOrders.clear();
   }
 
   public boolean isRunning() {
-    return schedule != null;
+    return schedule != null || postponedOrders.getOrderCount() > 0;
   }
 
   /**
@@ -77,99 +94,133 @@ public final class RequestGenerator {
    */
   public int sendDueRequests(long nowNs, int maxCount) {
     int sentCount = 0;
-    while (sentCount < maxCount) {
+    int freeCount = Math.min(tracker.prepareSpace(), maxPendingCount - tracker.getPendingCount());
+    int dueLimit =
+        postponedOrders.getOrderCount() / MAX_POSTPONED_PER_PENDING < maxPendingCount
+            ? maxCount
+            : 0;
+    for (int dueCount = 0; dueCount < dueLimit && sentCount < freeCount; ) {
       ArrivalSchedule arrivals = schedule;
       if (arrivals == null || arrivals.getNextNs() - nowNs > 0) {
         break;
       }
       if (arrivals.hasArrival()) {
-        sendRequest(arrivals.getNextNs(), arrivals.getNextNs() - arrivals.getStartNs());
+        sentCount += sendRequest(arrivals.getNextNs(), freeCount - sentCount) ? 1 : 0;
         arrivals.advanceArrival();
-        sentCount++;
+        dueCount++;
       } else {
         enterPhase(phaseIndex + 1, arrivals.getEndNs());
+      }
+    }
+    int resumedLimit = Math.min(maxCount - sentCount, MAX_RESUMED_PER_CALL);
+    return sentCount + sendPostponedOrders(resumedLimit, freeCount - sentCount);
+  }
+
+  private void enterPhase(int index, long startNs) {
+    if (index == endPhaseIndex) {
+      schedule = null;
+      return;
+    }
+    phaseIndex = index;
+    schedule = phases[index].startSchedule(startNs);
+    retries.onPhaseStart(startNs);
+  }
+
+  /** Serves the shards in turn, and returns the number of orders sent. */
+  private int sendPostponedOrders(int maxCount, int freeCount) {
+    int shardCount = referenceData.getShardCount();
+    int sentCount = 0;
+    for (int visitCount = 0;
+        visitCount < shardCount && sentCount < maxCount && postponedOrders.getOrderCount() > 0;
+        visitCount++) {
+      resumedShard = (resumedShard + 1) % shardCount;
+      while (sentCount < maxCount
+          && postponedOrders.hasOrders(resumedShard)
+          && tracker.getPendingCount(resumedShard) < freeCount - sentCount) {
+        postponedOrders.sendFirstOrder(resumedShard, orderSender);
+        sentCount++;
       }
     }
     return sentCount;
   }
 
-  private void enterPhase(int index, long startNs) {
-    if (index == endPhaseIndex) {
-      stopPhases();
-      return;
-    }
-    phaseIndex = index;
-    phase = phases.get(index);
-    schedule = phase.createSchedule(startNs);
-    retries.onPhaseStart(startNs);
-  }
-
-  private void sendRequest(long scheduledNs, long phaseElapsedNs) {
-    lastScheduledNs = scheduledNs;
-    tracker.ensureFreeSlots();
-    RequestKind kind = phase.drawKind();
-    int targetSlot =
-        kind == RequestKind.CANCEL || kind == RequestKind.REPLACE
-            ? tracker.drawTarget(phase.drawCancelTarget(), random)
-            : NO_SLOT;
-    // A cancel or replace without a target becomes a passive order.
-    int slot =
-        targetSlot == NO_SLOT ? createNewOrder(kind) : createCancelOrReplace(kind, targetSlot);
-    if (message.getAction() != Action.CANCEL) {
-      if (message.getOrderType() == OrderType.LIMIT || targetSlot != NO_SLOT) {
-        long priceTicks = phase.drawPriceTicks(kind, message.getSide(), phaseElapsedNs);
-        table.setValue(slot, PRICE_TICKS, priceTicks);
+  /** Returns false if the request is postponed. */
+  private boolean sendRequest(long scheduledNs, int freeCount) {
+    PhaseSampler phase = phases[phaseIndex];
+    int template = phase.drawTemplate();
+    if (RequestTemplate.needsTarget(template)) {
+      int targetSlot = tracker.drawTarget(RequestTemplate.getTarget(template), random);
+      // A cancel or replace without a target becomes a passive order.
+      if (targetSlot != NO_SLOT) {
+        sendCancelOrReplace(template, targetSlot, scheduledNs);
+        return true;
       }
-      table.setValue(slot, QUANTITY, phase.drawQuantity(kind));
-      tracker.trackOrder(slot, message.getTimeInForce() != TimeInForce.DAY);
     }
-    table.setValue(slot, SCHEDULED_NS, scheduledNs);
-    long key = table.getLong(slot, KEY);
-    sendAttempt(key);
-    retries.onRequestSent(key, scheduledNs, phase);
+    int instrumentId = phase.drawInstrument();
+    int shard = referenceData.getShard(instrumentId);
+    if (tracker.getPendingCount(shard) >= freeCount || postponedOrders.hasOrders(shard)) {
+      postponedOrders.addOrder(shard, phaseIndex, template, instrumentId, scheduledNs);
+      return false;
+    }
+    sendNewOrder(phaseIndex, template, instrumentId, scheduledNs);
+    return true;
   }
 
-  private int createNewOrder(RequestKind kind) {
-    AggressiveType type = kind.takesLiquidity() ? phase.drawAggressiveType() : AggressiveType.DAY;
-    message
-        .setAction(Action.NEW)
-        .setSide(phase.drawSide())
-        .setOrderType(type == AggressiveType.MARKET ? OrderType.MARKET : OrderType.LIMIT)
-        .setTimeInForce(getTimeInForce(type));
-    return createRecord(phase.drawFirm(kind), phase.drawInstrument());
+  private void sendNewOrder(int orderPhaseIndex, int template, int instrumentId, long scheduledNs) {
+    PhaseSampler phase = phases[orderPhaseIndex];
+    long priceTicks =
+        phase.drawPriceTicks(template, RequestTemplate.testSell(template), scheduledNs);
+    int quantity = phase.drawQuantity(template);
+    int shard = referenceData.getShard(instrumentId);
+    long key = tracker.issueKey(phase.drawSender(template));
+    int slot = table.createRecord(key);
+    table.setValue(slot, QUANTITY, quantity);
+    table.setValue(slot, PRICE_TICKS, priceTicks * RequestTemplate.testPriced(template));
+    table.setValue(slot, ATTRIBUTES, RequestTemplate.getAttributes(template));
+    setSchedule(slot, orderPhaseIndex, instrumentId, shard, scheduledNs);
+    tracker.trackOrder(slot, RequestTemplate.testImmediate(template));
+    sendFirstAttempt(key, scheduledNs, phase);
   }
 
-  private int createCancelOrReplace(RequestKind kind, int targetSlot) {
-    boolean isReplace = kind == RequestKind.REPLACE;
-    message
-        .setAttributes(table.getInt(targetSlot, ATTRIBUTES))
-        .setAction(isReplace ? Action.REPLACE : Action.CANCEL)
-        .clearIgnoredFields();
+  private void sendCancelOrReplace(int template, int targetSlot, long scheduledNs) {
+    PhaseSampler phase = phases[phaseIndex];
+    int instrumentId = table.getInt(targetSlot, INSTRUMENT_ID);
+    int shard = table.getInt(targetSlot, SHARD);
     int firm = RequestKeys.getFirm(table.getLong(targetSlot, KEY));
-    int slot = createRecord(firm, table.getInt(targetSlot, INSTRUMENT_ID));
-    tracker.trackTarget(slot, targetSlot, isReplace);
-    return slot;
+    long key = tracker.issueKey(phase.getSender(firm));
+    int slot = table.createRecord(key);
+    setSchedule(slot, phaseIndex, instrumentId, shard, scheduledNs);
+    tracker.trackTarget(slot, targetSlot);
+    if (RequestTemplate.isReplace(template)) {
+      message.setAttributes(table.getInt(targetSlot, ATTRIBUTES)).setAction(Action.REPLACE);
+      int sells = message.getSide().getCode();
+      table.setValue(slot, ATTRIBUTES, message.getAttributes());
+      table.setValue(slot, PRICE_TICKS, phase.drawPriceTicks(template, sells, scheduledNs));
+      table.setValue(slot, QUANTITY, phase.drawQuantity(template));
+      tracker.trackReplace(slot, targetSlot);
+    } else {
+      table.setValue(slot, ATTRIBUTES, CANCEL_ATTRIBUTES);
+    }
+    sendFirstAttempt(key, scheduledNs, phase);
   }
 
-  /** Creates a record with the attributes of {@link #message}, and returns its slot. */
-  private int createRecord(int firm, int instrumentId) {
-    int slot = tracker.createRecord(firm, phase.getIdScheme(firm));
+  private void setSchedule(
+      int slot, int requestPhaseIndex, int instrumentId, int shard, long scheduledNs) {
+    table.setValue(slot, PHASE_INDEX, requestPhaseIndex);
+    table.setValue(slot, SCHEDULED_NS, scheduledNs);
     table.setValue(slot, INSTRUMENT_ID, instrumentId);
-    table.setValue(slot, ATTRIBUTES, message.getAttributes());
-    table.setValue(slot, PHASE_INDEX, phaseIndex);
-    return slot;
+    table.setValue(slot, SHARD, shard);
+  }
+
+  private void sendFirstAttempt(long key, long scheduledNs, PhaseSampler phase) {
+    sendAttempt(key);
+    if (retries.isEnabled()) {
+      retries.onRequestSent(key, scheduledNs, phase);
+    }
   }
 
   private void sendAttempt(long key) {
     tracker.trackAttempt(table.getSlot(key));
     sink.accept(key);
-  }
-
-  private static TimeInForce getTimeInForce(AggressiveType type) {
-    return switch (type) {
-      case DAY -> TimeInForce.DAY;
-      case IOC, MARKET -> TimeInForce.IOC;
-      case FOK -> TimeInForce.FOK;
-    };
   }
 }

@@ -51,21 +51,44 @@ final class RequestKeys {
     return (int) (key >>> FIRM_SHIFT) & MAX_FIRM;
   }
 
-  long issueKey(int firm, IdScheme scheme) {
-    return packKey(scheme, firm, ++lastCounter);
+  static long getCounter(long key) {
+    return key & COUNTER_MASK;
+  }
+
+  /** Returns the top 23 bits of a key. */
+  static int packSender(int firm, IdScheme scheme) {
+    return (int) (packKey(scheme, firm, 0) >>> FIRM_SHIFT);
+  }
+
+  long getLastCounter() {
+    return lastCounter;
+  }
+
+  /** {@code counter} must exceed the last one. */
+  long issueKey(int sender, long counter) {
+    lastCounter = counter;
+    return ((long) sender << FIRM_SHIFT) | counter;
   }
 
   void formatId(long key, ClientOrderId id) {
     long serial = baseSerial + (key & COUNTER_MASK);
-    switch (SCHEMES[(int) (key >>> SCHEME_SHIFT)]) {
-      case SEQUENTIAL -> id.setNumber(serial);
-      case RANDOM -> id.setNumber(scrambleSerial(serial, getFirm(key)));
+    int schemeIndex = (int) (key >>> SCHEME_SHIFT);
+    // Firms of the two usual schemes, whose ordinals are 0 and 1, alternate unpredictably.
+    if (schemeIndex <= 1) {
+      id.setNumber(Flags.selectValue(schemeIndex, scrambleSerial(serial, getFirm(key)), serial));
+    } else {
+      formatUnusualId(SCHEMES[schemeIndex], key, serial, id);
+    }
+  }
+
+  private void formatUnusualId(IdScheme scheme, long key, long serial, ClientOrderId id) {
+    switch (scheme) {
       case TIMESTAMP -> id.setNumber(TIMESTAMP_ORIGIN_NS + serial * TIMESTAMP_STEP_NS);
       case PREFIXED -> {
         writeHexDigits(serial, prefixedId, prefixedId.length - HEX_DIGIT_COUNT);
         id.setText(prefixedId, 0, prefixedId.length);
       }
-      case TEXT -> {
+      default -> {
         writeHexDigits(BitMixer.mixBits(key), textId, 0);
         writeHexDigits(scrambleSerial(serial, getFirm(key)), textId, HEX_DIGIT_COUNT);
         id.setText(textId, 0, textId.length);
@@ -106,11 +129,11 @@ final class RequestKeys {
 
   /** A bijection on 63-bit values that differs between firms. */
   private static long scrambleSerial(long serial, int firm) {
-    return ((serial * SCRAMBLE_FACTOR) ^ BitMixer.mixBits(firm)) & Long.MAX_VALUE;
+    return ((serial * SCRAMBLE_FACTOR) ^ (firm * SCRAMBLE_FACTOR)) & Long.MAX_VALUE;
   }
 
   private static long unscrambleSerial(long scrambled, int firm) {
-    return ((scrambled ^ BitMixer.mixBits(firm)) * UNSCRAMBLE_FACTOR) & Long.MAX_VALUE;
+    return ((scrambled ^ (firm * SCRAMBLE_FACTOR)) * UNSCRAMBLE_FACTOR) & Long.MAX_VALUE;
   }
 
   private static void writeHexDigits(long value, byte[] target, int offset) {

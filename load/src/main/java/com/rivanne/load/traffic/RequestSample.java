@@ -21,6 +21,10 @@ final class RequestSample {
     this.capacity = capacity;
   }
 
+  boolean isEnabled() {
+    return capacity > 0;
+  }
+
   /** Keeps the most recent requests. */
   void addAsMostRecent(long key) {
     if (capacity > 0) {

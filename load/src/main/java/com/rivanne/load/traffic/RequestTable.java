@@ -29,26 +29,26 @@ final class RequestTable {
   /** The key of the replace that names this request. */
   static final Field SUCCESSOR_KEY = new Field(3, 0, 64);
 
-  static final Field INSTRUMENT_ID = new Field(4, 0, 16);
-  static final Field ATTRIBUTES = new Field(4, 16, 7);
-  static final Field IS_IMMEDIATE = new Field(4, 23, 1);
-  static final Field PHASE_INDEX = new Field(4, 24, 8);
-
   /** See {@link OpenOrders}. */
-  static final Field GENERATION = new Field(4, 32, 32);
+  static final Field GENERATION = new Field(4, 0, 32);
 
+  static final Field INSTRUMENT_ID = new Field(4, 32, 16);
+  static final Field IS_IMMEDIATE = new Field(4, 48, 1);
+  static final Field SHARD = new Field(4, 54, 10);
   static final Field SCHEDULED_NS = new Field(5, 0, 64);
   static final Field ORIGINAL_KEY = new Field(6, 0, 64);
   static final Field PRICE_TICKS = new Field(7, 0, 20);
-  static final Field PENDING_ATTEMPT_COUNT = new Field(7, 20, 28);
+  static final Field ATTRIBUTES = new Field(7, 20, 7);
+  static final Field PHASE_INDEX = new Field(7, 27, 7);
+  static final Field REASON_CODE = new Field(7, 34, 7);
+  static final Field PENDING_ATTEMPT_COUNT = new Field(7, 41, 23);
 
   /** How many {@link RequestSample}s hold the request. */
-  static final Field SAMPLE_COUNT = new Field(7, 48, 4);
+  static final Field SAMPLE_COUNT = new Field(4, 49, 2);
 
-  static final Field HAS_RESULT = new Field(7, 52, 1);
-  static final Field WAS_REFUSED = new Field(7, 53, 1);
-  static final Field WAS_UNKNOWN = new Field(7, 54, 1);
-  static final Field REASON_CODE = new Field(7, 56, 8);
+  static final Field HAS_RESULT = new Field(4, 51, 1);
+  static final Field WAS_REFUSED = new Field(4, 52, 1);
+  static final Field WAS_UNKNOWN = new Field(4, 53, 1);
 
   private static final int RECORD_WORDS = 8;
 
@@ -92,8 +92,9 @@ final class RequestTable {
     words[index] = (words[index] & ~mask) | ((value << field.shift) & mask);
   }
 
+  /** The sum must fit the field. */
   void addValue(int slot, Field field, long change) {
-    setValue(slot, field, getLong(slot, field) + change);
+    words[slot * RECORD_WORDS + field.word] += change << field.shift;
   }
 
   /** Overwrites the slot of {@code key} with a record whose other fields are 0, and returns it. */

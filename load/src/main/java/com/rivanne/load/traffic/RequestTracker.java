@@ -16,6 +16,7 @@ import static com.rivanne.load.traffic.RequestTable.QUANTITY;
 import static com.rivanne.load.traffic.RequestTable.REASON_CODE;
 import static com.rivanne.load.traffic.RequestTable.SAMPLE_COUNT;
 import static com.rivanne.load.traffic.RequestTable.SCHEDULED_NS;
+import static com.rivanne.load.traffic.RequestTable.SHARD;
 import static com.rivanne.load.traffic.RequestTable.SUCCESSOR_KEY;
 import static com.rivanne.load.traffic.RequestTable.WAS_REFUSED;
 import static com.rivanne.load.traffic.RequestTable.WAS_UNKNOWN;
@@ -23,12 +24,10 @@ import static com.rivanne.load.traffic.RequestTable.WAS_UNKNOWN;
 import com.rivanne.load.verification.Violations;
 import com.rivanne.load.workload.FirmOptions;
 import com.rivanne.load.workload.Flow.CancelTarget;
-import com.rivanne.load.workload.Flow.IdScheme;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
-import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
@@ -47,8 +46,8 @@ import org.agrona.BitUtil;
  * and then until the next request is generated.
  */
 public final class RequestTracker {
-  private static final int PREFETCH_SLOT_COUNT = 32;
-  private static final int MIN_CAPACITY = 1024;
+  private static final int SCANNED_SLOT_COUNT = 64;
+  private static final int MIN_CAPACITY = 1 << 14;
   private static final int MAX_INITIAL_CAPACITY = 1 << 23;
 
   // The generator never reuses an ID or names an unsent one, and the client keeps the send order.
@@ -66,8 +65,16 @@ public final class RequestTracker {
   private final RequestSample filledOrders;
   private final long[] tickSizes;
   private final OrderRequest request = new OrderRequest();
+  private final int[] pendingCountByShard;
+  // The counters of free slots, found ahead in blocks.
+  private final long[] freeCounters = new long[SCANNED_SLOT_COUNT];
+  private int freeCounterIndex;
+  private int freeCounterCount;
+  private long scannedCounter;
   private int sampleCapacity;
   private int pendingCount;
+  // Of the pending attempts, those that are the first of their request.
+  private int backlogCount;
   private int peakTrackedCount;
 
   public RequestTracker(TrafficPlan plan, FirmSet firms, Violations violations) {
@@ -77,7 +84,8 @@ public final class RequestTracker {
     tickSizes = referenceData.getInstruments().stream().mapToLong(Instrument::tickSize).toArray();
     keys = new RequestKeys(plan.getHighestFirm());
     table = new RequestTable(estimateCapacity(plan, firms));
-    openOrders = new OpenOrders(table, referenceData);
+    openOrders = new OpenOrders(table, referenceData.getShardCount());
+    pendingCountByShard = new int[referenceData.getShardCount()];
     restingOrders = new RestingOrders(table);
     filledOrders = createSample(targetsFilledOrders(plan) ? RestingOrders.RECENT_ORDER_COUNT : 0);
   }
@@ -137,7 +145,7 @@ public final class RequestTracker {
   }
 
   public int getShard(long key) {
-    return referenceData.getShard(table.getInt(table.getSlot(key), INSTRUMENT_ID));
+    return table.getInt(table.getSlot(key), SHARD);
   }
 
   /** Notes a refused or an unknown attempt, and returns whether it is the request's first such. */
@@ -178,51 +186,56 @@ public final class RequestTracker {
     }
     boolean isFirst = !table.isSet(slot, HAS_RESULT);
     if (isFirst) {
+      backlogCount--;
       table.setValue(slot, HAS_RESULT, 1);
       table.setValue(slot, REASON_CODE, reason.getCode());
       recordOrderId(slot, orderId);
-      applyOutcome(slot, reason);
+      applyOutcome(slot, reason, orderId);
     } else if (table.getInt(slot, REASON_CODE) != reason.getCode()
         || table.getLong(slot, ORDER_ID) != orderId) {
       reportViolation(slot, "got another result on a retry: " + reason + ", order " + orderId);
     }
     table.addValue(slot, PENDING_ATTEMPT_COUNT, -1);
     pendingCount--;
+    pendingCountByShard[table.getInt(slot, SHARD)]--;
     return isFirst;
   }
 
   /** Checks one side of a fill, and returns whether its order is an open one of this run. */
-  public boolean recordFill(long key, ExecutionReport fill) {
+  public boolean recordFill(
+      long key, long orderId, int instrumentId, long quantity, long remainingQuantity) {
     int slot = openOrders.findOrder(key);
     if (slot == NO_SLOT) {
       if (key != RequestKeys.NONE) {
-        violations.addViolation("an order was filled after it had ended: " + fill);
+        violations.addViolation(
+            describeRequest(key) + " was filled after it had ended, as order " + orderId);
       }
       return false;
     }
-    recordOrderId(slot, fill.getOrderId());
-    for (int version = slot;
-        version != NO_SLOT;
-        version = openOrders.findOrder(table.getLong(version, SUCCESSOR_KEY))) {
-      table.addValue(version, FILLED_QUANTITY, fill.getQuantity());
+    recordOrderId(slot, orderId);
+    long filledQuantity = table.getLong(slot, FILLED_QUANTITY) + quantity;
+    long expectedQuantity = table.getLong(slot, QUANTITY) - filledQuantity;
+    table.setValue(slot, FILLED_QUANTITY, filledQuantity);
+    if (table.isSet(slot, SUCCESSOR_KEY)) {
+      addToSuccessors(slot, quantity);
     }
-    long remainingQuantity = table.getLong(slot, QUANTITY) - table.getLong(slot, FILLED_QUANTITY);
-    if (remainingQuantity < 0) {
-      reportViolation(slot, "is overfilled by " + -remainingQuantity);
-    } else if (remainingQuantity != fill.getRemainingQuantity()
-        || table.getInt(slot, INSTRUMENT_ID) != fill.getInstrumentId()) {
-      reportViolation(slot, "has " + remainingQuantity + " remaining, which contradicts " + fill);
+    if (expectedQuantity < 0
+        || expectedQuantity != remainingQuantity
+        || table.getInt(slot, INSTRUMENT_ID) != instrumentId) {
+      reportWrongFill(slot, expectedQuantity, instrumentId, remainingQuantity);
     }
-    if (remainingQuantity <= 0) {
+    int isFilled = Flags.testGreater(1, expectedQuantity);
+    if (filledOrders.isEnabled() && isFilled != 0) {
       filledOrders.addAsMostRecent(key);
-      removeOrder(slot);
     }
+    openOrders.removeOrder(slot, isFilled);
+    restingOrders.removeOrder(slot, isFilled);
     return true;
   }
 
   /** Forgets the ended orders of one shard; successive calls cover all shards in turn. */
-  public void expireEndedOrders(ReportPositions positions, long lastScheduledNs) {
-    openOrders.expireEndedOrders(positions, lastScheduledNs);
+  public void expireEndedOrders(ReportPositions positions) {
+    openOrders.expireEndedOrders(positions, keys.getLastCounter());
   }
 
   /** Returns whether the report streams have reached every order that was accepted so far. */
@@ -236,18 +249,28 @@ public final class RequestTracker {
 
   RequestSample createSample(int capacity) {
     sampleCapacity += capacity;
-    ensureFreeSlots();
+    prepareSpace();
     return new RequestSample(table, capacity);
   }
 
-  /** Keeps a quarter of the table free. Invalidates slots, but not keys. */
-  void ensureFreeSlots() {
+  int getPendingCount(int shard) {
+    return pendingCountByShard[shard];
+  }
+
+  /**
+   * Returns how many requests may be added, which keeps a quarter of the table free. Growing the
+   * table stalls all shards, so a backlog of new requests never causes it. Invalidates slots, but
+   * not keys.
+   */
+  int prepareSpace() {
     int trackedCount = openOrders.getOrderCount() + pendingCount + sampleCapacity;
     peakTrackedCount = Math.max(peakTrackedCount, trackedCount);
-    while (trackedCount > table.getCapacity() / 4 * 3) {
+    // A pending order is also an open one.
+    while (trackedCount - 2 * backlogCount > table.getCapacity() / 2) {
       table.doubleCapacity();
       restingOrders.onCapacityDoubled();
     }
+    return (table.getCapacity() / 4 * 3 - trackedCount) / 2;
   }
 
   /** Returns the slot of an order to cancel or replace, or {@code NO_SLOT} if there is none. */
@@ -262,65 +285,76 @@ public final class RequestTracker {
     };
   }
 
-  /** Creates a record under the next key whose slot is free, and returns that slot. */
-  int createRecord(int firm, IdScheme scheme) {
-    long key;
-    do {
-      key = keys.issueKey(firm, scheme);
-      if (table.getSlot(key) % PREFETCH_SLOT_COUNT == 0) {
-        for (int distance = 0; distance < PREFETCH_SLOT_COUNT; distance++) {
-          prefetchRequest(key + distance);
-        }
-      }
-    } while (isInUse(table.getSlot(key)));
-    return table.createRecord(key);
+  /** Returns the key for a new request of {@code sender}: the next one whose slot is free. */
+  long issueKey(int sender) {
+    while (freeCounterIndex == freeCounterCount) {
+      scanSlots();
+    }
+    backlogCount++;
+    return keys.issueKey(sender, freeCounters[freeCounterIndex++]);
   }
 
   /** Makes the cancel or replace in {@code slot} name the order in {@code targetSlot}. */
-  void trackTarget(int slot, int targetSlot, boolean isReplace) {
-    restingOrders.removeOrder(targetSlot);
+  void trackTarget(int slot, int targetSlot) {
+    restingOrders.removeOrder(targetSlot, 1);
     table.setValue(slot, ORIGINAL_KEY, table.getLong(targetSlot, KEY));
-    if (isReplace) {
-      table.setValue(targetSlot, SUCCESSOR_KEY, table.getLong(slot, KEY));
-      table.setValue(slot, FILLED_QUANTITY, table.getLong(targetSlot, FILLED_QUANTITY));
-    }
   }
 
-  /** Expects fills for the new order or replace in {@code slot}. */
-  void trackOrder(int slot, boolean isImmediate) {
+  /** Expects fills for the replace in {@code slot}. */
+  void trackReplace(int slot, int targetSlot) {
+    table.setValue(targetSlot, SUCCESSOR_KEY, table.getLong(slot, KEY));
+    table.setValue(slot, FILLED_QUANTITY, table.getLong(targetSlot, FILLED_QUANTITY));
+    trackOrder(slot, table.getInt(targetSlot, IS_IMMEDIATE));
+  }
+
+  /** Expects fills for the order in {@code slot}. {@code immediateFlag} is one of {@link Flags}. */
+  void trackOrder(int slot, int immediateFlag) {
     openOrders.addOrder(slot);
-    if (isImmediate) {
-      table.setValue(slot, IS_IMMEDIATE, 1);
-    } else {
-      restingOrders.addOrder(slot);
-    }
+    table.setValue(slot, IS_IMMEDIATE, immediateFlag);
+    restingOrders.addOrder(slot, 1 - immediateFlag);
   }
 
   /** Expects one more result for the request in {@code slot}. */
   void trackAttempt(int slot) {
     table.addValue(slot, PENDING_ATTEMPT_COUNT, 1);
     pendingCount++;
+    pendingCountByShard[table.getInt(slot, SHARD)]++;
   }
 
-  private boolean isInUse(int slot) {
-    return openOrders.isOpen(slot)
-        || table.isSet(slot, PENDING_ATTEMPT_COUNT)
-        || table.isSet(slot, SAMPLE_COUNT);
+  /** Has no branch, so that the cache misses of the records overlap. A free slot stays free. */
+  private void scanSlots() {
+    int count = 0;
+    for (int distance = 1; distance <= SCANNED_SLOT_COUNT; distance++) {
+      int slot = table.getSlot(scannedCounter + distance);
+      long useCount =
+          table.getLong(slot, PENDING_ATTEMPT_COUNT) + table.getLong(slot, SAMPLE_COUNT);
+      freeCounters[count] = scannedCounter + distance;
+      count += 1 - (openOrders.testOpen(slot) | Flags.testNonZero(useCount));
+    }
+    scannedCounter += SCANNED_SLOT_COUNT;
+    freeCounterIndex = 0;
+    freeCounterCount = count;
   }
 
-  private void applyOutcome(int slot, Reason reason) {
-    int targetSlot = openOrders.findOrder(table.getLong(slot, ORIGINAL_KEY));
+  private void addToSuccessors(int slot, long quantity) {
+    for (int version = openOrders.findOrder(table.getLong(slot, SUCCESSOR_KEY));
+        version != NO_SLOT;
+        version = openOrders.findOrder(table.getLong(version, SUCCESSOR_KEY))) {
+      table.setValue(version, FILLED_QUANTITY, table.getLong(version, FILLED_QUANTITY) + quantity);
+    }
+  }
+
+  private void applyOutcome(int slot, Reason reason, long orderId) {
+    long originalKey = table.getLong(slot, ORIGINAL_KEY);
     if (reason != Reason.NONE) {
-      applyRejection(slot, targetSlot, reason);
-    } else if (!table.isSet(slot, ORIGINAL_KEY)) {
-      openOrders.onOrderAccepted(slot);
-      if (table.isSet(slot, IS_IMMEDIATE)) {
-        openOrders.endOrder(slot);
-      }
-    } else if (targetSlot == NO_SLOT) {
+      applyRejection(slot, openOrders.findOrder(originalKey), reason);
+    } else if (originalKey == RequestKeys.NONE) {
+      openOrders.onOrderAccepted(slot, orderId);
+      openOrders.endOrder(slot, table.getInt(slot, IS_IMMEDIATE));
+    } else if (openOrders.findOrder(originalKey) == NO_SLOT) {
       reportViolation(slot, "was accepted, although the order that it names had ended");
     } else {
-      openOrders.endOrder(targetSlot);
+      openOrders.endOrder(table.getSlot(originalKey), 1);
     }
   }
 
@@ -328,29 +362,35 @@ public final class RequestTracker {
     if (!reason.getStatus().isFinal() || IMPOSSIBLE_REASONS.contains(reason)) {
       reportViolation(slot, "got the unexpected result " + reason);
     }
-    removeOrder(slot);
+    openOrders.removeOrder(slot, openOrders.testOpen(slot));
+    restingOrders.removeOrder(slot, 1);
     if (targetSlot == NO_SLOT) {
       return;
     }
     if (reason == Reason.ORDER_NOT_LIVE) {
-      openOrders.endOrder(targetSlot);
+      openOrders.endOrder(targetSlot, 1);
     } else {
-      restingOrders.addOrder(targetSlot);
+      restingOrders.addOrder(targetSlot, 1);
     }
-  }
-
-  private void removeOrder(int slot) {
-    openOrders.removeOrder(slot);
-    restingOrders.removeOrder(slot);
   }
 
   /** A fill or the result, whichever comes first, fixes the order ID. */
   private void recordOrderId(int slot, long orderId) {
     long knownOrderId = table.getLong(slot, ORDER_ID);
-    if (knownOrderId != OrderIds.NONE && knownOrderId != orderId) {
+    if ((Flags.testNonZero(knownOrderId) & Flags.testNonZero(knownOrderId ^ orderId)) != 0) {
       reportViolation(slot, "has two order IDs, " + knownOrderId + " and " + orderId);
     }
     table.setValue(slot, ORDER_ID, orderId);
+  }
+
+  private void reportWrongFill(
+      int slot, long expectedQuantity, int instrumentId, long remainingQuantity) {
+    reportViolation(
+        slot,
+        expectedQuantity < 0
+            ? "is overfilled by " + -expectedQuantity
+            : "has %d remaining, but a fill of instrument %d leaves %d"
+                .formatted(expectedQuantity, instrumentId, remainingQuantity));
   }
 
   private void reportViolation(int slot, String problem) {
@@ -372,13 +412,15 @@ public final class RequestTracker {
   }
 
   /**
-   * Allows twice for the filled books and for 0.3 s of the burst's requests, since growing the
+   * Allows twice for the filled books and for 0.6 s of the burst's requests, since growing the
    * table would delay scheduled requests.
    */
   private static int estimateCapacity(TrafficPlan plan, FirmSet firms) {
     PhasePlan filling = plan.getPhases().getFirst();
     PhasePlan burst = plan.getPhases().get(plan.getBurstIndex());
-    double venueCount = filling.getRate() * filling.getPhase().durationS() + 0.3 * burst.getRate();
+    double venueCount = filling.getRate() * filling.getPhase().durationS() + 0.6 * burst.getRate();
+    // A storm's requests count once as samples and once as pending.
+    venueCount += 2.0 * burst.getPhase().flow().retries().stormSize();
     long count = (long) (2 * venueCount * burst.sumRequestShares(firms));
     return BitUtil.findNextPositivePowerOfTwo(
         Math.clamp(count, MIN_CAPACITY, MAX_INITIAL_CAPACITY));

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 final class RestingOrders {
   static final int RECENT_ORDER_COUNT = 256;
 
+  private static final int WORD_SHIFT = 6;
   private static final int RECENT_CAPACITY = 4096;
   private static final int CANDIDATE_BLOCK_SIZE = 16;
   private static final int MAX_PROBES_PER_BLOCK = 256;
@@ -44,22 +45,24 @@ final class RestingOrders {
     return orderCount;
   }
 
-  void addOrder(int slot) {
-    orderCount += 1 - getBit(slot);
-    setBit(slot);
-    recentTop++;
-    recentSlots[getRecentIndex(0)] = slot;
-    recentCount = Math.min(recentCount + 1, RECENT_CAPACITY);
+  /** Does nothing if {@code flag}, one of {@link Flags}, is 0. */
+  void addOrder(int slot, int flag) {
+    orderCount += flag & ~getBit(slot);
+    bits[slot >>> WORD_SHIFT] |= (long) flag << slot;
+    // The element above the top is always unused.
+    recentSlots[getRecentIndex(-1)] = slot;
+    recentTop += flag;
+    recentCount = Math.min(recentCount + flag, RECENT_CAPACITY - 1);
   }
 
   void prefetchOrder(int slot) {
-    prefetchSink += bits[slot / Long.SIZE];
+    prefetchSink += bits[slot >>> WORD_SHIFT];
   }
 
-  /** Does nothing if the order is absent. */
-  void removeOrder(int slot) {
-    orderCount -= getBit(slot);
-    bits[slot / Long.SIZE] &= ~(1L << slot);
+  /** Does nothing if the order is absent, or if {@code flag} is 0. */
+  void removeOrder(int slot, int flag) {
+    orderCount -= flag & getBit(slot);
+    bits[slot >>> WORD_SHIFT] &= ~((long) flag << slot);
   }
 
   /** Draws one of the newest orders, or else any. Returns its slot, or {@code NO_SLOT}. */
@@ -127,7 +130,7 @@ final class RestingOrders {
         candidateSlots[candidateCount] = slot;
         candidateCount += getBit(slot);
       } else {
-        for (long word = bits[slot / Long.SIZE]; word != 0; word &= word - 1) {
+        for (long word = bits[slot >>> WORD_SHIFT]; word != 0; word &= word - 1) {
           candidateSlots[candidateCount++] = (slot & -Long.SIZE) + Long.numberOfTrailingZeros(word);
         }
       }
@@ -142,10 +145,10 @@ final class RestingOrders {
   }
 
   private int getBit(int slot) {
-    return (int) (bits[slot / Long.SIZE] >>> slot) & 1;
+    return (int) (bits[slot >>> WORD_SHIFT] >>> slot) & 1;
   }
 
   private void setBit(int slot) {
-    bits[slot / Long.SIZE] |= 1L << slot;
+    bits[slot >>> WORD_SHIFT] |= 1L << slot;
   }
 }

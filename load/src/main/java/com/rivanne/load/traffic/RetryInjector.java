@@ -13,6 +13,7 @@ final class RetryInjector {
   private final LongConsumer sender;
   private final RequestSample anyAgeRequests;
   private final RequestSample recentRequests;
+  private final boolean isEnabled;
   private long lastStormNs;
 
   RetryInjector(
@@ -27,6 +28,16 @@ final class RetryInjector {
     anyAgeRequests = tracker.createSample(retriesAnyAge ? ANY_AGE_SAMPLE_SIZE : 0);
     recentRequests =
         tracker.createSample(phases.stream().mapToInt(PhaseSampler::getStormSize).max().orElse(0));
+    isEnabled =
+        retriesAnyAge
+            || phases.stream()
+                .map(phase -> phase.getFlow().retries())
+                .anyMatch(retries -> retries.inFlightShare() > 0 || retries.stormSize() > 0);
+  }
+
+  /** Returns whether any phase has retries. */
+  boolean isEnabled() {
+    return isEnabled;
   }
 
   void onPhaseStart(long startNs) {

@@ -26,13 +26,6 @@ public final class EpochVerifier {
     lastEpoch = epoch;
   }
 
-  /** Loads what {@link #addFill} needs into the CPU cache. */
-  public void prefetchDigest(ExecutionReport fill) {
-    if (coversEpoch(fill.getEpoch())) {
-      fillSequences.prefetchDigest(fill.getInstrumentId());
-    }
-  }
-
   public void addFill(ExecutionReport fill) {
     if (coversEpoch(fill.getEpoch())) {
       fillSequences.addFill(fill);

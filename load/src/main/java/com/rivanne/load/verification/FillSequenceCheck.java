@@ -22,11 +22,15 @@ public final class FillSequenceCheck {
   private static final int SIDE_DIFFERENCE = 3;
   private static final int DIGEST_WORDS = 4;
 
-  @JsonValue private final long[] words;
+  private static final long PRICE_FACTOR = mixBits(1) | 1;
+  private static final long QUANTITY_FACTOR = mixBits(2) | 1;
+  private static final int BUFFER_SIZE = 128;
 
-  // Keeps the JIT compiler from removing the loads of prefetchDigest.
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
+  private final long[] words;
+
+  // The instrument and the changes of each recent fill. In bulk, their cache misses overlap.
+  private final long[] bufferedWords = new long[DIGEST_WORDS * BUFFER_SIZE];
+  private int bufferedLength;
 
   public FillSequenceCheck(ReferenceData referenceData) {
     this(new long[DIGEST_WORDS * referenceData.getInstruments().size()]);
@@ -40,9 +44,20 @@ public final class FillSequenceCheck {
     this.words = words;
   }
 
-  void prefetchDigest(int instrumentId) {
-    int offset = DIGEST_WORDS * instrumentId;
-    prefetchSink += words[offset + FIRST_SEQUENCE] + words[offset + SIDE_DIFFERENCE];
+  /** Returns the digests of all fills so far. */
+  @JsonValue
+  private long[] flushBuffer() {
+    for (int index = 0; index < bufferedLength; index += DIGEST_WORDS) {
+      long sequence = bufferedWords[index + LAST_SEQUENCE];
+      addDigest(
+          DIGEST_WORDS * (int) bufferedWords[index],
+          sequence,
+          sequence,
+          bufferedWords[index + SEQUENCE_SUM],
+          bufferedWords[index + SIDE_DIFFERENCE]);
+    }
+    bufferedLength = 0;
+    return words;
   }
 
   public void addFill(ExecutionReport fill) {
@@ -51,17 +66,27 @@ public final class FillSequenceCheck {
     // Arithmetic, because the CPU cannot predict a branch on the side.
     int aggressorBit = fill.isAggressor() ? 1 : 0;
     int passiveSideCode = fill.getSide().getCode() ^ aggressorBit;
-    long termsHash = mixBits(sequenceHash + 2 * fill.getEpoch() + passiveSideCode);
-    termsHash = mixBits(mixBits(termsHash + fill.getPrice()) + fill.getQuantity());
-    addDigest(
-        DIGEST_WORDS * fill.getInstrumentId(),
-        sequence,
-        sequence,
-        aggressorBit * (sequenceHash - mixBits(sequence - 1)),
-        (2L * aggressorBit - 1) * termsHash);
+    // The factors are odd, so that a change of any one term changes the hash.
+    long termsHash =
+        mixBits(
+            sequenceHash
+                + 2 * fill.getEpoch()
+                + passiveSideCode
+                + PRICE_FACTOR * fill.getPrice()
+                + QUANTITY_FACTOR * fill.getQuantity());
+    bufferedWords[bufferedLength] = fill.getInstrumentId();
+    bufferedWords[bufferedLength + LAST_SEQUENCE] = sequence;
+    bufferedWords[bufferedLength + SEQUENCE_SUM] =
+        aggressorBit * (sequenceHash - mixBits(sequence - 1));
+    bufferedWords[bufferedLength + SIDE_DIFFERENCE] = (2L * aggressorBit - 1) * termsHash;
+    bufferedLength += DIGEST_WORDS;
+    if (bufferedLength == bufferedWords.length) {
+      flushBuffer();
+    }
   }
 
   public void mergeFrom(FillSequenceCheck other) {
+    other.flushBuffer();
     for (int offset = 0; offset < words.length; offset += DIGEST_WORDS) {
       addDigest(
           offset,
@@ -74,6 +99,7 @@ public final class FillSequenceCheck {
 
   /** Reports every instrument whose fills are incomplete or inconsistent. */
   public void reportViolations(ReferenceData referenceData, Violations violations) {
+    flushBuffer();
     for (int offset = 0; offset < words.length; offset += DIGEST_WORDS) {
       String symbol = referenceData.getSymbol(offset / DIGEST_WORDS);
       if (!isGapless(offset)) {

@@ -4,7 +4,6 @@ import static com.rivanne.codec.BitMixer.mixBits;
 
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.NetChange;
-import com.rivanne.protocol.Side;
 import org.agrona.collections.Long2LongCounterMap;
 
 /**
@@ -21,7 +20,8 @@ public final class NetsCheck {
   private long currentDifference;
 
   public void addFill(ExecutionReport fill) {
-    long positionChange = fill.getSide() == Side.BUY ? fill.getQuantity() : -fill.getQuantity();
+    // Arithmetic, because the CPU cannot predict a branch on the side. A sell has code 1.
+    long positionChange = (1L - 2L * fill.getSide().getCode()) * fill.getQuantity();
     long cashChange = -positionChange * fill.getPrice();
     addDigest(
         fill.getEpoch(),

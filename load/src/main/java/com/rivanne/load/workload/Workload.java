@@ -31,9 +31,16 @@ public record Workload(
 
   /** Scales all phases in proportion, so that the burst phase lasts {@code durationS}. */
   public Workload withBurstDuration(double durationS) {
-    double factor = durationS / phases.get(findBurstIndex()).durationS();
+    return scaleDuration(durationS / phases.get(findBurstIndex()).durationS());
+  }
+
+  public Workload scaleDuration(double factor) {
     List<Phase> scaledPhases = phases.stream().map(phase -> phase.scaleDuration(factor)).toList();
     return new Workload(version, rate, restingOrders, firmOptions, scaledPhases);
+  }
+
+  public double computePeakRate() {
+    return rate * phases.stream().mapToDouble(Phase::rateFactor).max().orElseThrow();
   }
 
   /** Returns the index of the phase named "burst", or else of the first with the highest rate. */

@@ -39,7 +39,7 @@ class RestingOrdersTest {
   void shouldDrawRecentOrdersAmongTheNewestThatStillRest() {
     addOrders(1, 1001);
     for (int key = 1; key < 1001; key += 2) {
-      orders.removeOrder(table.getSlot(key));
+      orders.removeOrder(table.getSlot(key), 1);
     }
 
     for (int draw = 0; draw < 20; draw++) {
@@ -52,7 +52,7 @@ class RestingOrdersTest {
 
   private void addOrders(int firstKey, int endKey) {
     for (int key = firstKey; key < endKey; key++) {
-      orders.addOrder(table.createRecord(key));
+      orders.addOrder(table.createRecord(key), 1);
     }
   }
 }

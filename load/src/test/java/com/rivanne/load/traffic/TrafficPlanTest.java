@@ -95,7 +95,7 @@ class TrafficPlanTest {
       keys.setFirstEpoch(firstEpoch);
       List<ClientOrderId> earlierIds = List.copyOf(ids);
       for (int count = 0; count < 400; count++) {
-        long key = keys.issueKey(7, scheme);
+        long key = keys.issueKey(RequestKeys.packSender(7, scheme), keys.getLastCounter() + 1);
         ids.add(new ClientOrderId());
         keys.formatId(key, ids.getLast());
         assertThat(keys.parseId(7, ids.getLast())).isEqualTo(key);

@@ -1,0 +1,90 @@
+package com.rivanne.cli.load;
+
+import com.rivanne.client.ClientCredential;
+import com.rivanne.console.FatalErrors;
+import com.rivanne.deployment.Address;
+import com.rivanne.load.LoadOptions;
+import com.rivanne.load.warmup.PrivateVenue;
+import com.rivanne.load.workload.Phase;
+import com.rivanne.load.workload.Workload;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.netty.HostSettings;
+import com.rivanne.transport.netty.NettyHost;
+import com.rivanne.transport.netty.NodeCredential;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Runs a short form of a workload against a venue inside this process, over loopback and TLS. The
+ * JIT compiler then knows the branches of a burst, an overload and a refusal. Otherwise it would
+ * discard compiled code when the real burst starts, and that delay would count as latency.
+ */
+final class LoadWarmUp {
+  // Below this rate, interpreted code keeps up for the time of a recompilation.
+  private static final double MIN_PEAK_RATE = 500_000;
+  // More than the private venue serves, so that backlogs and large reads occur.
+  private static final double PEAK_RATE = 400_000;
+  private static final double DURATION_S = 0.8;
+  private static final int RESTING_ORDER_COUNT = 10_000;
+  private static final int CONNECTION_COUNT = 16;
+  private static final int SHARD_COUNT = 16;
+  private static final int INSTRUMENT_COUNT = 64;
+  private static final int FIRM_COUNT = 256;
+  private static final int REQUESTS_PER_REFUSAL = 50_000;
+  private static final Duration EPOCH_DURATION = Duration.ofMillis(20);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(1);
+
+  private LoadWarmUp() {}
+
+  /** Blocks for about two seconds, unless {@code workload} is slow. */
+  static void warmUp(Workload workload, NodeCredential operator) {
+    if (workload.computePeakRate() < MIN_PEAK_RATE) {
+      return;
+    }
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var resolver = new CoordinatorAddress(new Address(address.getHostString(), 1), operator);
+    try (NettyHost host =
+        new NettyHost(
+            new HostSettings(CoordinatorAddress.NODE_ID, 1, address, address, operator, resolver),
+            FatalErrors::haltProcess)) {
+      EventLoop loop = host.getEventLoops().getFirst();
+      host.listenForClients(
+          0, new RefusingVenue().startServing(loop, EPOCH_DURATION, REPORT_INTERVAL));
+      var gateway =
+          new Endpoint.ClientPort(address.getHostString(), host.getClientAddress().getPort());
+      new LoadRunner(new ClientCredential(List.of(gateway), operator.authority(), "warm-up"), 1)
+          .runWorkload(
+              shortenWorkload(workload),
+              LoadOptions.DEFAULT.withConnectionCount(CONNECTION_COUNT),
+              _ -> {});
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static Workload shortenWorkload(Workload workload) {
+    double durationS = workload.phases().stream().mapToDouble(Phase::durationS).sum();
+    return workload
+        .withRate(Math.max(1, workload.rate() * PEAK_RATE / workload.computePeakRate()))
+        .withRestingOrders(RESTING_ORDER_COUNT)
+        .scaleDuration(DURATION_S / Math.max(DURATION_S, durationS));
+  }
+
+  private static final class RefusingVenue extends PrivateVenue {
+    private int requestCount;
+
+    RefusingVenue() {
+      super(SHARD_COUNT, INSTRUMENT_COUNT, FIRM_COUNT);
+    }
+
+    @Override
+    protected boolean isBusy(int shard) {
+      return ++requestCount % REQUESTS_PER_REFUSAL == 0;
+    }
+  }
+}
