@@ -50,6 +50,8 @@ Start with the [baseline](baseline.md).
 - [Where and how fills are netted](netting.md)
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)
+- [Listing live orders](order-list.md)
+- [Price bands](price-bands.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [A limit on socket writes](packet-limits.md)
 - [Partitions that leave a connected majority](partitions.md)

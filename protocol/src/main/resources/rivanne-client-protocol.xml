@@ -139,6 +139,11 @@
     <field name="firm" id="4" type="int32"/>
     <field name="instrumentId" id="5" type="int32" description="-1 for every instrument"/>
     <field name="detailSequence" id="7" type="int64" description="0, or the report before which details are taken"/>
+    <field name="listShard" id="20" type="int32" sinceVersion="1" description="To list live orders, a shard plus 1; otherwise 0"/>
+    <field name="listScanIndex" id="21" type="int32" sinceVersion="1"/>
+    <field name="listTerm" id="22" type="int64" sinceVersion="1"/>
+    <field name="listAfterSequence" id="23" type="int64" sinceVersion="1"/>
+    <field name="listThroughSequence" id="24" type="int64" sinceVersion="1"/>
     <data name="clientOrderText" id="6" type="shortText"/>
   </sbe:message>
 
@@ -146,6 +151,11 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="reason" id="2" type="uint8" description="0, or why the query has no answer"/>
     <field name="archivedDay" id="4" type="optionalDay" sinceVersion="1" description="The days through it were not searched; 0 if all were"/>
+    <field name="listShard" id="20" type="int32" sinceVersion="1" description="With the next four, where a listing continues; otherwise 0"/>
+    <field name="listScanIndex" id="21" type="int32" sinceVersion="1"/>
+    <field name="listTerm" id="22" type="int64" sinceVersion="1"/>
+    <field name="listAfterSequence" id="23" type="int64" sinceVersion="1"/>
+    <field name="listThroughSequence" id="24" type="int64" sinceVersion="1"/>
     <group name="matches" id="3">
       <field name="orderId" id="1" type="int64"/>
       <field name="filledQuantity" id="2" type="int64"/>
@@ -153,6 +163,9 @@
       <field name="status" id="4" type="uint8"/>
       <field name="reason" id="5" type="uint8" description="Why the request was rejected, or 0"/>
       <field name="tradingDay" id="7" type="optionalDay" sinceVersion="1" description="The day that recorded the order or the rejection"/>
+      <field name="price" id="20" type="int64" sinceVersion="1" description="The latest limit, or 0"/>
+      <field name="remainingQuantity" id="21" type="int64" sinceVersion="1" description="0 unless live"/>
+      <field name="side" id="22" type="uint8" presence="optional" sinceVersion="1" description="255 for a rejected request"/>
       <group name="details" id="6" description="At most one: the order after its latest new or replace">
         <field name="price" id="1" type="int64"/>
         <field name="quantity" id="2" type="int64"/>

@@ -109,6 +109,24 @@ paths:
               schema:
                 oneOf: [{ $ref: "#/components/schemas/MassCancelResult" }, { $ref: "#/components/schemas/Error" }]
 
+  /v1/orders/live:
+    get:
+      operationId: listOrders
+      summary: List the firm's live orders
+      description: At most 100,000. They reflect exactly the reports through `report_cursor`.
+      parameters:
+        - $ref: "#/components/parameters/firm"
+        - $ref: "#/components/parameters/instrument"
+      responses:
+        "200":
+          description: The orders, by instrument and then oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/LiveOrders" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/TooManyReads" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/fills:
     get:
       operationId: readFills
@@ -407,14 +425,36 @@ components:
           type: array
           items:
             type: object
-            required: [instrument, order_id, status, reason, filled_quantity, trading_day]
+            required: [instrument, order_id, status, reason, filled_quantity, trading_day, side, price, remaining_quantity]
             properties:
               instrument: { type: string }
               order_id: { $ref: "#/components/schemas/OrderId" }
               status: { type: string, enum: [live, filled, cancelled, rejected] }
               reason: { $ref: "#/components/schemas/Reason" }
               filled_quantity: { $ref: "#/components/schemas/Count" }
+              side: { type: [string, "null"], enum: [buy, sell, null] }
+              price: { type: [string, "null"], description: The latest limit. Null for a market order or a rejected request. }
+              remaining_quantity: { $ref: "#/components/schemas/Count" }
               trading_day: { type: integer, minimum: 1 }
+
+    LiveOrders:
+      type: object
+      required: [orders, report_cursor]
+      properties:
+        report_cursor: { type: string, description: A cursor for a subscription of the Java client. }
+        orders:
+          type: array
+          items:
+            type: object
+            required: [instrument, order_id, client_order_id, side, price, quantity, remaining_quantity]
+            properties:
+              instrument: { type: string }
+              order_id: { $ref: "#/components/schemas/OrderId" }
+              client_order_id: { $ref: "#/components/schemas/ClientOrderId" }
+              side: { type: string, enum: [buy, sell] }
+              price: { type: string }
+              quantity: { $ref: "#/components/schemas/Count" }
+              remaining_quantity: { $ref: "#/components/schemas/Count" }
 
     Fills:
       type: object
@@ -464,10 +504,13 @@ components:
           type: array
           items:
             type: object
-            required: [symbol, tick_size]
+            required: [symbol, tick_size, state, band_lower, band_upper]
             properties:
               symbol: { type: string }
               tick_size: { $ref: "#/components/schemas/Decimal" }
+              state: { type: string, enum: [trading, halted, unknown], description: Unknown if the shard does not answer. }
+              band_lower: { type: [string, "null"], description: The lowest price that may trade. Null without a band. }
+              band_upper: { type: [string, "null"] }
 
     Credential:
       type: object

@@ -36,12 +36,14 @@
 /**
  * @typedef {Record<string, string | number | null>} Row
  *
- * @typedef {object} Resources
+ * @typedef {object} OtherResources
  * @property {Status} status
  * @property {{name: string, firms: string}} credential
  * @property {{orders: Row[]}} orders
  * @property {{from_epoch: number, to_epoch: number, lines: Row[]}} statement
  * @property {{fills: Row[], next_cursor: string, has_more: boolean}} fills
+ *
+ * @typedef {OtherResources & {"orders/live": {orders: Row[]}}} Resources
  */
 
 const TOKEN_KEY = "rivanne-token";

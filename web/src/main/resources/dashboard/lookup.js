@@ -1,4 +1,4 @@
-// Looks up an order, or a firm's positions and latest fills.
+// Looks up an order, or a firm's positions, live orders and latest fills.
 
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
@@ -7,7 +7,15 @@ import { formatCount, groupDigits } from "./format.js";
 
 /** @import {Row} from "./api.js" */
 
-const NUMBER_COLUMNS = new Set(["closing", "epoch", "price", "quantity", "filled_quantity"]);
+const NUMBER_COLUMNS = new Set([
+  "closing",
+  "epoch",
+  "price",
+  "quantity",
+  "filled_quantity",
+  "remaining_quantity",
+]);
+const MAX_LIVE_ORDER_ROWS = 500;
 
 let latestLookupNumber = 0;
 
@@ -42,7 +50,10 @@ async function describeOrders(query) {
     order_id: "Order ID",
     status: "Status",
     reason: "Reason",
+    side: "Side",
+    price: "Price",
     filled_quantity: "Filled",
+    remaining_quantity: "Remaining",
   };
   const id = query.client_order_id || query.order_id;
   const table = createTable(`Order “${id}” of firm ${query.firm}`, columns, orders);
@@ -72,6 +83,10 @@ async function describeFirm(query) {
   describeFills(query, statement)
     .catch((error) => createErrorMessage(error, "Fills are unavailable: "))
     .then((element) => placeholder.replaceWith(element));
+  const orderPlaceholder = createElement("p", "", "Reading live orders…");
+  describeLiveOrders(query)
+    .catch((error) => createErrorMessage(error, "Live orders are unavailable: "))
+    .then((element) => orderPlaceholder.replaceWith(element));
   return [
     createTable(
       `Balances at epoch ${formatCount(statement.to_epoch)}`,
@@ -79,7 +94,29 @@ async function describeFirm(query) {
       lines,
     ),
     createElement("div", "", placeholder),
+    createElement("div", "", orderPlaceholder),
   ];
+}
+
+/**
+ * @param {Record<string, string>} query
+ * @returns {Promise<HTMLElement>}
+ */
+async function describeLiveOrders(query) {
+  const { orders } = await fetchResource("orders/live", query);
+  const columns = {
+    instrument: "Instrument",
+    client_order_id: "Client order ID",
+    order_id: "Order ID",
+    side: "Side",
+    price: "Price",
+    remaining_quantity: "Remaining",
+  };
+  const title =
+    orders.length > MAX_LIVE_ORDER_ROWS
+      ? `First ${MAX_LIVE_ORDER_ROWS} of ${formatCount(orders.length)} live orders`
+      : "Live orders";
+  return createTable(title, columns, orders.slice(0, MAX_LIVE_ORDER_ROWS));
 }
 
 /**

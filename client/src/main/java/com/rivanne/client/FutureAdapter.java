@@ -9,9 +9,11 @@ import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
@@ -99,6 +101,27 @@ final class FutureAdapter implements SessionListener {
             query.orderId(),
             id,
             result -> completeQuery(result, future));
+  }
+
+  void listOrders(
+      int firm, @Nullable String symbol, int maxOrderCount, CompletableFuture<OrderList> future) {
+    int instrumentId = symbol == null ? Query.ANY_INSTRUMENT : getInstrument(symbol).id();
+    long historyId = getLatestLogon().historyId();
+    OrderLister.listOrders(
+        getSession(),
+        firm,
+        instrumentId,
+        maxOrderCount,
+        outcome -> {
+          if (outcome.reason() == Reason.NONE) {
+            future.complete(
+                new OrderList(
+                    outcome.orders(),
+                    ReportCursor.ofReports(outcome.reportSequences(), 0, historyId)));
+          } else {
+            future.completeExceptionally(new ClientException(outcome.reason()));
+          }
+        });
   }
 
   void subscribe(
@@ -226,13 +249,17 @@ final class FutureAdapter implements SessionListener {
 
   private OrderState createOrderState(QueryResult.Match match) {
     String symbol = getReferenceData().getSymbol(match.instrumentId());
+    OrderTerms terms = match.terms();
     return new OrderState(
         symbol,
         match.orderId(),
         match.status(),
         match.reason(),
         match.filledQuantity(),
-        match.tradingDay());
+        match.tradingDay(),
+        terms == null ? null : terms.side(),
+        terms == null || terms.price() == Prices.NONE ? null : Prices.toDecimal(terms.price()),
+        terms == null ? 0 : terms.remainingQuantity());
   }
 
   private void callListener(Consumer<ReportCursor> call) {

@@ -2,6 +2,9 @@ package com.rivanne.client;
 
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order, or a rejected request, that a query found.
@@ -9,6 +12,9 @@ import com.rivanne.protocol.Reason;
  * @param orderId 0 for a rejected request
  * @param reason why the request was rejected, or {@link Reason#NONE}
  * @param tradingDay the day that recorded the order or the rejection
+ * @param side null for a rejected request
+ * @param price the latest limit; null for a market order or a rejected request
+ * @param remainingQuantity 0 unless the order is live
  */
 public record OrderState(
     String instrument,
@@ -16,4 +22,7 @@ public record OrderState(
     OrderStatus status,
     Reason reason,
     long filledQuantity,
-    int tradingDay) {}
+    int tradingDay,
+    @Nullable Side side,
+    @Nullable BigDecimal price,
+    long remainingQuantity) {}

@@ -152,6 +152,24 @@ public final class RivanneClient implements AutoCloseable {
   }
 
   /**
+   * Lists a firm's live orders in one instrument or, if that is null, in all. The list reflects
+   * every request that was acknowledged before the call. The future fails with {@link
+   * ClientException} if a shard does not answer.
+   */
+  public CompletableFuture<OrderList> listOrders(int firm, @Nullable String instrument) {
+    return listOrders(firm, instrument, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Fails with {@link OrderLister#TOO_MANY_ORDERS} instead of holding more than {@code
+   * maxOrderCount}.
+   */
+  public CompletableFuture<OrderList> listOrders(
+      int firm, @Nullable String instrument, int maxOrderCount) {
+    return runOnLoop(future -> adapter.listOrders(firm, instrument, maxOrderCount, future));
+  }
+
+  /**
    * Starts the client's only report stream after {@code cursor}. The future gives the stream's
    * position as soon as that is known; from then on no event can be missed.
    */

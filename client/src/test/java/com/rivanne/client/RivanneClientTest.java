@@ -103,7 +103,8 @@ class RivanneClientTest {
     venue.queryReason = Reason.NONE;
 
     assertThat(fixture.awaitValue(matches))
-        .containsExactly(new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1));
+        .containsExactly(
+            new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1, null, null, 0));
   }
 
   @Test

@@ -151,6 +151,7 @@ final class ActiveSession implements FixEngine.Listener {
     }
     if (relay.isStarted() && link.isWritable()) {
       orderEntry.answerDuplicates();
+      orderEntry.continueMassStatus();
     }
     progressUnsaved |= advanceTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
@@ -188,8 +189,8 @@ final class ActiveSession implements FixEngine.Listener {
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
     }
-    if (options.dropCopy() && !request.getType().equals(MsgType.ORDER_STATUS_REQUEST)) {
-      String text = "a drop copy session accepts only OrderStatusRequest";
+    if (options.dropCopy() && !request.isStatusRequest()) {
+      String text = "a drop copy session accepts only status requests";
       delivery.sendAnswer(
           Answers.createBusinessRejection(request, BusinessRejectReason.NOT_AUTHORIZED, text),
           request);

@@ -47,7 +47,9 @@ final class Answers {
       FixRequest request, Reason reason, String text, @Nullable TrackedOrder order) {
     Message answer =
         switch (request.getType()) {
-          case MsgType.ORDER_SINGLE, MsgType.ORDER_STATUS_REQUEST ->
+          case MsgType.ORDER_SINGLE,
+              MsgType.ORDER_STATUS_REQUEST,
+              MsgType.ORDER_MASS_STATUS_REQUEST ->
               createOrderRejection(request, reason);
           case MsgType.ORDER_MASS_CANCEL_REQUEST -> createMassCancelReport(request, reason, 0);
           default -> createCancelRejection(request, reason, order);
@@ -123,7 +125,7 @@ final class Answers {
         OrderQty.FIELD,
         Price.FIELD,
         OrdStatusReqID.FIELD);
-    boolean status = request.getType().equals(MsgType.ORDER_STATUS_REQUEST);
+    boolean status = request.isStatusRequest();
     String execId = "R" + request.sequence() + "-" + Fields.getText(answer, ClOrdID.FIELD, "");
     answer.setString(ExecID.FIELD, status ? ExecutionReports.STATUS_EXEC_ID : execId);
     answer.setChar(ExecType.FIELD, status ? ExecType.ORDER_STATUS : ExecType.REJECTED);

@@ -67,6 +67,11 @@ final class DirectAnswers {
     delivery.sendAnswer(answer, request);
   }
 
+  /** Sends an answer that more will follow. */
+  void sendPart(FixRequest request, Message answer) {
+    delivery.sendAnswer(answer, request);
+  }
+
   /** Finishes a request with the result of its shard. */
   void finishRequest(OpenRequest open, Reason reason) {
     switch (reason.getStatus()) {

@@ -3,6 +3,7 @@ package com.rivanne.fix;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import quickfix.Message;
+import quickfix.field.MsgType;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 
@@ -16,6 +17,11 @@ import quickfix.field.PossResend;
 record FixRequest(Message message, int sequence, boolean resent, int tradingDay) {
   String getType() {
     return Fields.getMessageType(message);
+  }
+
+  boolean isStatusRequest() {
+    return getType().equals(MsgType.ORDER_STATUS_REQUEST)
+        || getType().equals(MsgType.ORDER_MASS_STATUS_REQUEST);
   }
 
   /** Returns whether the engine or the application says that it may have sent this before. */

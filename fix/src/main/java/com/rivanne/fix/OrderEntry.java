@@ -20,6 +20,7 @@ import java.util.function.ObjLongConsumer;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.BusinessRejectReason;
 import quickfix.field.MsgType;
 
 /**
@@ -40,6 +41,7 @@ final class OrderEntry implements ReportRelay.Gate {
   private final OrderLookup lookup;
   private final AnswerSequencer sequencer;
   private final DirectAnswers answers;
+  private final MassStatus massStatus;
   // A request that waits for a lookup delays the later ones of its shard.
   private final ShardQueues submissions;
   private final Map<RequestKey, UnreportedRequest> unreportedRequests = new LinkedHashMap<>();
@@ -55,6 +57,7 @@ final class OrderEntry implements ReportRelay.Gate {
     lookup = new OrderLookup(client, failedRequests);
     sequencer = new AnswerSequencer(relay, shardCount);
     answers = new DirectAnswers(delivery, relay, sequencer, lookup, failedRequests);
+    massStatus = new MassStatus(client, answers, sequencer, lookup);
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
@@ -87,6 +90,7 @@ final class OrderEntry implements ReportRelay.Gate {
           OpenRequest open = answers.openRequest(request, parser.parseReference(request.message()));
           findNamedOrder(open, result -> answers.sendStatus(open, result));
         }
+        case MsgType.ORDER_MASS_STATUS_REQUEST -> listOrders(request);
         default -> throw new UnsupportedMessageType();
       }
     } catch (InvalidFieldException e) {
@@ -103,6 +107,11 @@ final class OrderEntry implements ReportRelay.Gate {
   @Override
   public void onRelayProgress(int shard) {
     sequencer.onRelayProgress(shard);
+  }
+
+  /** Call while reports are flowing. */
+  void continueMassStatus() {
+    massStatus.continueRequest();
   }
 
   void onReportSent(Message report) {
@@ -129,6 +138,16 @@ final class OrderEntry implements ReportRelay.Gate {
       OpenRequest open = answers.openRequest(duplicate.open.request(), duplicate.open.order());
       lookup.findOrderById(
           open.order(), duplicate.orderId, result -> answers.sendStatus(open, result));
+    }
+  }
+
+  private void listOrders(FixRequest request) throws FieldNotFound {
+    try {
+      massStatus.startRequest(request, parser.parseMassStatus(request.message()));
+    } catch (InvalidFieldException e) {
+      answers.sendNow(
+          request,
+          Answers.createBusinessRejection(request, BusinessRejectReason.OTHER, e.getText()));
     }
   }
 

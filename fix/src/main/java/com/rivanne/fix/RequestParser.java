@@ -15,6 +15,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.wire.Query;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -23,6 +24,7 @@ import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecInst;
 import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassStatusReqType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
@@ -103,6 +105,22 @@ final class RequestParser {
     checkSecurityId(message, symbol);
     Side side = message.isSetField(quickfix.field.Side.FIELD) ? parseSide(message) : null;
     return new MassCancel(parseFirm(message), parseId(message, ClOrdID.FIELD), symbol, side);
+  }
+
+  MassStatus.Scope parseMassStatus(Message message) throws FieldNotFound, InvalidFieldException {
+    int type = message.getInt(MassStatusReqType.FIELD);
+    boolean namesSymbol = !isPlaceholder(Fields.getText(message, Symbol.FIELD, ""));
+    if (type
+        != (namesSymbol
+            ? MassStatusReqType.STATUS_FOR_ORDERS_FOR_A_SECURITY
+            : MassStatusReqType.STATUS_FOR_ALL_ORDERS)) {
+      throw new InvalidFieldException(
+          "MassStatusReqType (585) must be 1 with Symbol (55), or 7 without, found '" + type + "'");
+    }
+    return new MassStatus.Scope(
+        parseFirm(message),
+        namesSymbol ? parseInstrument(message).id() : Query.ANY_INSTRUMENT,
+        message.isSetField(quickfix.field.Side.FIELD) ? parseSide(message) : null);
   }
 
   /** Rejects a second statement of the instrument, firm or date that contradicts the first. */

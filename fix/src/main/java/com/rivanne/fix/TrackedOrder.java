@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.client.LiveOrder;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderStatus;
@@ -56,6 +57,15 @@ final class TrackedOrder {
     order.addRestingFills(match.filledQuantity());
     order.status = match.status();
     order.cancelCause = details.cancelCause();
+    return order;
+  }
+
+  static TrackedOrder fromUnfilled(LiveOrder live, RequestKey key) {
+    TrackedOrder order = new TrackedOrder(live.orderId(), key.firm(), key.symbol());
+    order.clientOrderId = live.clientOrderId();
+    order.side = live.side();
+    order.price = Prices.toUnits(live.price());
+    order.quantity = live.quantity();
     return order;
   }
 

@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.transport.Connection;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each query to the leaders of the shards that could hold the order, and merges their
@@ -26,6 +28,7 @@ final class QueryRouter {
   private static final int TIMEOUT_TICKS = 50;
   private static final int NOT_SENT = 0;
   private static final int WORK_UNITS_PER_SHARD = 4;
+  private static final int WORK_UNITS_PER_LIST_PAGE = 64;
 
   private final VenueListing listing;
   private final int maxShardQueries;
@@ -57,7 +60,10 @@ final class QueryRouter {
     pendingQueries.put(lastQueryId, pending);
     shardQueryCount += pending.shardCount;
     session.addShardQueryCount(pending.shardCount);
-    session.chargeWork(WORK_UNITS_PER_SHARD * pending.shardCount);
+    session.chargeWork(
+        query.listPosition() == null
+            ? WORK_UNITS_PER_SHARD * pending.shardCount
+            : WORK_UNITS_PER_LIST_PAGE);
     backlogs.computeIfAbsent(session.getUsage(), _ -> new ArrayDeque<>()).addLast(pending);
     drainTask.requestRun();
     return Reason.NONE;
@@ -91,6 +97,9 @@ final class QueryRouter {
   }
 
   private IntStream selectShards(Query query) {
+    if (query.listPosition() != null) {
+      return IntStream.of(query.listPosition().shard()).filter(shard -> shard < leaders.size());
+    }
     if (query.orderId() != OrderIds.NONE) {
       return IntStream.of(OrderIds.getShard(query.orderId()))
           .filter(shard -> shard < leaders.size());
@@ -109,6 +118,7 @@ final class QueryRouter {
     private final Map<Integer, Integer> queriedGenerations = new TreeMap<>();
     private final List<QueryResult.Match> matches = new ArrayList<>();
     private int archivedDay;
+    private @Nullable ListPosition listPosition;
     private int ageTicks;
     private boolean forwarded;
 
@@ -155,6 +165,7 @@ final class QueryRouter {
         queriedGenerations.replace(response.shard(), NOT_SENT);
       } else if (queriedGenerations.remove(response.shard()) != null) {
         archivedDay = Math.max(archivedDay, response.result().archivedDay());
+        listPosition = response.result().listPosition();
         // Another firm's order must look exactly like one that does not exist.
         if (session.getPermittedFirms().contains(response.firm())) {
           matches.addAll(response.result().matches());
@@ -174,7 +185,11 @@ final class QueryRouter {
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
       session.sendQueryResult(
           new QueryResult(
-              clientQueryId, reason, reason == Reason.NONE ? matches : List.of(), archivedDay));
+              clientQueryId,
+              reason,
+              reason == Reason.NONE ? matches : List.of(),
+              archivedDay,
+              listPosition));
     }
 
     private void finishIfAnswered() {

@@ -10,10 +10,12 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ public final class OrderQueries {
   /** Looks up an order by its order ID, or by the client order ID of any request that it had. */
   public void answerQuery(Query query, Callback callback) {
     new Search(query, callback).startLookups();
+  }
+
+  /** Reads the next page of a listing. {@code term} must differ for every leader of the shard. */
+  public void listOrders(Query query, long term, Consumer<QueryResult> callback) {
+    new OrderListPage(orders, history, query).readPage(term, callback);
   }
 
   /** Notes that the request with {@code clientOrderId} replaces or cancels an order. */
@@ -182,24 +189,29 @@ public final class OrderQueries {
       finishWithMatch(
           ended.firm(),
           new Match(
-              ended.instrumentId(),
-              ended.orderId(),
-              ended.status(),
-              Reason.NONE,
-              ended.filledQuantity(),
-              history.getDays().getDayOfOrder(ended.orderId())));
+                  ended.instrumentId(),
+                  ended.orderId(),
+                  ended.status(),
+                  Reason.NONE,
+                  ended.filledQuantity(),
+                  history.getDays().getDayOfOrder(ended.orderId()))
+              .withTerms(ended.side(), ended.price(), 0));
     }
 
     private void finishWithLiveOrder(int order) {
       finishWithMatch(
           orders.getFirm(order),
           new Match(
-              orders.getInstrumentId(order),
-              orders.getOrderId(order),
-              OrderStatus.LIVE,
-              Reason.NONE,
-              orders.getFilledQuantity(order),
-              history.getDays().getOpenDay()));
+                  orders.getInstrumentId(order),
+                  orders.getOrderId(order),
+                  OrderStatus.LIVE,
+                  Reason.NONE,
+                  orders.getFilledQuantity(order),
+                  history.getDays().getOpenDay())
+              .withTerms(
+                  orders.getSide(order),
+                  orders.getPrice(order),
+                  orders.getRemainingQuantity(order)));
     }
 
     private void finishWithMatch(int firm, Match match) {

@@ -150,6 +150,7 @@ final class NaiveVenue {
     } else if (request.getAction() == Action.CANCEL) {
       cancelOrder(order, CancelCause.REQUESTED);
     } else if (request.getQuantity() <= order.filledQuantity) {
+      order.terms = request;
       restingOrders.remove(order);
       order.status = OrderStatus.CANCELLED;
     } else if (request.isPostOnly() && !findCounterparties(request).isEmpty()) {

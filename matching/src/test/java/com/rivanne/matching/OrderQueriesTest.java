@@ -57,6 +57,7 @@ class OrderQueriesTest {
   private void assertAnswer(
       CompletableFuture<List<Match>> answer, OrderStatus status, long filledQuantity) {
     assertThat(shard.awaitResult(answer))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
         .containsExactly(new Match(0, orderId, status, Reason.NONE, filledQuantity, 1));
   }
 }

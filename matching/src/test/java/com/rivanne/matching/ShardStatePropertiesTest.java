@@ -13,6 +13,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.EnumSet;
 import java.util.List;
@@ -173,6 +174,10 @@ class ShardStatePropertiesTest {
         .returns(order == null ? OrderStatus.REJECTED : order.status, Match::status)
         .returns(order == null ? 0 : order.filledQuantity, Match::filledQuantity);
     if (order != null) {
+      long remainingQuantity = order.status == OrderStatus.LIVE ? order.getRemainingQuantity() : 0;
+      assertThat(matches.getFirst().terms())
+          .isEqualTo(
+              new OrderTerms(order.terms.getSide(), order.terms.getPrice(), remainingQuantity));
       assertThat(shard.queryOrder(key.firm(), matches.getFirst().orderId())).isEqualTo(matches);
     }
   }

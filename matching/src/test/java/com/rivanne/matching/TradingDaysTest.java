@@ -110,8 +110,10 @@ class TradingDaysTest {
     assertThat(submitNamed(createCancel("2", "1"), 1).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
     assertThat(submitNamed(createCancel("6", "5"), 1).value()).isEqualTo(otherId);
     assertThat(shard.queryOrder(1, 0, "1"))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
         .containsExactly(new Match(0, liveId, OrderStatus.LIVE, Reason.NONE, 0, 2));
     assertThat(shard.queryOrder(1, expiredId))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
         .containsExactly(new Match(0, expiredId, OrderStatus.CANCELLED, Reason.NONE, 0, 1));
   }
 
@@ -127,6 +129,7 @@ class TradingDaysTest {
         .isEqualTo(new Answer(Reason.CANCELLED_BEFORE_ARRIVAL, 0, 2));
     assertThat(submitUndated(createOrder("1"))).isEqualTo(first);
     assertThat(shard.queryOrder(1, 0, "1"))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
         .containsExactly(new Match(0, first.value(), OrderStatus.CANCELLED, Reason.NONE, 0, 1));
   }
 

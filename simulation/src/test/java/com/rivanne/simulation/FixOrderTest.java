@@ -98,26 +98,42 @@ class FixOrderTest extends FixScenario {
   @Test
   void shouldNotCancelLaterDaysOrderUnderEarlierOrderId() {
     List<String> orderIds = new ArrayList<>();
-    for (int index = 0; index < 10; index++) {
-      buyer.sendMessage("35=D|11=a" + index + "|" + TERMS);
+    for (int index = 0; index < 60; index++) {
+      buyer.sendMessage("35=D|11=a" + index + "|59=3|" + TERMS);
     }
     runFor(1);
-    buyer.received.forEach(report -> orderIds.add(SimulatedInitiator.getField(report, 37)));
+    buyer.received.stream()
+        .map(report -> SimulatedInitiator.getField(report, 37))
+        .distinct()
+        .forEach(orderIds::add);
     closeFirstDay(/* archives= */ false);
     var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
 
     for (int index = 0; index < orderIds.size(); index++) {
       buyer.sendMessage(
           "35=F|97=Y|11=c%d|41=a%d|37=%s|%s".formatted(index, index, orderIds.get(index), BUY));
-      run.simulator().runFor(Duration.ofNanos(100_000L * index));
+      run.simulator().runFor(Duration.ofNanos(25_000L * index));
       other.sendMessage("35=D|11=a" + index + "|" + TERMS);
       run.simulator().runFor(Duration.ofMillis(200));
+      assertAnswers(other, "35=F|11=d%d|41=a%d|%s".formatted(index, index, BUY), "150=4");
     }
 
-    assertThat(other.received)
-        .map(report -> selectFields(report, "150=|58="))
-        .hasSize(10)
-        .containsOnly("150=0|58=");
+    assertThat(orderIds).hasSize(60);
+  }
+
+  @Test
+  void shouldListLiveOrdersToAnotherSession() {
+    submitSell("s", "9", 4);
+    assertAnswers(buyer, ORDER, "150=0", "150=F");
+    assertAnswers(buyer, "35=D|11=b|" + TERMS, "150=0");
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+
+    assertAnswers(
+        other,
+        "35=AF|584=m|585=1|55=SIM0",
+        "150=I|584=m|11=a|39=1|14=4|151=6|6=9|911=2|912=N",
+        "150=I|584=m|11=b|39=0|14=0|151=10|44=10|911=2|912=Y");
+    assertAnswers(other, "35=AF|584=n|585=7|54=2", "584=n|911=0|912=Y");
   }
 
   @Test

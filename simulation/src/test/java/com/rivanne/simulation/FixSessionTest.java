@@ -63,7 +63,9 @@ class FixSessionTest extends FixScenario {
     "35=H|11=a|55=SIM0|54=1,                           150=I|39=8|103=5",
     "35=q|11=a|530=3,                                  35=r|531=0|532=0",
     "35=q|11=a|530=1|55=NONE,                          35=r|531=0|532=1",
-    "35=AF|584=a|585=7,                                35=j|380=3",
+    "35=AF|584=a|585=7,                                35=8|150=I|584=a|911=0|912=Y",
+    "35=AF|584=a|585=3,                                35=j|380=0",
+    "35=x|320=a|559=4,                                 35=j|380=3",
   })
   void shouldAnswerSingleMessage(String request, String expected) {
     assertAnswers(buyer, request, expected);

@@ -48,6 +48,13 @@ abstract class HttpApiCases {
     JsonNode order = seller.sendGet("/v1/orders?client_order_id=secret+id").body().at("/orders/0");
     assertThat(order.get("order_id")).isEqualTo(result.get("order_id"));
     assertThat(order.get("filled_quantity").asLong()).isEqualTo(60);
+    assertThat(order.get("remaining_quantity").asLong()).isEqualTo(40);
+    JsonNode live =
+        seller.sendGet("/v1/orders/live?instrument=RV0001").assertStatus(200).get("orders");
+    assertThat(listRows(live, "client_order_id", "side", "price", "remaining_quantity"))
+        .containsExactly("secret id sell 10.2500 40");
+    assertThat(seller.sendGet("/v1/instruments").body().at("/instruments/0/state").textValue())
+        .isEqualTo("trading");
     JsonNode fills = buyer.sendGet("/v1/fills").assertStatus(200).get("fills");
     assertThat(listRows(fills, "instrument", "client_order_id", "side", "price", "quantity"))
         .containsExactly("RV0001 b buy 10.2500 60");

@@ -4,16 +4,12 @@ import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
-import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.deployment.InstrumentFile;
+import com.rivanne.operator.control.InstrumentStates;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
-import com.rivanne.protocol.Prices;
-import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,18 +23,11 @@ final class ListInstrumentsCommand extends ControlCommand {
   @Override
   void runCommand(VenueControls venue, ClusterConfig config) {
     ShardAnswers<Outcome> answers = venue.readStates().join();
-    Map<Integer, PriceBand> bands = new HashMap<>();
-    answers
-        .values()
-        .values()
-        .forEach(
-            outcome -> outcome.bands().forEach(set -> bands.put(set.instrumentId(), set.band())));
+    InstrumentStates states = new InstrumentStates(answers);
     InstrumentFile.printInstruments(
         config.instruments(),
         InstrumentFile.STATE_COLUMNS,
-        instrument ->
-            listStateCells(
-                instrument, answers.values().get(instrument.shard()), bands.get(instrument.id())),
+        instrument -> listStateCells(instrument, states),
         format.getFormat(),
         getOut());
     if (!answers.failures().isEmpty()) {
@@ -51,23 +40,17 @@ final class ListInstrumentsCommand extends ControlCommand {
   }
 
   private static List<@Nullable Object> listStateCells(
-      InstrumentConfig instrument, @Nullable Outcome shard, @Nullable PriceBand band) {
-    String state = "unknown";
-    if (shard != null) {
-      state =
-          shard.controls().haltedInstrumentIds().contains(instrument.id()) ? "halted" : "trading";
-    }
-    if (band == null) {
-      return Arrays.<@Nullable Object>asList(state, null, null, null, null, null);
-    }
-    long reference = band.referencePrice();
-    boolean started = reference != Prices.NONE;
-    return Arrays.<@Nullable Object>asList(
-        state,
-        started ? Prices.toDecimal(band.computeLowerPrice(reference)) : null,
-        started ? Prices.toDecimal(band.computeUpperPrice(reference)) : null,
-        started ? Prices.toDecimal(reference) : null,
-        BigDecimal.valueOf(band.basisPoints(), 2),
-        band.followsTrades());
+      InstrumentConfig instrument, InstrumentStates states) {
+    String state = states.describeState(instrument.id(), instrument.shard());
+    InstrumentStates.Band band = states.findBand(instrument.id());
+    return band == null
+        ? Arrays.<@Nullable Object>asList(state, null, null, null, null, null)
+        : Arrays.<@Nullable Object>asList(
+            state,
+            band.lowerPrice(),
+            band.upperPrice(),
+            band.referencePrice(),
+            band.percent(),
+            band.followsTrades());
   }
 }

@@ -105,6 +105,9 @@ final class QueryCommand extends ClusterCommand {
             "status",
             "filled_quantity",
             "reason",
+            "side",
+            "price",
+            "remaining_quantity",
             "trading_day")) {
       for (OrderState match : matches) {
         writer.writeRow(
@@ -113,6 +116,9 @@ final class QueryCommand extends ClusterCommand {
             match.status().getLabel(),
             match.filledQuantity(),
             match.reason().getLabel(),
+            match.side() == null ? null : match.side().getLabel(),
+            match.price(),
+            match.remainingQuantity(),
             match.tradingDay());
       }
     }

@@ -3,6 +3,7 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.Connection;
 
@@ -17,7 +18,8 @@ public record QueryRequest(int shard, Query query) {
             frame.readInt(),
             frame.readVarLong(),
             new ClientOrderId().readFrom(frame),
-            frame.readVarLong()));
+            frame.readVarLong(),
+            ListPosition.readNullable(frame)));
   }
 
   public void send(Connection connection) {
@@ -29,6 +31,7 @@ public record QueryRequest(int shard, Query query) {
     frame.writeVarLong(query.orderId());
     query.clientOrderId().writeTo(frame);
     frame.writeVarLong(query.detailSequence());
+    ListPosition.writeNullable(frame, query.listPosition());
     connection.endFrame();
   }
 }

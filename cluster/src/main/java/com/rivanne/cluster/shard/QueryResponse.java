@@ -8,7 +8,9 @@ import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.OrderDetails;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.transport.Connection;
 
@@ -27,7 +29,8 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
             frame.readVarLong(),
             Reason.fromCode(frame.readByte()),
             ListCodec.readList(frame, QueryResponse::readMatch),
-            frame.readVarInt()));
+            frame.readVarInt(),
+            ListPosition.readNullable(frame)));
   }
 
   public void send(Connection connection) {
@@ -38,6 +41,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
     frame.writeByte(result.reason().getCode());
     ListCodec.writeList(frame, result.matches(), QueryResponse::writeMatch);
     frame.writeVarInt(result.archivedDay());
+    ListPosition.writeNullable(frame, result.listPosition());
     connection.endFrame();
   }
 
@@ -49,6 +53,10 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
         Reason.fromCode(reader.readByte()),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readBoolean()
+            ? new OrderTerms(
+                Side.fromCode(reader.readByte()), reader.readVarLong(), reader.readVarLong())
+            : null,
         reader.readBoolean() ? readDetails(reader) : null);
   }
 
@@ -72,6 +80,13 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
     writer.writeByte(match.reason().getCode());
     writer.writeVarLong(match.filledQuantity());
     writer.writeVarInt(match.tradingDay());
+    OrderTerms terms = match.terms();
+    writer.writeBoolean(terms != null);
+    if (terms != null) {
+      writer.writeByte(terms.side().getCode());
+      writer.writeVarLong(terms.price());
+      writer.writeVarLong(terms.remainingQuantity());
+    }
     OrderDetails details = match.details();
     writer.writeBoolean(details != null);
     if (details != null) {

@@ -43,11 +43,12 @@ public final class ControlService {
 
   private void handleRequest(Requester requester, ByteReader frame) {
     Connection connection = requester.connection();
-    if (!OperatorAccess.isOperator(connection)) {
+    ControlRequest request = ControlRequest.readFrom(frame);
+    // A gateway reads the halts and bands for its instrument list.
+    if (request.command() != null && !OperatorAccess.isOperator(connection)) {
       connection.close();
       return;
     }
-    ControlRequest request = ControlRequest.readFrom(frame);
     if (request.command() instanceof ShardCommand.ExtendListing command) {
       command.listing().instruments().forEach(this::checkInstrument);
     }

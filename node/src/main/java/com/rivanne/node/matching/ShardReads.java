@@ -70,6 +70,21 @@ final class ShardReads {
   }
 
   private void runQuery(Connection connection, QueryRequest request) {
+    if (request.query().listPosition() != null) {
+      state
+          .getQueries()
+          .listOrders(
+              request.query(),
+              replica.getTerm(),
+              page -> {
+                pendingQueryCount--;
+                sendAnswer(
+                    () ->
+                        new QueryResponse(request.shard(), request.query().firm(), page)
+                            .send(connection));
+              });
+      return;
+    }
     state
         .getQueries()
         .answerQuery(

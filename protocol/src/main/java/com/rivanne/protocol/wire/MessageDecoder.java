@@ -221,6 +221,19 @@ public final class MessageDecoder {
     QueryDecoder decoder = new QueryDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     long orderId = checkMinimum("orderId", decoder.orderId(), OrderIds.NONE);
     ClientOrderId id = readId(decoder.clientOrderNumber(), new ClientOrderId());
+    ListPosition position =
+        decoder.listShard() <= 0
+            ? null
+            : new ListPosition(
+                decoder.listShard() - 1,
+                decoder.listTerm(),
+                decoder.listScanIndex(),
+                decoder.listAfterSequence(),
+                decoder.listThroughSequence());
+    if (position != null) {
+      return Query.forList(decoder.firm(), decoder.instrumentId(), position)
+          .withQueryId(decoder.queryId());
+    }
     if (id.isEmpty() == (orderId == OrderIds.NONE)) {
       throw new MalformedDataException("query needs either an orderId or a client order ID");
     }
@@ -230,7 +243,8 @@ public final class MessageDecoder {
         decoder.instrumentId(),
         orderId,
         id,
-        checkMinimum("detailSequence", decoder.detailSequence(), Query.NO_DETAILS));
+        checkMinimum("detailSequence", decoder.detailSequence(), Query.NO_DETAILS),
+        null);
   }
 
   public QueryResult readQueryResult() {
@@ -358,10 +372,25 @@ public final class MessageDecoder {
               Reason.fromCode(match.reason()),
               match.filledQuantity(),
               match.tradingDay(),
+              match.side() == QueryResultDecoder.MatchesDecoder.sideNullValue()
+                  ? null
+                  : new OrderTerms(
+                      Side.fromCode(match.side()), match.price(), match.remainingQuantity()),
               decodeDetails(match.details())));
     }
     return new QueryResult(
-        decoder.queryId(), Reason.fromCode(decoder.reason()), matches, decoder.archivedDay());
+        decoder.queryId(),
+        Reason.fromCode(decoder.reason()),
+        matches,
+        decoder.archivedDay(),
+        decoder.listShard() <= 0
+            ? null
+            : new ListPosition(
+                decoder.listShard() - 1,
+                decoder.listTerm(),
+                decoder.listScanIndex(),
+                decoder.listAfterSequence(),
+                decoder.listThroughSequence()));
   }
 
   private static @Nullable OrderDetails decodeDetails(

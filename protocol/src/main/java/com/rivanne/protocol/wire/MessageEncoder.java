@@ -27,6 +27,7 @@ import com.rivanne.protocol.sbe.SubscribeEncoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataEncoder;
 import com.rivanne.protocol.sbe.SwapCheckpointEncoder;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Encodes the client protocol's messages, in both directions. Each method appends one frame's
@@ -35,6 +36,7 @@ import java.util.List;
  */
 public final class MessageEncoder {
   // Covers the header, the root block, group headers and two client order IDs of any message.
+  private static final ListPosition NO_LISTING = ListPosition.startOf(-1);
   private static final int MAX_FIXED_BYTES = 160;
   private static final int MAX_GROUP_ELEMENT_BYTES = 24;
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
@@ -238,6 +240,7 @@ public final class MessageEncoder {
   }
 
   public void writeQuery(ByteWriter writer, Query query) {
+    ListPosition position = Objects.requireNonNullElse(query.listPosition(), NO_LISTING);
     ClientOrderId id = query.clientOrderId();
     QueryEncoder encoder =
         new QueryEncoder()
@@ -248,20 +251,32 @@ public final class MessageEncoder {
             .firm(query.firm())
             .instrumentId(query.instrumentId())
             .detailSequence(query.detailSequence())
+            .listShard(position.shard() + 1)
+            .listScanIndex(position.scanIndex())
+            .listTerm(position.term())
+            .listAfterSequence(position.afterSequence())
+            .listThroughSequence(position.throughSequence())
             .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
     appendMessage(writer, encoder.limit());
   }
 
   public void writeQueryResult(ByteWriter writer, QueryResult result) {
     ensureCapacity(MAX_FIXED_BYTES * result.matches().size());
+    ListPosition position = Objects.requireNonNullElse(result.listPosition(), NO_LISTING);
     QueryResultEncoder encoder =
         new QueryResultEncoder()
             .wrapAndApplyHeader(buffer, 0, header)
             .queryId(result.queryId())
             .reason((short) result.reason().getCode())
-            .archivedDay(result.archivedDay());
+            .archivedDay(result.archivedDay())
+            .listShard(position.shard() + 1)
+            .listScanIndex(position.scanIndex())
+            .listTerm(position.term())
+            .listAfterSequence(position.afterSequence())
+            .listThroughSequence(position.throughSequence());
     var matchGroup = encoder.matchesCount(result.matches().size());
     for (QueryResult.Match match : result.matches()) {
+      OrderTerms terms = match.terms();
       matchGroup
           .next()
           .orderId(match.orderId())
@@ -269,7 +284,13 @@ public final class MessageEncoder {
           .instrumentId(match.instrumentId())
           .status((short) match.status().getCode())
           .reason((short) match.reason().getCode())
-          .tradingDay(match.tradingDay());
+          .tradingDay(match.tradingDay())
+          .price(terms == null ? 0 : terms.price())
+          .remainingQuantity(terms == null ? 0 : terms.remainingQuantity())
+          .side(
+              terms == null
+                  ? QueryResultEncoder.MatchesEncoder.sideNullValue()
+                  : (short) terms.side().getCode());
       OrderDetails details = match.details();
       var detailGroup = matchGroup.detailsCount(details == null ? 0 : 1);
       if (details != null) {

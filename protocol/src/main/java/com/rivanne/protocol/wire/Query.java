@@ -2,12 +2,14 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a firm's order by {@code orderId} or, if that is 0, by {@code clientOrderId}.
  *
  * @param detailSequence if positive, each match has its {@link OrderDetails} just before the report
  *     with this sequence
+ * @param listPosition if not null, the query has no ID, and asks for the next page of live orders
  */
 public record Query(
     long queryId,
@@ -15,7 +17,8 @@ public record Query(
     int instrumentId,
     long orderId,
     ClientOrderId clientOrderId,
-    long detailSequence) {
+    long detailSequence,
+    @Nullable ListPosition listPosition) {
   public static final int ANY_INSTRUMENT = -1;
 
   /** With an order ID only: matches the order if the credential may act for its firm. */
@@ -26,18 +29,24 @@ public record Query(
 
   public Query(
       long queryId, int firm, int instrumentId, long orderId, ClientOrderId clientOrderId) {
-    this(queryId, firm, instrumentId, orderId, clientOrderId, NO_DETAILS);
+    this(queryId, firm, instrumentId, orderId, clientOrderId, NO_DETAILS, null);
+  }
+
+  public static Query forList(int firm, int instrumentId, ListPosition position) {
+    return new Query(
+        0, firm, instrumentId, OrderIds.NONE, new ClientOrderId(), NO_DETAILS, position);
   }
 
   public static Query forDetails(int firm, long orderId, long detailSequence) {
-    return new Query(0, firm, ANY_INSTRUMENT, orderId, new ClientOrderId(), detailSequence);
+    return new Query(0, firm, ANY_INSTRUMENT, orderId, new ClientOrderId(), detailSequence, null);
   }
 
   public static Query forDetails(int firm, int instrumentId, ClientOrderId clientOrderId) {
-    return new Query(0, firm, instrumentId, OrderIds.NONE, clientOrderId, LATEST);
+    return new Query(0, firm, instrumentId, OrderIds.NONE, clientOrderId, LATEST, null);
   }
 
   public Query withQueryId(long value) {
-    return new Query(value, firm, instrumentId, orderId, clientOrderId, detailSequence);
+    return new Query(
+        value, firm, instrumentId, orderId, clientOrderId, detailSequence, listPosition);
   }
 }

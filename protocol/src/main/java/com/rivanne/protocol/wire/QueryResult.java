@@ -2,6 +2,7 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason {@link Reason#NONE} if every shard that could hold the order answered
  * @param archivedDay the days through this one were not searched; 0 if none was left out
+ * @param listPosition where a listing continues; null for any other query
  */
-public record QueryResult(long queryId, Reason reason, List<Match> matches, int archivedDay) {
+public record QueryResult(
+    long queryId,
+    Reason reason,
+    List<Match> matches,
+    int archivedDay,
+    @Nullable ListPosition listPosition) {
   public QueryResult {
     matches = List.copyOf(matches);
   }
@@ -20,11 +27,16 @@ public record QueryResult(long queryId, Reason reason, List<Match> matches, int 
     this(queryId, reason, matches, 0);
   }
 
+  public QueryResult(long queryId, Reason reason, List<Match> matches, int archivedDay) {
+    this(queryId, reason, matches, archivedDay, null);
+  }
+
   /**
    * One order or rejected request.
    *
    * @param reason why the request was rejected, or {@link Reason#NONE}
    * @param tradingDay the day that recorded the order or the rejection
+   * @param terms null for a rejected request
    * @param details null for a rejected request, or unless the query asked for them
    */
   public record Match(
@@ -34,6 +46,7 @@ public record QueryResult(long queryId, Reason reason, List<Match> matches, int 
       Reason reason,
       long filledQuantity,
       int tradingDay,
+      @Nullable OrderTerms terms,
       @Nullable OrderDetails details) {
     public Match(
         int instrumentId,
@@ -42,11 +55,24 @@ public record QueryResult(long queryId, Reason reason, List<Match> matches, int 
         Reason reason,
         long filledQuantity,
         int tradingDay) {
-      this(instrumentId, orderId, status, reason, filledQuantity, tradingDay, null);
+      this(instrumentId, orderId, status, reason, filledQuantity, tradingDay, null, null);
     }
 
     public Match withDetails(@Nullable OrderDetails value) {
-      return new Match(instrumentId, orderId, status, reason, filledQuantity, tradingDay, value);
+      return new Match(
+          instrumentId, orderId, status, reason, filledQuantity, tradingDay, terms, value);
+    }
+
+    public Match withTerms(Side side, long price, long remainingQuantity) {
+      return new Match(
+          instrumentId,
+          orderId,
+          status,
+          reason,
+          filledQuantity,
+          tradingDay,
+          new OrderTerms(side, price, remainingQuantity),
+          details);
     }
   }
 }

@@ -125,7 +125,11 @@ final class AnswerRules {
     return matches.isEmpty()
         ? !isCertainlyUsed(key, queried.sentNs())
         : streamPossibleUses(key, queried.timeNs())
-            .map(reason -> List.of(new OrderState(symbol, 0, OrderStatus.REJECTED, reason, 0, 0)))
+            .map(
+                reason ->
+                    List.of(
+                        new OrderState(
+                            symbol, 0, OrderStatus.REJECTED, reason, 0, 0, null, null, 0)))
             .anyMatch(matches::equals);
   }
 
@@ -140,7 +144,10 @@ final class AnswerRules {
                     match.status(),
                     match.reason(),
                     match.filledQuantity(),
-                    0))
+                    0,
+                    match.side(),
+                    match.price(),
+                    match.remainingQuantity()))
         .toList();
   }
 

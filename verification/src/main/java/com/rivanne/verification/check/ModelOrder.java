@@ -38,7 +38,16 @@ final class ModelOrder {
 
   /** Returns the state without its trading day, which {@link DayCheck} checks. */
   OrderState getState() {
-    return new OrderState(terms.instrument(), orderId, status, Reason.NONE, filledQuantity, 0);
+    return new OrderState(
+        terms.instrument(),
+        orderId,
+        status,
+        Reason.NONE,
+        filledQuantity,
+        0,
+        terms.side(),
+        terms.price() == null ? null : getPrice(),
+        getOpenQuantity());
   }
 
   Report reportTerms(ReportKind kind, long epoch) {

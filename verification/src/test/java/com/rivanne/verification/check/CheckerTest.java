@@ -37,7 +37,16 @@ class CheckerTest {
   private static final Request BUY = createOrder(3, Side.BUY, 11);
   private static final OrderQuery SELL_QUERY = OrderQuery.ofClientOrderId(1, SELL.clientOrderId());
   private static final OrderState SELL_LIVE =
-      new OrderState(SYMBOL, 1, OrderStatus.LIVE, Reason.NONE, 0, 1);
+      new OrderState(
+          SYMBOL,
+          1,
+          OrderStatus.LIVE,
+          Reason.NONE,
+          0,
+          1,
+          Side.SELL,
+          SELL.price().setScale(4),
+          SELL.quantity());
 
   private static final MassCancel MASS_CANCEL = MassCancel.forFirm(1, "all");
   private static final Restriction HALT = new Restriction(Reason.INSTRUMENT_HALTED, SYMBOL, 0, 0);
@@ -94,7 +103,17 @@ class CheckerTest {
   void shouldDetectYesterdaysOrderLabelledAsTodays() {
     closeDayWithExpiryIn(5);
     record.queryOrders(
-        SELL_QUERY, new OrderState(SYMBOL, 1, OrderStatus.CANCELLED, Reason.NONE, 0, 2));
+        SELL_QUERY,
+        new OrderState(
+            SYMBOL,
+            1,
+            OrderStatus.CANCELLED,
+            Reason.NONE,
+            0,
+            2,
+            Side.SELL,
+            SELL.price().setScale(4),
+            0));
     assertViolated(Promise.LINEARIZABILITY);
   }
 
@@ -319,7 +338,8 @@ class CheckerTest {
   void shouldDetectQueryThatMissesRejectionFoundByEarlierQuery() {
     long sentNs = record.sendRequest(createOrder(1, Side.SELL, 0));
     record.queryOrders(
-        SELL_QUERY, new OrderState(SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0, 1));
+        SELL_QUERY,
+        new OrderState(SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0, 1, null, null, 0));
     record.queryOrders(SELL_QUERY);
     record.answerRequest(sentNs, Reason.INVALID_PRICE, 0);
     assertViolated(Promise.LINEARIZABILITY);

@@ -9,7 +9,6 @@ import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.NettyEventLoops;
@@ -49,10 +48,6 @@ public final class ApiServer {
 
   private record CredentialBody(String name, String firms, boolean readOnly) {}
 
-  private record InstrumentBody(String symbol, String tickSize) {}
-
-  private record InstrumentsBody(List<InstrumentBody> instruments) {}
-
   private ApiServer(
       Gateway gateway,
       OperatorSession peers,
@@ -73,9 +68,10 @@ public final class ApiServer {
     addOperation("POST", "/v1/orders/batch", OrderRoutes::submitBatch);
     addOperation("POST", "/v1/orders/mass-cancel", OrderRoutes::cancelOrders);
     addOperation("GET", "/v1/orders", OrderRoutes::queryOrders);
+    addOperation("GET", "/v1/orders/live", new LiveOrderRoute()::listOrders);
     addOperation("GET", "/v1/fills", history::readFills);
     addOperation("GET", "/v1/statement", history::readStatement);
-    addOperation("GET", "/v1/instruments", ApiServer::listInstruments);
+    addOperation("GET", "/v1/instruments", new InstrumentRoute(peers)::listInstruments);
     addOperation("GET", "/v1/trading-day", (_, fields) -> describeTradingDay(fields));
     addOperation("GET", "/v1/history", this::describeHistory);
     addOperation("GET", "/v1/credential", ApiServer::describeCredential);
@@ -150,18 +146,6 @@ public final class ApiServer {
     fields.allowFields(List.of());
     String historyId = Long.toString(authenticator.getAccess().historyId());
     return CompletableFuture.completedFuture(WebResponse.ofJson(Map.of("history_id", historyId)));
-  }
-
-  private static CompletableFuture<WebResponse> listInstruments(Caller caller, Fields fields) {
-    fields.allowFields(List.of());
-    List<InstrumentBody> instruments =
-        caller.client().getReferenceData().getInstruments().stream()
-            .map(
-                instrument ->
-                    new InstrumentBody(
-                        instrument.symbol(), Prices.formatUnits(instrument.tickSize())))
-            .toList();
-    return CompletableFuture.completedFuture(WebResponse.ofJson(new InstrumentsBody(instruments)));
   }
 
   private static CompletableFuture<WebResponse> describeCredential(Caller caller, Fields fields) {

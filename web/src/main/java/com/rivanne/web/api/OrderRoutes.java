@@ -48,7 +48,10 @@ final class OrderRoutes {
       String status,
       @Nullable String reason,
       long filledQuantity,
-      int tradingDay) {}
+      int tradingDay,
+      @Nullable String side,
+      @Nullable String price,
+      long remainingQuantity) {}
 
   private record OrdersBody(List<OrderBody> orders, @Nullable Integer archivedThroughDay) {}
 
@@ -172,7 +175,10 @@ final class OrderRoutes {
         order.status().getLabel(),
         formatReason(order.reason()),
         order.filledQuantity(),
-        order.tradingDay());
+        order.tradingDay(),
+        order.side() == null ? null : order.side().getLabel(),
+        order.price() == null ? null : order.price().toPlainString(),
+        order.remainingQuantity());
   }
 
   private static @Nullable Integer formatDay(int day) {

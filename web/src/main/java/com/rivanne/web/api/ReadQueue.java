@@ -32,7 +32,7 @@ final class ReadQueue {
         || waitingReads.size() >= MAX_WAITING_READS) {
       throw new WebException(
           HttpResponseStatus.TOO_MANY_REQUESTS,
-          "too many reads of fills and statements are in progress");
+          "too many reads of orders, fills or statements are in progress");
     }
     readCounts.merge(credential, 1, Integer::sum);
     if (runningCount < MAX_RUNNING_READS) {

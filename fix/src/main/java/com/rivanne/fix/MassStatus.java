@@ -1,0 +1,170 @@
+package com.rivanne.fix;
+
+import com.rivanne.client.ClientSession;
+import com.rivanne.client.LiveOrder;
+import com.rivanne.client.OrderLister;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.LastRptRequested;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.Symbol;
+import quickfix.field.TotNumReports;
+
+/**
+ * Answers a session's OrderMassStatusRequests, one at a time and at the pace of its connection.
+ * Each order's status leaves like the answer to an OrderStatusRequest. Owned by the event loop.
+ */
+final class MassStatus {
+  private static final int MAX_ORDERS = 100_000;
+  private static final int MAX_PENDING_STATUSES = 512;
+
+  /** {@code instrumentId} may be {@code Query.ANY_INSTRUMENT}, and {@code side} null for both. */
+  record Scope(int firm, int instrumentId, @Nullable Side side) {}
+
+  private final ClientSession client;
+  private final DirectAnswers answers;
+  private final AnswerSequencer sequencer;
+  private final OrderLookup lookup;
+  private @Nullable Job job;
+
+  MassStatus(
+      ClientSession client, DirectAnswers answers, AnswerSequencer sequencer, OrderLookup lookup) {
+    this.client = client;
+    this.answers = answers;
+    this.sequencer = sequencer;
+    this.lookup = lookup;
+  }
+
+  void startRequest(FixRequest request, Scope scope) {
+    if (job != null) {
+      answers.sendNow(
+          request,
+          Answers.createBusinessRejection(
+              request,
+              BusinessRejectReason.APPLICATION_NOT_AVAILABLE,
+              "an earlier OrderMassStatusRequest is being answered"));
+      return;
+    }
+    answers.addRequest(request);
+    job = new Job(request, scope);
+    OrderLister.listOrders(client, scope.firm(), scope.instrumentId(), MAX_ORDERS, job::onListing);
+  }
+
+  /** Call while the connection takes output. */
+  void continueRequest() {
+    if (job != null) {
+      job.startStatuses();
+    }
+  }
+
+  private final class Job {
+    private final FixRequest request;
+    private final Scope scope;
+    private List<LiveOrder> orders = List.of();
+    private long[] reportSequences = {};
+    private int startedCount;
+    private int sentCount;
+    private boolean finished;
+
+    Job(FixRequest request, Scope scope) {
+      this.request = request;
+      this.scope = scope;
+    }
+
+    void onListing(OrderLister.Outcome outcome) {
+      reportSequences = outcome.reportSequences();
+      orders =
+          outcome.orders().stream()
+              .filter(order -> scope.side() == null || order.side() == scope.side())
+              .toList();
+      if (outcome.reason() == OrderLister.TOO_MANY_ORDERS) {
+        finishRequest(
+            Answers.createBusinessRejection(
+                request,
+                BusinessRejectReason.OTHER,
+                "the firm has more than " + MAX_ORDERS + " live orders in this scope"));
+      } else if (outcome.reason() != Reason.NONE) {
+        finishRequest(Answers.createBusinessRefusal(request, outcome.reason()));
+      } else if (orders.isEmpty()) {
+        Message answer =
+            Answers.createRejection(request, Reason.UNKNOWN_ORDER, "no live orders", null);
+        // An ExecutionReport requires both fields.
+        answer.setString(Symbol.FIELD, Fields.getText(request.message(), Symbol.FIELD, "[N/A]"));
+        answer.setString(
+            quickfix.field.Side.FIELD,
+            Fields.getText(request.message(), quickfix.field.Side.FIELD, "7"));
+        finishRequest(addCounts(answer));
+      } else {
+        startStatuses();
+      }
+    }
+
+    void startStatuses() {
+      int endIndex = Math.min(orders.size(), sentCount + MAX_PENDING_STATUSES);
+      while (startedCount < endIndex && !finished) {
+        startStatus(orders.get(startedCount++));
+      }
+    }
+
+    private void startStatus(LiveOrder order) {
+      int shard = OrderIds.getShard(order.orderId());
+      ShardQueues.Entry position = sequencer.reserveAnswer(shard);
+      RequestKey key = new RequestKey(scope.firm(), order.instrument(), order.clientOrderId());
+      if (order.remainingQuantity() == order.quantity()) {
+        sequencer.sendAfterReports(
+            position,
+            new OrderLookup.FoundOrder(
+                TrackedOrder.fromUnfilled(order, key), reportSequences[shard], 0),
+            this::sendStatus);
+        return;
+      }
+      // Only the history has the average price.
+      int instrumentId =
+          Objects.requireNonNull(
+                  client.getLogon().referenceData().findInstrument(order.instrument()))
+              .id();
+      lookup.findOrderById(
+          new OrderReference(key, instrumentId, shard, order.side(), order.orderId()),
+          order.orderId(),
+          result -> {
+            if (result.found() == null) {
+              finishRequest(Answers.createBusinessRefusal(request, result.reason()));
+              sequencer.sendInOrder(position, () -> {});
+            } else {
+              sequencer.sendAfterReports(position, result.found(), this::sendStatus);
+            }
+          });
+    }
+
+    private void sendStatus(TrackedOrder order) {
+      sentCount++;
+      Message status = addCounts(ExecutionReports.describeStatus(request, order));
+      if (sentCount == orders.size()) {
+        finishRequest(status);
+      } else if (!finished) {
+        answers.sendPart(request, status);
+      }
+    }
+
+    private Message addCounts(Message status) {
+      Fields.copyFields(request.message(), status, MassStatusReqID.FIELD);
+      status.setInt(TotNumReports.FIELD, orders.size());
+      status.setBoolean(LastRptRequested.FIELD, sentCount == orders.size());
+      return status;
+    }
+
+    private void finishRequest(Message lastAnswer) {
+      if (!finished) {
+        finished = true;
+        job = null;
+        answers.sendNow(request, lastAnswer);
+      }
+    }
+  }
+}
