@@ -54,13 +54,18 @@ class OrderListTest {
     }
     results.forEach(scenario::awaitResult);
 
+    SimulatedNode leader =
+        scenario
+            .cluster
+            .getNodes()
+            .get(scenario.collectStatus().getGroup(0).findLeader().orElseThrow().id());
     List<CompletableFuture<OrderList>> lists = new ArrayList<>();
     for (int step = 0; step < 600; step++) {
       if (step % 60 == 0) {
         lists.add(reader.listOrders(firm, null));
       }
-      if (step == 500) {
-        killLeader();
+      if (step == 482) {
+        leader.killProcess();
       }
       results.add(trader.submitRequest(drawChange("c" + step)));
       scenario.runFor(Duration.ofNanos(200_000));
@@ -70,12 +75,6 @@ class OrderListTest {
     List<LiveOrder> expected = scenario.awaitResult(reader.listOrders(firm, SYMBOL)).orders();
     assertThat(expected).hasSizeGreaterThan(1024);
     lists.forEach(list -> assertThat(applyReports(scenario.awaitResult(list))).isEqualTo(expected));
-  }
-
-  private void killLeader() {
-    scenario.getMembers(0).stream()
-        .filter(node -> node.isLeader(0))
-        .forEach(SimulatedNode::killProcess);
   }
 
   private Request drawChange(String id) {
