@@ -48,7 +48,10 @@ final class Session {
   // until the first refusal.
   private long @Nullable [] refusedSequences;
 
-  private int waitingIndex = WaitingSessions.NO_INDEX;
+  private int waitingCount;
+
+  // Valid while waitingCount is positive.
+  private int waitingIndex;
   private int shardQueryCount;
   // Received frames and sent reports: since the last measurement, and in the interval before it.
   private long messageCount;
@@ -150,7 +153,7 @@ final class Session {
   }
 
   boolean hasUnansweredMessages() {
-    return waitingIndex != WaitingSessions.NO_INDEX || shardQueryCount > 0;
+    return waitingCount > 0 || shardQueryCount > 0;
   }
 
   CredentialUsage getUsage() {
@@ -176,6 +179,12 @@ final class Session {
 
   int getGracePeriodMs() {
     return gracePeriodMs;
+  }
+
+  /** Changes and returns the number of unanswered requests of all shards. */
+  int addWaitingCount(int change) {
+    waitingCount += change;
+    return waitingCount;
   }
 
   int getWaitingIndex() {

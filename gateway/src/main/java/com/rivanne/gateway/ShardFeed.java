@@ -172,17 +172,31 @@ final class ShardFeed {
       return;
     }
     pageMembers.removeIf(member -> !lagging.containsKey(member));
-    pageReportCount = 0;
     pageMembers.forEach(member -> member.setReceivingPage(true));
     while (page.hasNextReport()) {
       deliverPageReport(readReport(page));
     }
-    long replayedSequence = position;
+    boolean needsLargerPage = false;
     for (Subscription member : pageMembers) {
+      // The rest of a larger page would be wasted on a client that stopped within this one.
       if (member.isReceivingPage()) {
         member.advanceCursor(shard, page.getThroughSequence());
         member.setReceivingPage(hasReachedBacklog(member));
+        needsLargerPage |= !member.isReceivingPage();
       }
+    }
+    pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
+    finishPage();
+    // A busy leader answers with an empty range, and is asked again at the next tick.
+    if (page.getThroughSequence() > page.getAfterSequence()) {
+      requestPage();
+    }
+  }
+
+  /** Replays the backlog to the members that are still receiving, and releases all members. */
+  private void finishPage() {
+    long replayedSequence = position;
+    for (Subscription member : pageMembers) {
       if (member.isReceivingPage()) {
         replayedSequence = Math.min(replayedSequence, member.getCursor(shard));
       }
@@ -191,20 +205,9 @@ final class ShardFeed {
       backlog.replayReports(replayedSequence, this::deliverPageReport);
     }
     pageScheduler.chargePage(pageReportCount);
-    // The rest of a larger page would be wasted on a client that reads too slowly.
-    boolean needsLargerPage =
-        pageMembers.stream()
-            .anyMatch(
-                member ->
-                    member.getCursor(shard) == page.getThroughSequence()
-                        && !member.isReceivingPage());
-    pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
-    pageMembers.forEach(this::finishPage);
+    pageReportCount = 0;
+    pageMembers.forEach(this::releaseMember);
     pageMembers.clear();
-    // A busy leader answers with an empty range, and is asked again at the next tick.
-    if (page.getThroughSequence() > page.getAfterSequence()) {
-      requestPage();
-    }
   }
 
   private boolean hasReachedBacklog(Subscription subscription) {
@@ -214,7 +217,7 @@ final class ShardFeed {
   }
 
   /** A member that is still receiving has had the whole backlog too. */
-  private void finishPage(Subscription member) {
+  private void releaseMember(Subscription member) {
     if (member.isReceivingPage()) {
       member.setReceivingPage(false);
       member.advanceCursor(shard, position);
@@ -345,6 +348,13 @@ final class ShardFeed {
             lagging.keySet().stream()
                 .filter(member -> member.trySkipArchivedReports(shard, archivedSequence))));
     if (pageMembers.isEmpty()) {
+      return;
+    }
+    // A session that was only congested needs nothing from the leader.
+    if (pageMembers.stream().allMatch(this::hasReachedBacklog)) {
+      pageMembers.forEach(member -> member.setReceivingPage(true));
+      finishPage();
+      requestPage();
       return;
     }
     FirmBits fillFirms = new FirmBits();

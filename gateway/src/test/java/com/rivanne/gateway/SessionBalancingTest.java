@@ -44,6 +44,24 @@ class SessionBalancingTest {
   }
 
   @Test
+  void shouldNotPauseSessionsThatAwaitASilentShard() {
+    fixture.matchingNodes.get(0).droppingResults = true;
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      clients.get(index).sendOrder(index + 1, 0, 1);
+    }
+    fixture.runForMs(300);
+    for (int number = 1; number <= 200; number++) {
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        clients.get(index).sendOrder(index + 1, 1, number);
+      }
+      fixture.runForMs(10);
+      for (TestClient client : clients) {
+        assertThat(client.results).hasSizeGreaterThanOrEqualTo(number - 1);
+      }
+    }
+  }
+
+  @Test
   void shouldMoveHalfOfEqualSessionsWithoutGapOrRepeat() {
     sendOrders(CLIENT_COUNT);
 

@@ -233,6 +233,21 @@ class SubscriptionTest {
   }
 
   @Test
+  void shouldCatchUpAfterCongestionWithoutReadingHistory() {
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    client.connection.setReadingEnabled(false);
+    for (int count = 0; count < 300; count++) {
+      fixture.publishReport(0, 1, ReportKind.FILL);
+      fixture.runForMs(1);
+    }
+    client.connection.setReadingEnabled(true);
+    fixture.runUntil(() -> client.reports.size() == 300);
+
+    assertThat(fixture.shards.get(0).pageCount).isZero();
+  }
+
+  @Test
   void shouldRemoveFirmFromFilterAfterItsLastSubscriber() {
     TestClient bureau = fixture.logOn("bureau");
     bureau.subscribeFromNow(FirmSet.of(1, 2));
