@@ -89,6 +89,7 @@ class ClientAccessTest {
 
   @TempDir static Path root;
   private static ClientCredential secondCredential;
+  private static Path ownerFile;
   private static RivanneClient owner;
   private static long orderId;
 
@@ -103,8 +104,8 @@ class ClientAccessTest {
     ClusterFileWriter.writeDeployment(directory, deployment);
     CertificateAuthority.issueMissingCertificates(directory, deployment);
     var files = new CredentialFiles(directory, deployment);
-    ClientCredential ownerCredential =
-        ClientCredential.load(files.writeFile("owner", CredentialFiles.generateToken()));
+    ownerFile = files.writeFile("owner", CredentialFiles.generateToken());
+    ClientCredential ownerCredential = ClientCredential.load(ownerFile);
     secondCredential =
         ClientCredential.load(files.writeFile("second", CredentialFiles.generateToken()));
     List<Credential> credentials =
@@ -231,6 +232,25 @@ class ClientAccessTest {
     assertThat(fill.clientOrderId()).isEqualTo("own");
     assertThat(reports).isEmpty();
     assertThat(nets).extracting(Net::firm).containsExactly(2, 2);
+  }
+
+  @Test
+  void shouldServeAnApplicationThatDeniesUnsafeWithoutAJvmWarning() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--sun-misc-unsafe-memory-access=deny",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                QueryingApplication.class.getName(),
+                ownerFile.toString(),
+                ORDER.clientOrderId())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.inputReader().lines()).containsExactly(Long.toString(orderId));
+    assertThat(process.waitFor()).isZero();
   }
 
   private Consumer<ByteWriter> createLogon(String token) {

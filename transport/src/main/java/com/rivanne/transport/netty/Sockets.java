@@ -27,18 +27,20 @@ final class Sockets {
   // After a longer partition, reconnecting is quicker than TCP's retransmission backoff.
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 10_000;
 
+  private static final boolean USES_EPOLL = NativeAccess.IS_PERMITTED && Epoll.isAvailable();
+
   private Sockets() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static Channel createChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return USES_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   static ServerChannel createServerChannel() {
-    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return USES_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
   static void configureChannel(Channel channel, PeerKind peerKind) {

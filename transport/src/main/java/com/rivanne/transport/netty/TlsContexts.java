@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.internal.tcnative.SSL;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
@@ -72,6 +73,9 @@ public final class TlsContexts {
     builder.option(
         OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
         OpenSslCertificateCompressionConfig.newBuilder().build());
+    if (!NativeAccess.IS_PERMITTED) {
+      builder.sslProvider(SslProvider.JDK);
+    }
     try {
       return builder.protocols(PROTOCOL).keyStoreType(KEY_STORE_TYPE).build();
     } catch (SSLException exception) {
