@@ -7,6 +7,7 @@ import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.deployment.planning.Machine;
 import com.rivanne.deployment.security.InitialCredentials;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
@@ -19,9 +20,6 @@ import java.util.List;
  * Writes bundles: cluster directories that hold only the secrets of one node, or the operator's.
  */
 record BundleWriter(ClusterDirectory source, Deployment deployment) {
-  private static final double MATCHING_HEAP_PERCENT = 50;
-  private static final double OTHER_HEAP_PERCENT = 25;
-
   /** Also writes the operator's bundle. {@code format} works only if {@code isUnformatted}. */
   void writeBundles(List<NodeConfig> nodes, boolean isUnformatted) throws IOException {
     for (NodeConfig node : nodes) {
@@ -79,22 +77,17 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
         bundle.root().resolve(source.root().relativize(file)), Files.readString(file));
   }
 
-  /**
-   * The nodes of a host share up to half of its memory as heap. Its size is fixed, because growing
-   * it touches pages inside a pause, which then outlasts the election timeout.
-   */
   private String formatEnvironment(NodeConfig node) {
     long hostNodeCount =
         deployment.config().nodes().stream()
             .filter(other -> getHost(other).equals(getHost(node)))
             .count();
-    double heapPercent =
-        (node.role() == Role.MATCHING ? MATCHING_HEAP_PERCENT : OTHER_HEAP_PERCENT) / hostNodeCount;
     return """
       # The environment of rivanne@%s.service.
-      RIVANNE_JAVA_OPTIONS="-XX:MaxRAMPercentage=%s -XX:InitialRAMPercentage=%s -XX:NewRatio=1"
+      RIVANNE_JAVA_OPTIONS="%s"
       """
-        .formatted(node.name(), heapPercent, heapPercent);
+        .formatted(
+            node.name(), String.join(" ", Machine.getDeployedJvmOptions(node, hostNodeCount)));
   }
 
   private String getHost(NodeConfig node) {

@@ -11,6 +11,7 @@ import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.planning.DeploymentPlanner;
 import com.rivanne.deployment.planning.HostEntry;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,26 @@ class DeployTest {
     assertThat(ledger.nodePort().advertised()).hasToString("m1.invalid:7010");
     assertThat(deployment.getGatewayAddresses())
         .containsExactly(new Address("trade.invalid", 7001));
+  }
+
+  @Test
+  void shouldKeepCompressedReferencesOnALargeHost() throws IOException {
+    deployHosts(HOSTS).assertSuccess();
+    String environment = Files.readString(getBundle("matching-2").root().resolve("node.env"));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@src/main/resources/node-jvm.options");
+    command.addAll(List.of(environment.split("\"", -1)[1].split(" ", -1)));
+    command.addAll(List.of("-XX:MaxRAM=128g", "-Xms8m", "-XX:+PrintFlagsFinal", "-version"));
+
+    Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    try (BufferedReader output = jvm.inputReader()) {
+      assertThat(output.readAllAsString())
+          .containsPattern("UseCompressedOops += true")
+          .containsPattern(" MaxHeapSize += 3[0-9]{10} ")
+          .doesNotContain("warning");
+    }
   }
 
   @Test

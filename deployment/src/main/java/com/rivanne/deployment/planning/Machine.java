@@ -16,6 +16,8 @@ public record Machine(int coreCount, long memoryBytes) {
   private static final int MIN_HEAP_MIB = 256;
   private static final int MIN_SCALED_HEAP_MIB = 128;
   private static final int FULL_SIZE_SHARD_COUNT = 64;
+  private static final double DEPLOYED_MATCHING_HEAP_PERCENT = 50;
+  private static final double DEPLOYED_OTHER_HEAP_PERCENT = 25;
   private static final int ELECTION_TIMEOUT_MS = 500;
   private static final int OVERSUBSCRIBED_ELECTION_TIMEOUT_MS = 1000;
 
@@ -76,9 +78,8 @@ public record Machine(int coreCount, long memoryBytes) {
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMib + "m");
-    // The initial heap is touched at start, so that a burst does not wait for page faults. A pause
-    // takes as long with any young generation, so a large one keeps pauses out of the p99 of
-    // orders.
+    // The initial heap is touched at start, so that a burst does not wait for page faults. A large
+    // one makes pauses rare.
     int initialHeapMib =
         scaleToShardCount(node.role() == Role.LEDGER ? heapMib / 2 : heapMib * 2 / 3, shardCount);
     if (node.role() == Role.MATCHING
@@ -87,13 +88,34 @@ public record Machine(int coreCount, long memoryBytes) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.add("-Xms" + initialHeapMib + "m");
-    options.add("-Xmn" + initialHeapMib / 2 + "m");
-    options.add("-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1));
+    options.add(getCollectorThreadsOption(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {
       options.addAll(DELAYED_OPTIMIZATION_OPTIONS);
     }
     return options;
+  }
+
+  /**
+   * Returns the options of a deployed node, whose host's size is unknown. The nodes of a host share
+   * up to half of its memory as heap. Its size is fixed, because growing it touches pages inside a
+   * pause, which then outlasts the election timeout.
+   */
+  public static List<String> getDeployedJvmOptions(NodeConfig node, long hostNodeCount) {
+    double heapPercent =
+        (node.role() == Role.MATCHING
+                ? DEPLOYED_MATCHING_HEAP_PERCENT
+                : DEPLOYED_OTHER_HEAP_PERCENT)
+            / hostNodeCount;
+    return List.of(
+        "-XX:MaxRAMPercentage=" + heapPercent,
+        "-XX:InitialRAMPercentage=" + heapPercent,
+        getCollectorThreadsOption(node));
+  }
+
+  /** A pause frees only the CPUs of the node's own event loops. */
+  private static String getCollectorThreadsOption(NodeConfig node) {
+    return "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
   }
 
   private static int scaleToShardCount(int fullHeapMib, int shardCount) {
