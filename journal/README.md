@@ -52,6 +52,7 @@ Start with the [baseline](baseline.md).
 - [Order book layout](order-book.md)
 - [Listing live orders](order-list.md)
 - [Price bands](price-bands.md)
+- [The event log](event-log.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [A limit on socket writes](packet-limits.md)
 - [Partitions that leave a connected majority](partitions.md)

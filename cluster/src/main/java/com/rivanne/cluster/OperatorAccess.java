@@ -2,6 +2,7 @@ package com.rivanne.cluster;
 
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.NodeEvent;
 
 /** Recognizes the operator on a node port, where only its certificate belongs to no node. */
 public final class OperatorAccess {
@@ -16,5 +17,21 @@ public final class OperatorAccess {
     if (!isOperator(connection)) {
       throw new MalformedDataException(request + " needs the operator's certificate");
     }
+  }
+
+  /**
+   * Logs that {@code connection} asks for a change. Call on its loop, with immutable {@code
+   * details}.
+   */
+  public static void logAction(Connection connection, String action, Object details) {
+    NodeEvent.OPERATOR_ACTION.logEvent(
+        "action",
+        action,
+        "details",
+        details,
+        "credential",
+        connection.describeCertificate(),
+        "address",
+        connection.describeAddress());
   }
 }

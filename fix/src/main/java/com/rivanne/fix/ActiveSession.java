@@ -42,6 +42,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final DeliveryTracker delivery;
   private final OrderEntry orderEntry;
   private final GapBudget gapBudget;
+  private final FixCounters counters;
   private final InboundGap inboundGap = new InboundGap();
   private final ClientSession client;
   private final RequestDays requestDays;
@@ -72,6 +73,7 @@ final class ActiveSession implements FixEngine.Listener {
     orderEntry = new OrderEntry(venue, delivery);
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     client = venue.getClient();
+    counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
@@ -237,6 +239,7 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   private void handleResendRequest(Message request) {
+    counters.addCount(FixCounters.Counter.RESEND_REQUESTS, 1);
     ResendRange range;
     try {
       range = ResendRange.parseRequest(request, messages.getNextSenderMsgSeqNum() - 1);

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,10 +25,12 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
   private final Channel channel;
   private final DeferredTask flushTask;
   private final FixSession session;
+  private final FixCounters counters;
   private @Nullable ByteBuf output;
 
   FixChannel(Venue venue, Channel channel) {
     this.channel = channel;
+    counters = venue.limits().getCounters();
     channel.config().setWriteBufferWaterMark(OUTPUT_BYTES);
     flushTask = new DeferredTask(venue.loop(), this::flushOutput);
     session = new FixSession(venue, this);
@@ -34,6 +38,7 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, String message) {
+    counters.addCount(FixCounters.Counter.RECEIVED_MESSAGES, 1);
     session.onMessage(message);
   }
 
@@ -61,6 +66,7 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
 
   @Override
   public void sendMessage(String message) {
+    counters.addCount(FixCounters.Counter.SENT_MESSAGES, 1);
     if (output == null) {
       output = channel.alloc().ioBuffer();
       flushTask.requestRun();
@@ -69,6 +75,13 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
     if (output.readableBytes() >= OUTPUT_BYTES.low()) {
       flushOutput();
     }
+  }
+
+  @Override
+  public String describeAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
   }
 
   @Override

@@ -7,6 +7,11 @@ public interface FixLink {
   /** Returns whether the output buffer has room. {@link FixSession#onWritable} follows a false. */
   boolean isWritable();
 
+  /** Returns the initiator's network address, for the event log. */
+  default String describeAddress() {
+    return "";
+  }
+
   void setReadingEnabled(boolean enabled);
 
   /** Sends what is queued, if the socket accepts it, and closes. */

@@ -49,6 +49,10 @@ public final class FixServer {
     return new FixServer(limits);
   }
 
+  public FixCounters getCounters() {
+    return limits.getCounters();
+  }
+
   /** Logs every session out, and waits briefly until their states are saved. */
   public void stopSessions() {
     limits

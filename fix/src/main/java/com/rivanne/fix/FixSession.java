@@ -1,20 +1,21 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.FixCounters.Counter;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.NodeEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.field.Password;
+import quickfix.field.SenderCompID;
 
 /** One FIX connection, from its first message until its state is saved. Owned by the event loop. */
 public final class FixSession {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FixSession.class);
+
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LOGON_TIMEOUT_TICKS = 80;
   private static final int FINAL_SAVE_TIMEOUT_TICKS = 10;
@@ -32,6 +33,8 @@ public final class FixSession {
   private @Nullable ActiveSession active;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
   private boolean closed;
+  private boolean loggedOn;
+  private String logoutText = "disconnected";
 
   public FixSession(Venue venue, FixLink link) {
     this.venue = venue;
@@ -64,7 +67,7 @@ public final class FixSession {
     if (closed) {
       return;
     }
-    LOGGER.debug("Logging a FIX session out: {}", text);
+    logoutText = text;
     if (active == null) {
       link.sendMessage(FixEngine.encodeRefusal(logon, text));
     } else {
@@ -78,6 +81,7 @@ public final class FixSession {
     if (!closed) {
       closed = true;
       remainingTicks = FINAL_SAVE_TIMEOUT_TICKS;
+      recordLogout();
       if (active == null) {
         releaseResources();
       } else {
@@ -115,6 +119,32 @@ public final class FixSession {
       remainingTicks = LOGON_TIMEOUT_TICKS;
       venueSession.resetSequences(reset.options(), state);
     }
+  }
+
+  /** A reset within the session is no new logon. */
+  private void recordLogon() {
+    if (!loggedOn) {
+      loggedOn = true;
+      venue.limits().getCounters().addCount(Counter.LOGONS, 1);
+      venue.limits().getCounters().addCount(Counter.SESSIONS, 1);
+      NodeEvent.FIX_LOGON.logEvent("sender", getSender(), "address", link.describeAddress());
+    }
+  }
+
+  /** Ignores a connection without a Logon, such as a load balancer's probe. */
+  private void recordLogout() {
+    if (loggedOn || firstMessage != null) {
+      venue
+          .limits()
+          .getCounters()
+          .addCount(loggedOn ? Counter.SESSIONS : Counter.REFUSED_LOGONS, loggedOn ? -1 : 1);
+      NodeEvent.FIX_LOGOUT.logEvent(
+          "sender", getSender(), "address", link.describeAddress(), "cause", logoutText);
+    }
+  }
+
+  private String getSender() {
+    return Fields.getText(logon.getHeader(), SenderCompID.FIELD, "");
   }
 
   private void startLogon(String text) {
@@ -190,6 +220,7 @@ public final class FixSession {
         active = new ActiveSession(source, link, logon, FixSession.this::close);
         active.onSave(state);
         firstMessage = null;
+        recordLogon();
         active.answerLogon();
         processHeldMessages();
       }

@@ -19,6 +19,7 @@ public final class SharedLimits {
   private final Semaphore gapPermits;
   private final Map<String, Integer> sessionCountsByToken = new HashMap<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final FixCounters counters = new FixCounters();
   private int sessionCount;
   private volatile boolean stopping;
 
@@ -27,6 +28,10 @@ public final class SharedLimits {
     orderPermits = new Semaphore((int) (maxHeapBytes / HEAP_BYTES_PER_ORDER));
     gapPermits =
         new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_GAP_BYTE, 0, Integer.MAX_VALUE));
+  }
+
+  FixCounters getCounters() {
+    return counters;
   }
 
   int getMaxConnectionCount() {

@@ -10,14 +10,13 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
+import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.ReconnectingLink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Derives a gateway's {@link Connectivity}. By itself, a gateway cannot distinguish a partition
@@ -26,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * loop.
  */
 final class ConnectivityMonitor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectivityMonitor.class);
   private static final int VERSION = 1;
   private static final int REPORT_EXPIRY_TICKS = 10;
   // Exceeds the skew with which gateways notice that one matching node has failed.
@@ -83,7 +81,8 @@ final class ConnectivityMonitor {
     sendReports(shardCount);
     Connectivity current = evaluateReports(shardCount);
     if (current != connectivity) {
-      LOGGER.warn("Connectivity is {}, with {} connected shards", current, shardCount);
+      NodeEvent.CONNECTIVITY_CHANGED.logEvent(
+          "connectivity", current, "connected_shards", shardCount);
       connectivity = current;
       listener.accept(current);
     }

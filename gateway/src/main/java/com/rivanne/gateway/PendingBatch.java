@@ -101,8 +101,8 @@ final class PendingBatch {
     int offset = 2 * answeredCount++;
     Session session = sessions.removeRequest((int) senders[offset]);
     Reason sentReason = reason;
-    if (!reason.getStatus().isFinal()) {
-      sentReason = possiblyApplied ? Reason.TIMEOUT : reason;
+    if (reason != Reason.NONE) {
+      sentReason = possiblyApplied && !reason.getStatus().isFinal() ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
     session.sendResult(shard, senders[offset + 1], sentReason, orderId, tradingDay);

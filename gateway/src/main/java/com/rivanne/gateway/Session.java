@@ -19,6 +19,7 @@ import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.NodeEvent;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,8 @@ final class Session {
     silentSweepCount = 0;
   }
 
-  void sendLogonAccepted(LogonAccepted accepted) {
+  void sendLogonAccepted(LogonAccepted accepted, String credentialName) {
+    NodeEvent.LOGON.logEvent("credential", credentialName, "address", connection.describeAddress());
     encoder.writeLogonAccepted(connection.beginFrame(), accepted, getLogon().referenceDigest());
     connection.endFrame();
   }
@@ -411,6 +413,8 @@ final class Session {
   }
 
   void closeWithError(SessionError.Code code, String message) {
+    NodeEvent.SESSION_ERROR.logEvent(
+        "code", code, "message", message, "address", connection.describeAddress());
     sendError(code, message);
     connection.close();
     markClosed();

@@ -218,7 +218,7 @@ final class SessionProtocol {
       boolean listingConfirmed = context.listing().isConfirmed();
       if (listingConfirmed && context.epochs().tryAdoptFillEpoch(logon.highestFillEpoch())) {
         if (tryAdmitSession(logon, credential)) {
-          session.sendLogonAccepted(describeVenue(credential.firms()));
+          session.sendLogonAccepted(describeVenue(credential.firms()), credential.name());
         }
       } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
         context

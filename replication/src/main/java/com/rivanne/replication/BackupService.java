@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.backup.BackupRequest;
 import com.rivanne.cluster.backup.BackupResponse;
@@ -25,6 +26,10 @@ final class BackupService implements ConnectionHandler {
     OperatorAccess.requireOperator(connection, "a backup request");
     responder.beginRequest(connection);
     BackupRequest request = BackupRequest.readFrom(frame);
+    if (request.step() == BackupRequest.Step.PIN) {
+      OperatorAccess.logAction(
+          connection, "backup", GroupNames.getDirectoryName(request.groupId()));
+    }
     HostedReplica replica = replicas.getRequestedReplica(request.groupId());
     Consumer<BackupResponse> callback =
         response -> responder.sendResponse(connection, response::writeTo);

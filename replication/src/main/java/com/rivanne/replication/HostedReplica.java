@@ -39,6 +39,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private final LeadershipPolicy leadership;
   private final SnapshotRequests snapshotRequests;
   private final CompatibilityMonitor compatibility;
+  private final LeaderLog leaderLog = new LeaderLog();
   private boolean flushRequested;
   private boolean stopped;
   private boolean workerStalled;
@@ -201,6 +202,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             isNewLeader(),
             driver == null ? 0 : driver.getMachine().getConnectivity(),
             binding.getContext().nodeReplicas().areLeadersBalanced()));
+    leaderLog.logChange(binding.getContext().getCluster(), groupId, raft);
     leading = raft.isLeader();
     ready = healthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
     if (moveTarget != null && getTimeNs() - moveDeadlineNs > 0) {

@@ -1,14 +1,14 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.GroupNames;
 import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.transport.NodeEvent;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a replica campaigns, and when and to whom a leader gives up its leadership. The
@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class LeadershipPolicy {
   static final int CHECK_INTERVAL_MS = 50;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
   private static final int PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS = 4;
   private static final int COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS = 2;
   private static final int MIN_COMMIT_TIMEOUT_MS = 1000;
@@ -130,10 +129,8 @@ final class LeadershipPolicy {
 
     if (mustResign) {
       // A transfer needs a follower with the whole log.
-      LOGGER.warn(
-          "Resigning from group {}: followers answer heartbeats, but commit index {} is stalled",
-          groupId,
-          raft.getCommitIndex());
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent(
+          "group", GroupNames.getDirectoryName(groupId), "cause", "commits_stalled");
       resigned = true;
       raft.stepDown();
     } else if (!local.healthy()) {
@@ -141,12 +138,8 @@ final class LeadershipPolicy {
           .ifPresent(this::transferLeadership);
     } else if (betterConnected) {
       FollowerStatus successor = best.orElseThrow();
-      LOGGER.warn(
-          "Transferring group {} to node {}, whose connectivity is {} and not {}",
-          groupId,
-          successor.nodeId(),
-          successor.connectivity(),
-          connectivity);
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent(
+          "group", GroupNames.getDirectoryName(groupId), "cause", "fewer_gateways_connected");
       betterConnectedSuccessor.reset();
       transferLeadership(successor);
     } else if (local.newLeader() && !local.loopCaughtUp()) {

@@ -13,7 +13,9 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
+import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.ReconnectingLink;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -53,6 +55,7 @@ final class PeerNetwork {
   private final Int2ObjectHashMap<Route> routeByPeerId = new Int2ObjectHashMap<>();
   private final Map<Endpoint.Service, PeerChannel> channels = new LinkedHashMap<>();
   private final Map<Endpoint.Service, ReconnectingLink> links = new HashMap<>();
+  private final BitSet lostPeerIds = new BitSet();
   private int openedRevision = -1;
 
   PeerNetwork(
@@ -132,6 +135,9 @@ final class PeerNetwork {
 
   private void checkChannels() {
     openConfiguredRoutes();
+    if (loopIndex == 0) {
+      cluster.getConfig().getPeers(nodeId).forEach(this::logConnectionChange);
+    }
     channels.forEach(
         (endpoint, channel) -> {
           channel.checkLiveness();
@@ -143,6 +149,14 @@ final class PeerNetwork {
             PeerChannel.sendHandshake(loop.connect(endpoint, (_, _) -> {}), loopIndex);
           }
         });
+  }
+
+  private void logConnectionChange(NodeConfig peer) {
+    boolean lost = findPeerDisk(peer.id()) == null;
+    if (lost != lostPeerIds.get(peer.id())) {
+      lostPeerIds.set(peer.id(), lost);
+      (lost ? NodeEvent.PEER_LOST : NodeEvent.PEER_CONNECTED).logEvent("peer", peer.name());
+    }
   }
 
   private Route openChannels(int peerId, int peerLoopIndex) {

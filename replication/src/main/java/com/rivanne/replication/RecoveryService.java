@@ -38,6 +38,10 @@ final class RecoveryService implements ConnectionHandler {
     OperatorAccess.requireOperator(connection, "a recovery request");
     responder.beginRequest(connection);
     RecoveryRequest request = RecoveryRequest.readFrom(frame);
+    if (request.step() != RecoveryRequest.Step.DESCRIBE_LOG
+        && request.step() != RecoveryRequest.Step.READ_POSITION) {
+      OperatorAccess.logAction(connection, "recovery", request);
+    }
     HostedReplica replica = replicas.getRequestedReplica(request.groupId());
     Runnable step =
         () -> {

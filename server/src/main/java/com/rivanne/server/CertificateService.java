@@ -1,6 +1,7 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -43,7 +44,15 @@ public final class CertificateService {
     EventLoop loop = host.getEventLoops().getFirst();
     Executor worker = host.createWorker("certificate", WorkerKind.DEDICATED);
     host.listen(
-        0, ServiceId.CERTIFICATE, _ -> new WorkerConnection(loop, worker, service::handleRequest));
+        0,
+        ServiceId.CERTIFICATE,
+        _ -> {
+          var handler = new WorkerConnection(loop, worker, service::handleRequest);
+          return (connection, frame) -> {
+            OperatorAccess.logAction(connection, "renew_certificate", "");
+            handler.onFrame(connection, frame);
+          };
+        });
   }
 
   /** Sends {@code node} its certificate. A failure is an {@link OperatorException}. */

@@ -70,6 +70,7 @@ public final class GracefulShutdown {
   private static void handleRequest(Connection connection, ByteReader frame) {
     OperatorAccess.requireOperator(connection, "a shutdown");
     FormatVersions.checkVersion(frame, VERSION, "shutdown protocol");
+    OperatorAccess.logAction(connection, "shutdown", "");
     connection.beginFrame().writeByte(VERSION);
     connection.endFrame();
     Thread.ofPlatform().name("exit").start(() -> Runtime.getRuntime().exit(ExitCode.SUCCESS));

@@ -1,6 +1,7 @@
 package com.rivanne.server;
 
 import com.rivanne.deployment.Listener;
+import com.rivanne.fix.FixCounters;
 import com.rivanne.fix.FixServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,24 +12,24 @@ final class NodeListeners {
 
   /** Returns what a planned stop must run. */
   static Runnable startListeners(ListenerContext context) throws IOException {
-    InetSocketAddress metricsAddress = context.findBindAddress(Listener.METRICS);
-    if (metricsAddress != null) {
-      WebListeners.startMonitoring(metricsAddress, context);
-    }
     InetSocketAddress httpAddress = context.findBindAddress(Listener.HTTP);
     if (httpAddress != null) {
       WebListeners.startApi(httpAddress, context);
     }
     InetSocketAddress fixAddress = context.findBindAddress(Listener.FIX);
-    if (fixAddress != null) {
-      FixServer server =
-          FixServer.startServer(
-              fixAddress,
-              context.getClientPort(),
-              context.node().eventLoopCount(),
-              context.certificate());
-      return server::stopSessions;
+    FixServer fix =
+        fixAddress == null
+            ? null
+            : FixServer.startServer(
+                fixAddress,
+                context.getClientPort(),
+                context.node().eventLoopCount(),
+                context.certificate());
+    InetSocketAddress metricsAddress = context.findBindAddress(Listener.METRICS);
+    if (metricsAddress != null) {
+      WebListeners.startMonitoring(
+          metricsAddress, context, fix == null ? new FixCounters() : fix.getCounters());
     }
-    return () -> {};
+    return fix == null ? () -> {} : fix::stopSessions;
   }
 }

@@ -21,16 +21,18 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.replication.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.transport.NodeEvent;
+import com.rivanne.transport.NodeEventLog;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
+import java.time.Clock;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** The process of one node: runs its role on real sockets, threads and files. */
 public final class NodeServer {
@@ -66,17 +68,15 @@ public final class NodeServer {
               + directory.getUnformattedMarkerFile());
     }
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
+    var events = new NodeEventLog(nodeName, Clock.systemUTC(), System.err::println);
+    events.startWriter();
+    NodeEvent.setLog(events);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));
         var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {
       options.maxWriteRate().ifPresent(host::limitWriteRate);
-      LoggerFactory.getLogger(NodeServer.class)
-          .info(
-              "{} listens on {} as process {}",
-              nodeName,
-              host.getNodeAddress(),
-              host.getProcessId());
+      NodeEvent.NODE_STARTED.logEvent("address", host.getNodeAddress(), "pid", host.getProcessId());
       ReplacementService.startListening(host, directory);
       watchClusterFile(resolver, node);
       startRole(host, resolver, node);
@@ -157,5 +157,6 @@ public final class NodeServer {
     } else {
       GracefulShutdown.installDrain(gateway, stopListeners);
     }
+    new StatusWatcher(NodeEvent::logEvent).startPolling(peers, node);
   }
 }

@@ -36,6 +36,7 @@ public final class ReplacementService {
                   (request, response) -> response.writeString(applyRequest(request, directory)));
           return (connection, frame) -> {
             OperatorAccess.requireOperator(connection, "a replacement");
+            OperatorAccess.logAction(connection, "replace_node", "");
             handler.onFrame(connection, frame);
           };
         });

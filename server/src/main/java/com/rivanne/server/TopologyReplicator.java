@@ -15,6 +15,7 @@ import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.TopologyEditor;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.storage.StorageException;
+import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
@@ -69,10 +70,17 @@ public final class TopologyReplicator {
         ServiceId.TOPOLOGY,
         connection -> {
           boolean isOperator = OperatorAccess.isOperator(connection);
-          return new WorkerConnection(
-              loop,
-              worker,
-              (request, response) -> answerRequest(request, isOperator).writeTo(response));
+          var handler =
+              new WorkerConnection(
+                  loop,
+                  worker,
+                  (request, response) -> answerRequest(request, isOperator).writeTo(response));
+          return (source, frame) -> {
+            if (isOperator) {
+              logChange(source, frame);
+            }
+            handler.onFrame(source, frame);
+          };
         });
   }
 
@@ -153,6 +161,15 @@ public final class TopologyReplicator {
   /** Ends the thread of {@link #startPolling}. */
   public void stopPolling() {
     stopped = true;
+  }
+
+  private static void logChange(Connection connection, ByteReader frame) {
+    TopologyMessage request =
+        TopologyMessage.readFrom(
+            new ByteReader(frame.getArray(), frame.getPosition(), frame.getRemaining()));
+    if (!request.text().isEmpty()) {
+      OperatorAccess.logAction(connection, "topology", "revision " + request.revision());
+    }
   }
 
   private TopologyMessage answerRequest(ByteReader frame, boolean isOperator) {

@@ -1,8 +1,11 @@
 package com.rivanne.server;
 
 import com.rivanne.console.FatalErrors;
+import com.rivanne.fix.FixCounters;
+import com.rivanne.fix.FixCounters.Counter;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.web.api.ApiServer;
+import com.rivanne.web.monitoring.FixMetrics;
 import com.rivanne.web.monitoring.MonitoringRoutes;
 import com.rivanne.web.server.Router;
 import com.rivanne.web.server.ServerLimits;
@@ -25,11 +28,16 @@ final class WebListeners {
   private WebListeners() {}
 
   /** A node runs without this port, because monitoring must never stop a replica. */
-  static void startMonitoring(InetSocketAddress bindAddress, ListenerContext context) {
+  static void startMonitoring(
+      InetSocketAddress bindAddress, ListenerContext context, FixCounters fix) {
     Path dataDirectory = context.directory().getDataDirectory(context.node().name());
     Router router =
         MonitoringRoutes.createRouter(
-            context.node(), context.peers(), context.certificate(), dataDirectory);
+            context.node(),
+            context.peers(),
+            context.certificate(),
+            dataDirectory,
+            () -> readFixMetrics(fix));
     try {
       new WebServer(router, ServerLimits.MONITORING)
           .bind(createLoops("metrics", 1, context).createServerBootstrap(), bindAddress);
@@ -47,6 +55,16 @@ final class WebListeners {
         context.getClientPort(),
         createLoops(
             "http", HTTP_THREADS_PER_EVENT_LOOP * context.node().eventLoopCount(), context));
+  }
+
+  private static FixMetrics readFixMetrics(FixCounters fix) {
+    return new FixMetrics(
+        fix.getCount(Counter.SESSIONS),
+        fix.getCount(Counter.LOGONS),
+        fix.getCount(Counter.REFUSED_LOGONS),
+        fix.getCount(Counter.RECEIVED_MESSAGES),
+        fix.getCount(Counter.SENT_MESSAGES),
+        fix.getCount(Counter.RESEND_REQUESTS));
   }
 
   private static NettyEventLoops createLoops(String name, int loopCount, ListenerContext context) {

@@ -54,6 +54,23 @@ abstract class MonitoringCases {
   }
 
   @Test
+  void shouldCountRejections() throws Exception {
+    Supplier<Double> readCount =
+        () ->
+            sumSamples(
+                SplitCluster.REMOTE_GATEWAY,
+                "rivanne_gateway_rejections_total{reason=\"price_off_tick\"}");
+    double earlierCount = readCount.get();
+
+    cluster
+        .connectFirm(20)
+        .sendPost("/v1/orders", HttpApiCases.formatOrder("off", "RV0020", "buy", "1.0001", 1))
+        .assertStatus(422);
+
+    Polling.waitForValue("the rejection is counted", readCount, count -> count == earlierCount + 1);
+  }
+
+  @Test
   void shouldReportLagOfAtLeastTheOpenEpoch() throws InterruptedException {
     Polling.waitForValue(
         "both shards report a lag",

@@ -16,6 +16,16 @@ public interface Connection {
   /** Returns the authenticated node ID of the peer, or {@link #NO_NODE}. */
   int getPeerNodeId();
 
+  /** Returns the peer's network address, for the event log. */
+  default String describeAddress() {
+    return "";
+  }
+
+  /** Returns the subject and serial number of the peer's certificate, if it has shown one. */
+  default String describeCertificate() {
+    return "";
+  }
+
   /**
    * Starts a frame. The caller appends the payload to the returned writer, which may already hold
    * earlier frames, and then calls {@link #endFrame}. Frames written while connecting are sent once

@@ -3,10 +3,12 @@ package com.rivanne.cluster.status;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Counters for monitoring. Each event loop writes its own instance with plain stores, and a status
@@ -58,7 +60,7 @@ public final class Activity {
     getHop(hop).recordDuration(durationNs, requestCount);
   }
 
-  /** Counts a result. Only those that are not final are reported. */
+  /** Counts a result other than an acceptance. */
   public void recordRefusal(Reason reason) {
     refusalCountsByCode[reason.getCode()]++;
   }
@@ -108,9 +110,18 @@ public final class Activity {
 
   /** Returns a count for the label of every reason that is not final. */
   public SortedMap<String, Long> getRefusalCounts() {
+    return selectCounts(reason -> !reason.getStatus().isFinal());
+  }
+
+  /** Returns a count for the label of every reason for a rejection. */
+  public SortedMap<String, Long> getRejectionCounts() {
+    return selectCounts(reason -> reason.getStatus() == ResultStatus.REJECTED);
+  }
+
+  private SortedMap<String, Long> selectCounts(Predicate<Reason> filter) {
     SortedMap<String, Long> counts = new TreeMap<>();
     for (Reason reason : Reason.values()) {
-      if (!reason.getStatus().isFinal()) {
+      if (filter.test(reason)) {
         counts.put(reason.getLabel(), refusalCountsByCode[reason.getCode()]);
       }
     }

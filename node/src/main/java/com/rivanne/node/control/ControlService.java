@@ -56,6 +56,9 @@ public final class ControlService {
     if (leader == null) {
       sendResponse(requester, CommandProposer.NOT_LEADER);
     } else {
+      if (request.command() != null) {
+        OperatorAccess.logAction(connection, "control", request);
+      }
       leader.loop().execute(() -> serveIfLeading(leader, requester, request));
     }
   }

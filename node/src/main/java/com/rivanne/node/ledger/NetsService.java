@@ -2,6 +2,7 @@ package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CredentialsRequest;
@@ -92,6 +93,7 @@ final class NetsService implements Acceptor {
         case CalendarRequest request -> {
           if (request.command() != null) {
             OperatorAccess.requireOperator(connection, "a day command");
+            OperatorAccess.logAction(connection, "day", request.command());
           }
           pendingConfirmationCount++;
           stateMachine.readCalendar(request, this::onReadConfirmed);
@@ -99,9 +101,15 @@ final class NetsService implements Acceptor {
         case CredentialsRequest request -> {
           if (request.change() != null) {
             OperatorAccess.requireOperator(connection, "a credential change");
+            Credential credential = request.change().credential();
+            OperatorAccess.logAction(
+                connection,
+                request.change().revokes() ? "revoke_credential" : "issue_credential",
+                credential.name() + " for firms " + credential.firms());
           }
           if (request.accessChange() != null) {
             OperatorAccess.requireOperator(connection, "closing or reopening the venue");
+            OperatorAccess.logAction(connection, "client_access", request.accessChange());
           }
           pendingConfirmationCount++;
           stateMachine.getCredentials().handleRequest(request, this::onReadConfirmed);

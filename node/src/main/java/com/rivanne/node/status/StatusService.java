@@ -15,6 +15,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,6 +78,7 @@ public final class StatusService {
       StatusRequest request = StatusRequest.readFrom(frame);
       if (request != StatusRequest.GET_STATUS) {
         OperatorAccess.requireOperator(connection, request.name());
+        OperatorAccess.logAction(connection, request.name().toLowerCase(Locale.ROOT), "");
       }
       if (collecting || connection.getQueuedBytes() > Connection.MAX_FRAME_BYTES) {
         throw new MalformedDataException("a status request must wait for the previous response");

@@ -77,6 +77,16 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   }
 
   @Override
+  public String describeAddress() {
+    return Sockets.describeAddress(channel);
+  }
+
+  @Override
+  public String describeCertificate() {
+    return Sockets.describeCertificate(channel);
+  }
+
+  @Override
   public ByteWriter beginFrame() {
     return getEncoder().beginFrame();
   }

@@ -15,7 +15,12 @@ import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Selects epoll where it is available and NIO elsewhere, and sets socket options. */
 final class Sockets {
@@ -80,5 +85,26 @@ final class Sockets {
     return message == null
         ? failure.getClass().getSimpleName()
         : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
+  static String describeAddress(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
+  }
+
+  static String describeCertificate(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls != null
+              && tls.engine().getSession().getPeerCertificates()[0]
+                  instanceof X509Certificate certificate
+          ? certificate.getSubjectX500Principal().getName()
+              + " serial "
+              + certificate.getSerialNumber().toString(16)
+          : "";
+    } catch (SSLPeerUnverifiedException exception) {
+      return "";
+    }
   }
 }

@@ -28,12 +28,13 @@ public final class MonitoringRoutes {
 
   private record HealthBody(boolean healthy, @Nullable String problem) {}
 
-  /** {@code dataDirectory} is ignored on a gateway. */
+  /** {@code dataDirectory} is ignored on a gateway, and {@code fix} on other nodes. */
   public static Router createRouter(
       NodeConfig node,
       OperatorSession peers,
       Supplier<NodeCredential> certificate,
-      Path dataDirectory) {
+      Path dataDirectory,
+      Supplier<FixMetrics> fix) {
     StatusCollector collector = new StatusCollector(peers, STATUS_TIMEOUT);
     SharedResult<NodeReport> report =
         new SharedResult<>(
@@ -41,7 +42,7 @@ public final class MonitoringRoutes {
                 collector
                     .sendRequests(List.of(node), StatusRequest.GET_STATUS)
                     .thenApply(List::getFirst));
-    NodeMetrics metrics = new NodeMetrics(certificate, dataDirectory);
+    NodeMetrics metrics = new NodeMetrics(certificate, dataDirectory, fix);
     // Asynchronous, because reading the free space blocks while the disk is stalled.
     SharedResult<WebResponse> scrape =
         new SharedResult<>(() -> report.getResult().thenApplyAsync(metrics::formatMetrics));

@@ -27,8 +27,10 @@ final class NodeMetrics {
 
   private final Supplier<NodeCredential> certificate;
   private final Path dataDirectory;
+  private final Supplier<FixMetrics> fix;
 
-  NodeMetrics(Supplier<NodeCredential> certificate, Path dataDirectory) {
+  NodeMetrics(Supplier<NodeCredential> certificate, Path dataDirectory, Supplier<FixMetrics> fix) {
+    this.fix = fix;
     this.certificate = certificate;
     this.dataDirectory = dataDirectory;
   }
@@ -68,6 +70,7 @@ final class NodeMetrics {
       status.groups().forEach(replica -> addReplica(metrics, replica, status.activity()));
       if (node.role() == Role.GATEWAY) {
         addGateway(metrics, status);
+        fix.get().addTo(metrics);
       }
       addHops(metrics, node.role(), status.activity());
     }
@@ -165,6 +168,15 @@ final class NodeMetrics {
                 metrics.addCounter(
                     "gateway_refusals",
                     "Results that are busy, unavailable or unknown.",
+                    Labels.of("reason", reason),
+                    count));
+    activity
+        .getRejectionCounts()
+        .forEach(
+            (reason, count) ->
+                metrics.addCounter(
+                    "gateway_rejections",
+                    "Results that are rejected.",
                     Labels.of("reason", reason),
                     count));
     metrics.addHistogram(

@@ -1,0 +1,28 @@
+package com.rivanne.replication;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.GroupNames;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.transport.NodeEvent;
+
+/** Logs each change of the leader that one replica knows. Owned by the replica's event loop. */
+final class LeaderLog {
+  private int leaderId = RaftReplica.NO_LEADER;
+  private long term;
+
+  void logChange(ClusterConfig cluster, int groupId, RaftReplica raft) {
+    boolean reelected = leaderId != RaftReplica.NO_LEADER && raft.getTerm() != term;
+    if (raft.getLeaderId() != leaderId || reelected) {
+      leaderId = raft.getLeaderId();
+      term = raft.getTerm();
+      NodeEvent.LEADER_CHANGED.logEvent(
+          "group",
+          GroupNames.getDirectoryName(groupId),
+          "term",
+          term,
+          "leader",
+          cluster.findNode(leaderId).map(NodeConfig::name).orElse("none"));
+    }
+  }
+}
