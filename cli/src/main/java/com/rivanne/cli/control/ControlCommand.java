@@ -24,7 +24,8 @@ abstract class ControlCommand extends ClusterCommand {
       names = "--timeout",
       paramLabel = "SECONDS",
       converter = SecondsConverter.class,
-      description = "How long to retry a shard that does not answer (default: 15).")
+      description =
+          "How long to retry a shard that does not answer (default: 15; 2 to list instruments).")
   Duration timeout = Duration.ofSeconds(15);
 
   /** {@code config} includes the firms and instruments that have been added. */

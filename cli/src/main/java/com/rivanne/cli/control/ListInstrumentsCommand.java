@@ -8,6 +8,7 @@ import com.rivanne.deployment.InstrumentFile;
 import com.rivanne.operator.control.InstrumentStates;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,10 @@ import picocli.CommandLine.Mixin;
     description = "Print every instrument's symbol, tick size, shard, state and price band.")
 final class ListInstrumentsCommand extends ControlCommand {
   @Mixin FormatOption format = new FormatOption();
+
+  ListInstrumentsCommand() {
+    timeout = Duration.ofSeconds(2);
+  }
 
   @Override
   void runCommand(VenueControls venue, ClusterConfig config) {

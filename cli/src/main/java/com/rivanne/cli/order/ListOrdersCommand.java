@@ -38,9 +38,16 @@ final class ListOrdersCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException {
-    InputException.checkMinimum("--firm", firm, 1);
+
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
+      if (!client.getPermittedFirms().contains(firm)) {
+        throw new InputException(
+            "--firm "
+                + firm
+                + " is not among the credential's firms "
+                + client.getPermittedFirms());
+      }
       ReferenceData referenceData = client.getReferenceData();
       String symbol =
           instrument == null
