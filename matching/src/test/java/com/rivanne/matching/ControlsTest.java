@@ -82,7 +82,7 @@ class ControlsTest {
 
   @Test
   void shouldYieldDuringLargeMassCancelAndReportOldestFirst() {
-    List<Result> orders = submitOrders(5000, index -> createBuy("b" + index, 1, 100 + index % 7));
+    List<Result> orders = submitOrders(20_000, index -> createBuy("b" + index, 1, 100 + index % 7));
     shard.takeReports();
     int suspensionCount = shard.getSuspensionCount();
 
@@ -90,12 +90,34 @@ class ControlsTest {
         shard.submitRequests(
             List.of(createMassCancel("mass-cancel"), createBuy("submitted later", 1, 100)));
 
-    assertThat(results.getFirst()).isEqualTo(new Result(Reason.NONE, 5000));
+    assertThat(results.getFirst()).isEqualTo(new Result(Reason.NONE, 20_000));
     assertThat(shard.getSuspensionCount()).isGreaterThan(suspensionCount + 9);
     assertThat(shard.takeReports())
         .filteredOn(report -> report.getCancelCause() == CancelCause.MASS_CANCEL)
         .map(ExecutionReport::getOrderId)
         .isEqualTo(orders.stream().map(Result::orderId).toList());
+  }
+
+  /** The four mass cancels scan, build the index by firm, abandon it, and scan again. */
+  @Test
+  void shouldCancelExactlyTheFirmsOrdersWithAndWithoutTheIndex() {
+    int[] firms = {2, 3, 1, 4};
+    submitOrders(
+        3000, index -> createBuy("b" + index, 1, 100).setFirm(index < 30 ? 2 + index % 3 : 1));
+
+    for (int firm : firms) {
+      shard.takeReports();
+      int expectedCount = firm == 1 ? 2970 : 10;
+
+      assertThat(shard.submitRequests(List.of(createMassCancel("all").setFirm(firm))))
+          .containsExactly(new Result(Reason.NONE, expectedCount));
+      assertThat(shard.takeReports())
+          .filteredOn(report -> report.getCancelCause() == CancelCause.MASS_CANCEL)
+          .hasSize(expectedCount)
+          .allMatch(report -> report.getFirm() == firm)
+          .map(ExecutionReport::getOrderId)
+          .isSorted();
+    }
   }
 
   @Test

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * changes nothing. Not thread-safe.
  *
  * <p>One request is a chain of dependent cache misses, and Java has no prefetch instruction. So
- * each stage here is a short loop that follows one link of every chain, and whose misses overlap.
- * No stage may branch unpredictably, least of all on a value that it is the first to load.
+ * each stage here follows one link of every chain. Misses overlap only within the CPU's reorder
+ * buffer, so a stage first computes its addresses, and then loads them in a loop of few
+ * instructions. No stage may branch unpredictably on a value that it is the first to load.
  */
 public final class BookPreloader {
   private final OrderStore orders;
@@ -21,7 +22,9 @@ public final class BookPreloader {
   private final int[] enteringRequests;
   private final int[] namingRequests;
   private final int[] keyHashes;
-  // The orders that namingRequests name, and then those adjacent to enteringRequests.
+  // One element for each of namingRequests, and then one for each of enteringRequests.
+  private final int[] instrumentIds;
+  private final int[] queueEnds;
   private final int[] usedOrders;
   private int enteringCount;
   private int namingCount;
@@ -39,17 +42,24 @@ public final class BookPreloader {
     enteringRequests = new int[maxRequestCount];
     namingRequests = new int[maxRequestCount];
     keyHashes = new int[maxRequestCount];
+    instrumentIds = new int[2 * maxRequestCount];
+    queueEnds = new int[2 * maxRequestCount];
     usedOrders = new int[2 * maxRequestCount];
   }
 
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
     classifyRequests(requests, requestCount);
-    long sum = preloadBooks(requests, requestCount) + preloadOwnKeys(requests);
-    sum += preloadNamedKeys(requests);
-    findAdjacentOrders(requests);
+    long sum = preloadBooks(requests, requestCount) + preloadNamedKeys(requests);
+    guessEnteredQueues(requests);
     findNamedOrders();
-    loadSink = sum + preloadOrders(namingCount + enteringCount) + preloadReferences(requests);
+    int orderCount = namingCount + enteringCount;
+    loadQueueEnds(namingCount, orderCount);
+    sum += preloadOrders(orderCount);
+    guessNamedQueues(requests);
+    sum += preloadNeighbors(orderCount);
+    loadQueueEnds(0, namingCount);
+    loadSink = sum;
   }
 
   /** Preloads only the orders that cancels and replaces name. */
@@ -84,40 +94,44 @@ public final class BookPreloader {
 
   /** Also fills {@link #keyHashes}. */
   private long preloadNamedKeys(OrderRequest[] requests) {
-    long sum = 0;
     for (int index = 0; index < namingCount; index++) {
-      OrderRequest request = requests[namingRequests[index]];
-      keyHashes[index] = orders.hashKey(request, request.getOriginalClientOrderId());
-      sum += keyIndex.preloadRecentSlot(keyHashes[index]);
+      keyHashes[index] = orders.hashOriginalKey(requests[namingRequests[index]]);
     }
+    long sum = 0;
     for (int index = 0; index < namingCount; index++) {
       sum += keyIndex.preloadLookup(keyHashes[index]);
     }
     return sum;
   }
 
-  private long preloadOwnKeys(OrderRequest[] requests) {
-    long sum = 0;
-    for (int index = 0; index < enteringCount; index++) {
-      OrderRequest request = requests[enteringRequests[index]];
-      int keyHash = orders.hashKey(request, request.getClientOrderId());
-      sum += keyIndex.preloadRecentSlot(keyHash & -request.countRestingTerms());
-    }
-    return sum;
-  }
-
-  private void findAdjacentOrders(OrderRequest[] requests) {
-    for (int index = 0; index < enteringCount; index++) {
-      OrderRequest request = requests[enteringRequests[index]];
-      OrderBook book = booksByInstrument.apply(request.getInstrumentId());
-      usedOrders[namingCount + index] =
-          book == null ? OrderStore.NONE : book.guessAdjacentOrder(request);
-    }
-  }
-
   private void findNamedOrders() {
     for (int index = 0; index < namingCount; index++) {
       usedOrders[index] = keyIndex.guessEntry(keyHashes[index]);
+    }
+  }
+
+  private void guessEnteredQueues(OrderRequest[] requests) {
+    for (int index = 0; index < enteringCount; index++) {
+      OrderRequest request = requests[enteringRequests[index]];
+      OrderBook book = booksByInstrument.apply(request.getInstrumentId());
+      instrumentIds[namingCount + index] = request.getInstrumentId();
+      queueEnds[namingCount + index] = book == null ? 0 : book.guessQueueEnd(request);
+    }
+  }
+
+  private void guessNamedQueues(OrderRequest[] requests) {
+    for (int index = 0; index < namingCount; index++) {
+      instrumentIds[index] = requests[namingRequests[index]].getInstrumentId();
+      OrderBook book = booksByInstrument.apply(instrumentIds[index]);
+      queueEnds[index] = book == null ? 0 : book.guessQueueEnd(usedOrders[index]);
+    }
+  }
+
+  /** Reads levels, and stores the orders at their {@link #queueEnds} in {@link #usedOrders}. */
+  private void loadQueueEnds(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      OrderBook book = booksByInstrument.apply(instrumentIds[index]);
+      usedOrders[index] = book == null ? OrderStore.NONE : book.getQueueEnd(queueEnds[index]);
     }
   }
 
@@ -129,16 +143,13 @@ public final class BookPreloader {
     return sum;
   }
 
-  private long preloadReferences(OrderRequest[] requests) {
+  private long preloadNeighbors(int orderCount) {
     long sum = 0;
-    for (int index = 0; index < namingCount + enteringCount; index++) {
+    for (int index = 0; index < orderCount; index++) {
       sum += orders.preloadReferences(usedOrders[index]);
     }
     for (int index = 0; index < namingCount; index++) {
-      int order = usedOrders[index];
-      OrderBook book = booksByInstrument.apply(requests[namingRequests[index]].getInstrumentId());
-      sum += orders.preloadOrder(orders.getPrevious(order));
-      sum += book == null ? 0 : book.preloadLevel(order);
+      sum += orders.preloadOrder(orders.getPrevious(usedOrders[index]));
     }
     return sum;
   }

@@ -167,22 +167,26 @@ public final class OrderBook extends PriceLevels {
   }
 
   /**
-   * Returns the order that {@code request}, which need not be valid, would probably fill first or
-   * queue behind, or {@link OrderStore#NONE}. Reads its level into the CPU cache.
+   * Guesses where {@code request}, which need not be valid, will trade first or rest. Returns an
+   * argument for {@link #getQueueEnd}: twice the level, plus 1 for its head.
    */
-  int guessAdjacentOrder(OrderRequest request) {
+  int guessQueueEnd(OrderRequest request) {
     int side = request.getSideCode();
     long rank = toRank(side, getLimitPrice(request));
     int restsMask = (int) ((getBestRank(side ^ 1) + rank) >> 63);
-    long queue =
-        getQueue((guessLevel(side, rank) & restsMask) | (getBestLevel(side ^ 1) & ~restsMask));
-    return (getTail(queue) & restsMask) | (getHead(queue) & ~restsMask);
+    return (2 * guessLevel(side, rank) & restsMask)
+        | ((2 * getBestLevel(side ^ 1) + 1) & ~restsMask);
   }
 
-  /** Reads the level of {@code order} into the CPU cache, and returns an arbitrary value. */
-  long preloadLevel(int order) {
+  /** As {@link #guessQueueEnd(OrderRequest)}, for the level of an order that may be free. */
+  int guessQueueEnd(int order) {
     long rank = orders.getRank(order);
-    return getQueue(guessLevel(getSideCode(rank), rank));
+    return 2 * guessLevel(getSideCode(rank), rank);
+  }
+
+  /** Returns the head or tail of a level's queue, or {@link OrderStore#NONE}. */
+  int getQueueEnd(int queueEnd) {
+    return (int) (getQueue(queueEnd >> 1) >> (Integer.SIZE * (queueEnd & 1)));
   }
 
   /** Returns the quantity that was filled. */
@@ -196,6 +200,8 @@ public final class OrderBook extends PriceLevels {
     long unfilledQuantity = quantity;
     int order = getHead(queue);
     do {
+      int next = orders.getNext(order);
+      orders.preloadSuccessor(next);
       long orderQuantity = orders.getRemainingQuantity(order);
       long fillQuantity = Math.min(unfilledQuantity, orderQuantity);
       unfilledQuantity -= fillQuantity;
@@ -208,7 +214,6 @@ public final class OrderBook extends PriceLevels {
       if (fillQuantity < orderQuantity) {
         break;
       }
-      int next = orders.getNext(order);
       orders.deleteOrder(order);
       order = next;
     } while (unfilledQuantity > 0);

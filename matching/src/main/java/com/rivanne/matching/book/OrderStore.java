@@ -56,6 +56,10 @@ public final class OrderStore {
   // By handle. Null until an order has a session.
   private long @Nullable [] sessionIds;
 
+  // Only written, so that the compiler cannot remove the loads.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
   /** A secret {@code hashSeed} keeps clients from choosing IDs that collide in the index. */
   public OrderStore(long hashSeed) {
     this(BitMixer.mixBits(hashSeed) | 1, new RecordPool(WORD_COUNT), new ClientOrderIdPool());
@@ -98,6 +102,26 @@ public final class OrderStore {
       firmIndex = new FirmOrderIndex(this);
     }
     return firmIndex;
+  }
+
+  public boolean hasFirmIndex() {
+    return firmIndex != null;
+  }
+
+  public void dropFirmIndex() {
+    firmIndex = null;
+  }
+
+  /** Reads the first {@code count} of {@code handles}, and their neighbors, into the CPU cache. */
+  public void preloadCancellations(int[] handles, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += preloadOrder(handles[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      sum += preloadReferences(handles[index]) + preloadOrder(getPrevious(handles[index]));
+    }
+    loadSink = sum;
   }
 
   /** Returns the cancel-on-disconnect session that owns the order, or {@link #NO_SESSION}. */
@@ -187,8 +211,9 @@ public final class OrderStore {
             });
   }
 
-  int hashKey(OrderRequest request, ClientOrderId clientOrderId) {
-    return hashKey(packInts(request.getFirm(), request.getInstrumentId()), clientOrderId);
+  int hashOriginalKey(OrderRequest request) {
+    return hashKey(
+        packInts(request.getFirm(), request.getInstrumentId()), request.getOriginalClientOrderId());
   }
 
   HashIndex getKeyIndex() {
@@ -198,6 +223,11 @@ public final class OrderStore {
   /** Reads a record, which may be free or NONE, into the CPU cache. */
   long preloadOrder(int order) {
     return getRemainingQuantity(order);
+  }
+
+  /** As {@link #preloadOrder}, for a caller that continues with other work during the miss. */
+  void preloadSuccessor(int order) {
+    loadSink = preloadOrder(order);
   }
 
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */

@@ -82,15 +82,11 @@ public final class HashIndex {
     return RecordPool.NONE;
   }
 
-  /** Reads the slot that {@link #addEntry} uses into the CPU cache. Returns an arbitrary value. */
-  public long preloadRecentSlot(int hash) {
-    return recentEntries[getRecentSlot(hash)];
-  }
-
   /** Reads the slots that a lookup uses into the CPU cache. Returns an arbitrary value. */
   public long preloadLookup(int hash) {
-    long hashDifference = recentEntries[getRecentSlot(hash)] ^ createEntry(hash, 0);
-    return preloadSlot(hash & -countNonZero(hashDifference >>> Integer.SIZE));
+    long recent = recentEntries[getRecentSlot(hash)];
+    // A recent entry needs no segment, so it reads the slot of hash 0, which avoids a branch.
+    return preloadSlot(hash & -countNonZero(getHash(recent) ^ hash));
   }
 
   public void addEntry(int hash, int recordIndex) {
