@@ -10,10 +10,16 @@ import java.util.Objects;
  */
 public final class ByteReader {
   private static final byte[] NO_BYTES = {};
+  private static final int CACHE_LINE_BYTES = 64;
 
   private byte[] bytes = NO_BYTES;
   private int position;
   private int limit;
+  private long secondValue;
+
+  // Only written, so that the compiler cannot remove the loads of preloadBytes.
+  @SuppressWarnings("UnusedVariable")
+  private int loadSink;
 
   public ByteReader() {}
 
@@ -99,8 +105,12 @@ public final class ByteReader {
 
   /** Reads a non-negative int. */
   public int readVarInt() {
-    long value = readVarLong();
-    if (value < 0 || value > Integer.MAX_VALUE) {
+    return toInt(readVarLong());
+  }
+
+  /** Returns the value of a varint as a non-negative int. */
+  public static int toInt(long value) {
+    if (value >>> (Integer.SIZE - 1) != 0) {
       throw new MalformedDataException(
           "varint " + Long.toUnsignedString(value) + " exceeds 31 bits");
     }
@@ -123,6 +133,53 @@ public final class ByteReader {
     }
     position = end;
     return Varints.gatherBits(word & (endFlags ^ (endFlags - 1)));
+  }
+
+  /**
+   * Reads two varints. Returns the first, and keeps the second for {@link #getSecondValue}. Each
+   * read must wait for the length of the one before, so one load for both shortens that chain.
+   */
+  public long readVarLongPair() {
+    if (position <= bytes.length - Long.BYTES) {
+      long word = LittleEndian.getLong(bytes, position);
+      long endFlags = ~word & Varints.CONTINUATION_FLAGS;
+      long laterEndFlags = endFlags & (endFlags - 1);
+      int end = position + (Long.numberOfTrailingZeros(laterEndFlags) >>> 3) + 1;
+      if (laterEndFlags != 0 && end <= limit) {
+        position = end;
+        long pairBits = word & (laterEndFlags ^ (laterEndFlags - 1));
+        secondValue = Varints.gatherBits(pairBits >>> (Long.numberOfTrailingZeros(endFlags) + 1));
+        return Varints.gatherBits(word & (endFlags ^ (endFlags - 1)));
+      }
+    }
+    long firstValue = readVarLong();
+    secondValue = readVarLong();
+    return firstValue;
+  }
+
+  /** Returns the second varint of the latest {@link #readVarLongPair}. */
+  public long getSecondValue() {
+    return secondValue;
+  }
+
+  /** Returns the next byte, from 0 to 255, without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    position--;
+    return value;
+  }
+
+  /**
+   * Loads up to {@code byteCount} of the remaining bytes into the CPU cache, with overlapping
+   * misses. The CPU foresees them only after several lines.
+   */
+  public void preloadBytes(int byteCount) {
+    int endOffset = position + Math.min(byteCount, getRemaining());
+    int sum = 0;
+    for (int offset = position; offset < endOffset; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    loadSink = sum;
   }
 
   public long readSignedVarLong() {

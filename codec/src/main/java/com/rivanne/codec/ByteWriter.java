@@ -118,6 +118,21 @@ public final class ByteWriter {
     length += byteCount;
   }
 
+  /** Writes the same bytes as two calls of {@link #writeVarLong}, usually with one store. */
+  public void writeVarLongPair(long first, long second) {
+    int firstBytes = Varints.getByteCount(first);
+    int byteCount = firstBytes + Varints.getByteCount(second);
+    if (byteCount > Long.BYTES) {
+      writeVarLong(first);
+      writeVarLong(second);
+      return;
+    }
+    ensureWritable(Long.BYTES);
+    long word = Varints.encodeWord(first | (second << (7 * firstBytes)), byteCount);
+    LittleEndian.putLong(bytes, length, word ^ (1L << (Byte.SIZE * firstBytes - 1)));
+    length += byteCount;
+  }
+
   /** Writes {@code value} in zigzag encoding, which keeps small negative numbers short. */
   public void writeSignedVarLong(long value) {
     writeVarLong((value << 1) ^ (value >> 63));

@@ -40,6 +40,28 @@ class VarintsTest {
     }
   }
 
+  @Property(tries = 5, seed = "4")
+  void shouldWriteAndReadPairsAsTwoVarints(@ForAll long bits) {
+    for (int shifts = 0; shifts < Long.SIZE * Long.SIZE; shifts++) {
+      long first = bits >>> (shifts / Long.SIZE);
+      long second = ~bits >>> (shifts % Long.SIZE);
+      ByteWriter expected = new ByteWriter();
+      expected.writeBytes(encodeByteByByte(first));
+      expected.writeBytes(encodeByteByByte(second));
+      ByteWriter writer = new ByteWriter(0);
+
+      writer.writeVarLongPair(first, second);
+
+      assertThat(writer.toByteArray()).isEqualTo(expected.toByteArray());
+      ByteReader reader = new ByteReader(expected.getArray(), 0, expected.getLength());
+      assertThat(reader.readVarLongPair()).isEqualTo(first);
+      assertThat(reader.getSecondValue()).isEqualTo(second);
+      assertThat(reader.getRemaining()).isZero();
+      reader.wrap(expected.getArray(), 0, expected.getLength() - 1);
+      assertThatThrownBy(reader::readVarLongPair).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
   @Property(seed = "3")
   void shouldMoveTheSameBitsOnEveryPlatform(@ForAll long bits) {
     long valueBits = ~Varints.CONTINUATION_FLAGS;

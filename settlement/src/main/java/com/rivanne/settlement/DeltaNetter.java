@@ -45,10 +45,10 @@ public final class DeltaNetter {
     ByteReader reader = new ByteReader(delta.fills());
     for (int fill = 0; fill < delta.fillCount(); fill++) {
       instrumentIds[fill] = reader.readVarInt();
-      buyFirms[fill] = reader.readVarInt();
-      sellFirms[fill] = reader.readVarInt();
-      prices[fill] = reader.readVarLong();
-      quantities[fill] = reader.readVarLong();
+      buyFirms[fill] = ByteReader.toInt(reader.readVarLongPair());
+      sellFirms[fill] = ByteReader.toInt(reader.getSecondValue());
+      prices[fill] = reader.readVarLongPair();
+      quantities[fill] = reader.getSecondValue();
     }
   }
 

@@ -72,10 +72,8 @@ public final class ShardEpochs {
   /** Adds a fill to the open epoch. {@code price * quantity} must be positive and fit a long. */
   public void addFill(int instrumentId, int buyFirm, int sellFirm, long price, long quantity) {
     openFills.writeVarInt(instrumentId);
-    openFills.writeVarInt(buyFirm);
-    openFills.writeVarInt(sellFirm);
-    openFills.writeVarLong(price);
-    openFills.writeVarLong(quantity);
+    openFills.writeVarLongPair(buyFirm, sellFirm);
+    openFills.writeVarLongPair(price, quantity);
     openFillCount++;
     lastFillTerm = entryTerm;
     openDigest +=

@@ -136,7 +136,9 @@ public final class RequestRecord {
     request.readAttributes(attributes, reader);
     readPosition(reader);
     bodyOffset = reader.getPosition();
-    request.setFirm(reader.readVarInt()).setInstrumentId(reader.readVarInt());
+    request
+        .setFirm(ByteReader.toInt(reader.readVarLongPair()))
+        .setInstrumentId(ByteReader.toInt(reader.getSecondValue()));
     readRequiredId(reader, request.getClientOrderId());
     if (!request.hasOriginalId()) {
       request.getOriginalClientOrderId().clear();
@@ -146,27 +148,28 @@ public final class RequestRecord {
     if (!request.hasTerms()) {
       request.setPrice(Prices.NONE).setQuantity(0);
     } else {
-      request.setPrice(reader.readVarLong()).setQuantity(reader.readVarLong());
+      request.setPrice(reader.readVarLongPair()).setQuantity(reader.getSecondValue());
     }
     return this;
   }
 
   private void readPosition(ByteReader reader) {
     int offset = reader.getPosition();
-    long code = reader.readVarLong();
-    if ((code & 1) == 0) {
-      readLiteral(reader, code);
+    if ((reader.peekByte() & 1) == 0) {
+      readLiteral(reader);
       return;
     }
-    long sequenceIncrement = reader.readVarLong();
+    long code = reader.readVarLongPair();
+    long sequenceIncrement = reader.getSecondValue();
     int endOffset = reader.getPosition();
     reader.setPosition(offset - (code >>> 1));
-    readLiteral(reader, reader.readVarLong());
+    readLiteral(reader);
     reader.setPosition(endOffset);
     sequence += sequenceIncrement;
   }
 
-  private void readLiteral(ByteReader reader, long dayCode) {
+  private void readLiteral(ByteReader reader) {
+    long dayCode = reader.readVarLong();
     if ((dayCode & ~(2L * Integer.MAX_VALUE)) != 0) {
       throw new MalformedDataException("request record has an invalid trading day code " + dayCode);
     }
