@@ -123,12 +123,7 @@ final class RoleMachine {
         stepDown();
       }
     } else if (currentTick >= leaderExpiryTick) {
-      if (currentTick == leaderExpiryTick && receiver != null && !Boolean.getBoolean("flow.random")) {
-        // All followers lose a silent leader together, so member order prevents a split vote.
-        scheduleCampaign(receiver.getLeaderId());
-      } else {
-        seekLeader();
-      }
+      seekLeader();
       // No leader contacts a replica that has been removed.
       if (currentTick % config.electionTicks() == 0) {
         handshaker.requestMembership();

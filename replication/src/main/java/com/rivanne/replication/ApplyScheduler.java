@@ -29,7 +29,6 @@ final class ApplyScheduler {
   // A leader with less than this does not wait for overloaded ones.
   private static final long SMALL_BACKLOG_BYTES = 8 << 10;
 
-  private static final boolean OLD = Boolean.getBoolean("flow.old");
   enum Priority {
     /** Its group neither trades nor seals until it has applied the earlier terms. */
     NEW_LEADER,
@@ -147,16 +146,14 @@ final class ApplyScheduler {
     finishScheduled = false;
     boolean hasRunnableWork = false;
     boolean hasNewLeader = false;
-    long leaderBacklogBytes = 0;
     for (Applier leader : leaders) {
-      leaderBacklogBytes += leader.getRunnableBacklogBytes();
       hasRunnableWork |= leader.canApply();
       hasNewLeader |= leader.getApplyPriority() == Priority.NEW_LEADER;
     }
 
     // Followers pause even while a new leader waits for a lookup, to leave it the workers.
     long sliceBytes = hasNewLeader ? 0 : computeSliceBytes();
-    leaderBudgetBytes = OLD ? ITERATION_BYTES - sliceBytes : Math.min(ITERATION_BYTES - sliceBytes, (16 << 10) + leaderBacklogBytes / 16);
+    leaderBudgetBytes = ITERATION_BYTES - sliceBytes;
     if (sliceBytes > 0) {
       applySlice(sliceBytes);
       for (Batch batch : batches) {

@@ -105,7 +105,7 @@ final class SnapshotScheduler {
    */
   private void skipExcessBacklog() {
     long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
-    if (backlogBytes <= Long.getLong("flow.replayBytes", snapshotLogBytes / MAX_REPLAY_DIVISOR)) {
+    if (backlogBytes <= snapshotLogBytes / MAX_REPLAY_DIVISOR) {
       return;
     }
     replicas.stream()

@@ -100,7 +100,7 @@ public final class LoadBalancer {
     moveReplicas(samples, assignment);
     exchange.sendReport(
         applyAssignment(local, assignment), cluster.getConfig().getPeers(node.id()));
-    if (loop.getTimeNs() - changeTimeNs > TRANSFER_DELAY_NS && !Boolean.getBoolean("flow.noTransfers")) {
+    if (loop.getTimeNs() - changeTimeNs > TRANSFER_DELAY_NS) {
       LeaderPlanner.findTransfer(local, peers, slowStart::allowsTransfer)
           .ifPresent(this::requestTransfer);
     }
@@ -147,7 +147,7 @@ public final class LoadBalancer {
         moves.put(shard.shard(), shard.loopIndex());
       }
     }
-    if (!moves.isEmpty() && !Boolean.getBoolean("flow.noMoves")) {
+    if (!moves.isEmpty()) {
       LOGGER.debug("Moving shards to event loops: {}", moves);
       changeTimeNs = loop.getTimeNs();
       moves.forEach(replicas::moveReplica);

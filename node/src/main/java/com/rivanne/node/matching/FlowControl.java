@@ -31,7 +31,6 @@ final class FlowControl {
   // One stall, such as a lost quorum, counts as at most this much overload.
   private static final long MAX_SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final boolean CREDIT = Boolean.getBoolean("flow.old");
   private final LongSupplier followerLagBytes;
 
   private final IntArrayQueue unappliedEntrySizes = new IntArrayQueue();
@@ -97,7 +96,7 @@ final class FlowControl {
   }
 
   private boolean needsCredit() {
-    return CREDIT && overloadNs >= MIN_OVERLOAD_NS && !ignoringFollowers;
+    return overloadNs >= MIN_OVERLOAD_NS && !ignoringFollowers;
   }
 
   /** Adds the credit for the followers' progress, and returns whether they allow a proposal. */
