@@ -123,7 +123,12 @@ final class RoleMachine {
         stepDown();
       }
     } else if (currentTick >= leaderExpiryTick) {
-      seekLeader();
+      if (currentTick == leaderExpiryTick && receiver != null) {
+        // All followers time out together, so member order prevents a split vote without a delay.
+        scheduleCampaign(receiver.getLeaderId());
+      } else {
+        seekLeader();
+      }
       // No leader contacts a replica that has been removed.
       if (currentTick % config.electionTicks() == 0) {
         handshaker.requestMembership();

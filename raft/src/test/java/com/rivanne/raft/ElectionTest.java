@@ -18,8 +18,18 @@ class ElectionTest {
     group.runTicks(ELECTION_TICKS - HEARTBEAT_TICKS);
     assertThat(group.getLeaderIds()).isEmpty();
 
-    group.runTicks(ELECTION_TICKS + HEARTBEAT_TICKS);
+    group.runTicks(HEARTBEAT_TICKS);
+    assertThat(group.getLeaderIds()).containsExactly(1);
     assertThat(group.getLeader().replica.getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldSkipFollowerThatMayNotCampaignWhenLeaderFallsSilent() {
+    group.getReplica(1).setCampaigningAllowed(false);
+    group.getNode(0).crashProcess();
+    group.runTicks(ELECTION_TICKS + STAGGER_TICKS);
+
+    assertThat(group.getLeaderIds()).containsExactly(2);
   }
 
   @Test

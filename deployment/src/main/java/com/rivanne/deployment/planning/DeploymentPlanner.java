@@ -17,7 +17,6 @@ import java.util.UUID;
 
 /** Turns a host list into nodes, ports and a placement of replicas. */
 public final class DeploymentPlanner {
-  private static final int ELECTION_TIMEOUT_MS = 500;
 
   private final List<NodeConfig> nodes = new ArrayList<>();
   private final List<NodeAddresses> addresses = new ArrayList<>();
@@ -47,7 +46,7 @@ public final class DeploymentPlanner {
             planner.placeShards(venue.shardCount(), matchingLayout.interleaveDomains()),
             venue.instruments(),
             venue.firmCount(),
-            ELECTION_TIMEOUT_MS);
+            Machine.ELECTION_TIMEOUT_MS);
     return new Deployment(config, planner.addresses);
   }
 

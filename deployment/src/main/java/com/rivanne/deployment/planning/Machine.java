@@ -12,13 +12,15 @@ import java.util.List;
  * cache and clients.
  */
 public record Machine(int coreCount, long memoryBytes) {
+  /** Leaves 150 ms for the election and the resends within a gap of 500 ms. */
+  static final int ELECTION_TIMEOUT_MS = 350;
+
   private static final int MAX_EVENT_LOOP_COUNT = 8;
   private static final int MIN_HEAP_MIB = 256;
   private static final int MIN_SCALED_HEAP_MIB = 128;
   private static final int FULL_SIZE_SHARD_COUNT = 64;
   private static final double DEPLOYED_MATCHING_HEAP_PERCENT = 50;
   private static final double DEPLOYED_OTHER_HEAP_PERCENT = 25;
-  private static final int ELECTION_TIMEOUT_MS = 500;
   private static final int OVERSUBSCRIBED_ELECTION_TIMEOUT_MS = 1000;
 
   // Keeps the optimizing compiler off start-up code, which saves a quarter of the CPU time of a
