@@ -14,7 +14,7 @@ None of the rejected options was built or measured.
 | Output | An asynchronous appender of a logging library | Another dependency, with one queue for all kinds: a flood of logons would drop operator actions |
 | | **A queue without locks, and a semaphore for each kind** | Only the writer returns permits, so a blocked output bounds the queue without a second limit |
 | Access | Pass a log to every class that has an event | Changes dozens of constructors, in the simulator too |
-| | **One log for the process, absent in clients and simulations** | An event changes no state, so the simulation stays deterministic |
+| | **One log for the process, absent in clients and simulations** | Nothing flows back from it, so the simulation stays deterministic. A static field with a setter failed `ArchitectureTest`, so the `server` module provides the log as a service, as a logger is bound. |
 | Refusals | Log in the order path | State and a clock read for each refusal, on each loop, during an overload |
 | | **Poll the node's own status once a second** | The counters existed. The same poll notices a stuck loop. It is late by up to 1 s. |
 | Elections | The same poll | Would miss a leader that lasts under a second |

@@ -22,11 +22,9 @@ import com.rivanne.replication.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.NodeEvent;
-import com.rivanne.transport.NodeEventLog;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
-import java.time.Clock;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -68,9 +66,7 @@ public final class NodeServer {
               + directory.getUnformattedMarkerFile());
     }
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
-    var events = new NodeEventLog(nodeName, Clock.systemUTC(), System.err::println);
-    events.startWriter();
-    NodeEvent.setLog(events);
+    ProcessEventSink.startLog(nodeName);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));

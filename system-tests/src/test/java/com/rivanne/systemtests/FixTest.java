@@ -75,6 +75,9 @@ class FixTest extends UpFixture {
       stopGateway("gateway-2", ProcessHandle::destroy);
       assertThatThrownBy(() -> receiveUntilClosed(dropCopy))
           .hasMessageContaining("gateway is stopping");
+      assertThat(commands.clusterDirectory().resolve("nodes/gateway-2/node.log"))
+          .content()
+          .contains("\"event\":\"fix_logon\",\"sender\":\"ACME\"", "\"credential\":\"acme\"");
     } finally {
       initiator.stop(true);
     }

@@ -63,7 +63,7 @@ abstract class MonitoringCases {
     double earlierCount = readCount.get();
 
     cluster
-        .connectFirm(20)
+        .connectFirm(21)
         .sendPost("/v1/orders", HttpApiCases.formatOrder("off", "RV0020", "buy", "1.0001", 1))
         .assertStatus(422);
 

@@ -1,7 +1,8 @@
 package com.rivanne.transport;
 
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.ServiceLoader;
 
 /**
  * What a node reports in its event log. docs/monitoring.md lists the fields of each. Thread-safe.
@@ -25,15 +26,9 @@ public enum NodeEvent {
   FIX_LOGOUT,
   OPERATOR_ACTION;
 
-  private static volatile @Nullable NodeEventLog log;
-
-  /**
-   * Sets the log of this process. Without one, as in a client or a simulation, events are
-   * discarded.
-   */
-  public static void setLog(NodeEventLog value) {
-    log = value;
-  }
+  // Bound like a logger. A client or a simulation has none, and discards events.
+  private static final Optional<NodeEventSink> SINK =
+      ServiceLoader.load(NodeEventSink.class, NodeEvent.class.getClassLoader()).findFirst();
 
   /**
    * Queues this event, and never blocks.
@@ -42,13 +37,10 @@ public enum NodeEvent {
    *     immutable.
    */
   public void logEvent(Object... fields) {
-    NodeEventLog current = log;
-    if (current != null) {
-      current.offerEvent(this, fields);
-    }
+    SINK.ifPresent(sink -> sink.offerEvent(this, fields));
   }
 
-  String getLabel() {
+  public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -152,14 +152,11 @@ public final class BookCommand extends ClusterCommand {
       return new Snapshot(
           book.getInstrument(),
           book.getSequence(),
-          book.getState(),
           Stream.of(Side.values()).flatMap(side -> book.getLevels(side, depth).stream()).toList());
     }
 
     void writeTo(RowWriter rows) {
-      if (!state.equals(TradingState.UNRESTRICTED)) {
-        writeState(rows, instrument, sequence, state);
-      }
+
       for (PriceLevel level : levels) {
         rows.writeRow(
             instrument,
@@ -177,6 +174,9 @@ public final class BookCommand extends ClusterCommand {
     @Override
     public synchronized void onSnapshot(DepthBook book) {
       rows.writeRow(book.getInstrument(), "clear", book.getSequence(), null, null, null);
+      if (!book.getState().equals(TradingState.UNRESTRICTED)) {
+        onStateChange(book);
+      }
       Snapshot.copyOf(book, Integer.MAX_VALUE).writeTo(rows);
     }
 
@@ -187,9 +187,7 @@ public final class BookCommand extends ClusterCommand {
 
     @Override
     public synchronized void onLevelChange(DepthBook book, PriceLevel level) {
-      new Snapshot(
-              book.getInstrument(), book.getSequence(), TradingState.UNRESTRICTED, List.of(level))
-          .writeTo(rows);
+      new Snapshot(book.getInstrument(), book.getSequence(), List.of(level)).writeTo(rows);
     }
 
     @Override

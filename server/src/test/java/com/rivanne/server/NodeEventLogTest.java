@@ -1,7 +1,8 @@
-package com.rivanne.transport;
+package com.rivanne.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.transport.NodeEvent;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;

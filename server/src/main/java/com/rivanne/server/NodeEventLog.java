@@ -1,5 +1,6 @@
-package com.rivanne.transport;
+package com.rivanne.server;
 
+import com.rivanne.transport.NodeEvent;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * allowance, so a flood of one hides no other. Only that thread renews allowances, which bounds the
  * queue while the output blocks. Thread-safe.
  */
-public final class NodeEventLog {
+final class NodeEventLog {
   static final int BURST = 1000;
   static final int RATE_PER_SECOND = 20;
   static final int MAX_VALUE_LENGTH = 500;
@@ -45,7 +46,7 @@ public final class NodeEventLog {
 
   private record Allowance(int factor, Semaphore permits, AtomicLong droppedCount) {}
 
-  public NodeEventLog(String nodeName, Clock clock, Consumer<String> output) {
+  NodeEventLog(String nodeName, Clock clock, Consumer<String> output) {
     this.nodeName = nodeName;
     this.clock = clock;
     this.output = output;
@@ -57,7 +58,7 @@ public final class NodeEventLog {
   }
 
   /** Writes until the process ends, and once more at an orderly exit. */
-  public void startWriter() {
+  void startWriter() {
     Thread writer =
         new Thread(
             () -> {
