@@ -146,8 +146,7 @@ public final class BookCommand extends ClusterCommand {
     }
   }
 
-  private record Snapshot(
-      String instrument, long sequence, TradingState state, List<PriceLevel> levels) {
+  private record Snapshot(String instrument, long sequence, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),

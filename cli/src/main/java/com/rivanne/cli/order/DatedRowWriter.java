@@ -12,7 +12,12 @@ final class DatedRowWriter implements RowWriter {
   private final int columnCount;
 
   DatedRowWriter(OutputFormat format, PrintWriter out, String... columns) {
-    columnCount = format == OutputFormat.CSV ? columns.length - 1 : columns.length;
+    this(format, out, columns.length - 1, columns);
+  }
+
+  /** CSV has only the first {@code csvColumnCount} columns. */
+  DatedRowWriter(OutputFormat format, PrintWriter out, int csvColumnCount, String... columns) {
+    columnCount = format == OutputFormat.CSV ? csvColumnCount : columns.length;
     writer = format.openRowWriter(out, Arrays.copyOf(columns, columnCount));
   }
 

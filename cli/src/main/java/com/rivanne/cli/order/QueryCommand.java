@@ -100,6 +100,7 @@ final class QueryCommand extends ClusterCommand {
         new DatedRowWriter(
             format.getFormat(),
             getOut(),
+            /* csvColumnCount= */ 5,
             "instrument",
             "order_id",
             "status",
