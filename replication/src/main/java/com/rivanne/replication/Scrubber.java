@@ -28,6 +28,7 @@ final class Scrubber {
 
   private final EventLoop loop;
   private final Executor worker;
+  private final ScrubPacer pacer;
   // The live list of the loop's replicas, which only the loop reads.
   private final List<HostedReplica> replicas;
   // The unverified extents of currentReplica, which are finished even if it leaves this loop.
@@ -38,6 +39,7 @@ final class Scrubber {
     this.loop = context.loop();
     this.worker = context.host().createWorker("scrubber", WorkerKind.BACKGROUND);
     this.replicas = replicas;
+    pacer = new ScrubPacer(loop.getTimeNs());
   }
 
   void startScrubbing() {
@@ -45,6 +47,11 @@ final class Scrubber {
   }
 
   private void startStep() {
+    long logBytes = replicas.stream().mapToLong(hosted -> hosted.getLoad().appendedBytes()).sum();
+    if (!pacer.admitStep(loop.getTimeNs(), logBytes)) {
+      startScrubbing();
+      return;
+    }
     if (remainingExtents.isEmpty()) {
       currentReplica = findNextReplica();
     }

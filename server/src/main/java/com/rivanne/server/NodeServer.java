@@ -65,6 +65,10 @@ public final class NodeServer {
           "run 'rivanne format' first if the cluster is new; to join a running one, delete "
               + directory.getUnformattedMarkerFile());
     }
+    // A second of CPU time, which is not worth it where nodes share their CPUs.
+    if (options.pinLoops() && node.role() != Role.LEDGER) {
+      ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
+    }
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
     ProcessEventSink.startLog(nodeName);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
