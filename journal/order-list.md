@@ -23,6 +23,9 @@ saw it once and unchanged. Any other gets its final state from its reports, what
 16,384 records and returns 512 orders. It is an ordinary query, so the windows and work limits of a credential apply to it.
 Handles differ between replicas, so the position names the leader's term, and another term starts the scan again.
 
+On 4 shards of a shared machine at a load average near 50, `order list` took 2.80, 2.08 and 2.06 s for a firm with 200,000
+orders, and 0.92 s for one with a single order, the start of the JVM included. The effect on other firms' latency was not measured.
+
 FIX needs the average price too, which only the history has. It queries it for partly filled orders only.
 
 For queries, the details that FIX uses would have given side and price without a new field, but they search the

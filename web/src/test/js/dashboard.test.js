@@ -105,6 +105,8 @@ test("shows a healthy cluster, and looks up a firm and an order", async () => {
   await saveScreenshot(page, "healthy");
   await submitLookup(page, "2", MARKUP_ID);
   await waitForText(page, "td", "filled");
+  await submitLookup(page, "3");
+  await waitForText(page, "td", "resting");
   await submitLookup(page, "3", "resting ");
   await waitForText(page, ".error", "The ID starts or ends with a space");
   await submitLookup(page, "3", "x".repeat(41));
