@@ -1,5 +1,7 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.ClientOrderId;
+
 /** Encodes the events of one block at a time. {@link EventDecoder} is its inverse. */
 interface BlockEncoder {
   /** Returns an encoder that continues {@code payload} after the events through a sequence. */
@@ -17,6 +19,11 @@ interface BlockEncoder {
   void startBlock(long firstSequence, long fillCount);
 
   void writeEvent(Event event);
+
+  /** Returns false only if no request of the block has {@code id}. Faster than a copy. */
+  default boolean mightHaveRequest(int firm, ClientOrderId id) {
+    return true;
+  }
 
   /** Returns the block so far, as a payload that nobody may modify. */
   byte[] copyBlock();

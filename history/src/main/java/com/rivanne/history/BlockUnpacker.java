@@ -11,6 +11,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import java.util.function.Predicate;
 
 /** Decodes the events that {@link BlockPacker} packed. Not thread-safe. */
 final class BlockUnpacker implements EventDecoder.Body {
@@ -42,15 +43,18 @@ final class BlockUnpacker implements EventDecoder.Body {
     readClockGap();
   }
 
-  /** Returns whether a request of the block has {@code id}, or a rejected one names it. */
-  static boolean listsId(ByteReader block, int firm, ClientOrderId id) {
+  /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */
+  static boolean listsId(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
     IdWords words = new IdWords();
-    long expectedId = words.storeId(id);
+    ClientOrderId id = new ClientOrderId();
     IdColumnReader listedIds = new IdColumnReader(block, words);
     while (listedIds.hasId()) {
       long listedId = listedIds.readId();
-      if (listedIds.getFirm() == firm && words.areEqual(listedId, expectedId)) {
-        return true;
+      if (listedIds.getFirm() == firm) {
+        words.loadId(listedId, id);
+        if (condition.test(id)) {
+          return true;
+        }
       }
     }
     return false;

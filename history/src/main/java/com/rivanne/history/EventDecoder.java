@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.FileFormat;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the events of one block of any version. Not thread-safe. */
@@ -32,12 +33,12 @@ final class EventDecoder {
   }
 
   /**
-   * Returns false only if no event of the block uses {@code id} of {@code firm}, as its own or by
-   * using it up. This is several times as fast as decoding the events.
+   * Returns false only if no event of the block uses a matching ID of {@code firm}, as its own or
+   * by using it up. This is several times as fast as decoding the events.
    */
-  static boolean mightUseId(byte[] payload, int firm, ClientOrderId id) {
+  static boolean mightUseId(byte[] payload, int firm, Predicate<ClientOrderId> condition) {
     EventDecoder decoder = new EventDecoder(payload);
-    return !decoder.packed || BlockUnpacker.listsId(decoder.block, firm, id);
+    return !decoder.packed || BlockUnpacker.listsId(decoder.block, firm, condition);
   }
 
   boolean isPacked() {

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
@@ -91,6 +92,11 @@ final class EventLog {
     if (!openBlock.readNextEvent()) {
       startBlock(openBlock.getNextSequence(), openBlock.getEvent().fillCount);
     }
+  }
+
+  /** Returns false only if no request of the open block has {@code id}. */
+  boolean mightHaveOpenRequest(int firm, ClientOrderId id) {
+    return encoder.mightHaveRequest(firm, id);
   }
 
   void appendEvent(Event event) {

@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.history.column.IdWords;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,17 @@ final class EventRows implements BlockEncoder {
       packedLength = length;
     }
     return packedBlock;
+  }
+
+  /** Tests every offset as if a row started there, which needs no branch on the kinds. */
+  @Override
+  public boolean mightHaveRequest(int firm, ClientOrderId id) {
+    for (int row = 0; row + ID < length; row++) {
+      if (getFirm(row) == firm && ids.isWordOf(words[row + ID], id)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -154,9 +154,9 @@ final class IdSearches {
     if (!search.started) {
       RequestLookup lookup = createLookup(search);
       if (onLoop && lookup.searchMemory()) {
-        completeSearch(search);
+        completeSearch(search, /* onLoop= */ true);
       } else {
-        runOnWorker(lookup::searchAll, () -> completeSearch(search));
+        runOnWorker(lookup::searchAll, () -> completeSearch(search, /* onLoop= */ false));
       }
     }
     return search;
@@ -181,7 +181,8 @@ final class IdSearches {
     while (!queuedSearches.isEmpty() && workerTaskCount < MAX_WORKER_TASKS) {
       Search search = queuedSearches.removeFirst();
       if (!search.started && !isCached(search)) {
-        runOnWorker(createLookup(search)::searchAll, () -> completeSearch(search));
+        runOnWorker(
+            createLookup(search)::searchAll, () -> completeSearch(search, /* onLoop= */ false));
       }
     }
   }
@@ -201,7 +202,7 @@ final class IdSearches {
         risingIds.createSearch(request.getFirm(), request.getId(), firstBlock));
   }
 
-  private void completeSearch(Search search) {
+  private void completeSearch(Search search, boolean onLoop) {
     search.complete = true;
     long blockNumber = search.request.getBlockNumber();
     FirstUse use = search.getUse();
@@ -213,15 +214,15 @@ final class IdSearches {
       latestUses.startCaching();
     } else if (blockNumber >= log.getFirstBlockNumber()
         && cache.countMiss(cacheOwnerId, blockNumber)) {
-      cacheBlock(blockNumber);
+      cacheBlock(blockNumber, onLoop);
     }
   }
 
-  private void cacheBlock(long blockNumber) {
+  private void cacheBlock(long blockNumber, boolean onLoop) {
     BlockRange block = log.captureRange(blockNumber, 1);
     DecodedBlock decoded = new DecodedBlock(hasher);
     int day = dayEnds.getDayOfBlock(blockNumber);
-    if (block.isCached()) {
+    if (onLoop && block.isCached()) {
       // A worker's result could not arrive before the current entry's other retries.
       decoded.decodeBlock(block, day);
       cache.addBlock(cacheOwnerId, decoded);

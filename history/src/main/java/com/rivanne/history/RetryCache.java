@@ -24,7 +24,8 @@ public final class RetryCache {
   public static final Duration EVICTION_INTERVAL = Duration.ofSeconds(10);
 
   private static final long NO_LOCATION = -1;
-  private static final int MAX_TRACKED_BLOCK_COUNT = 1 << 16;
+  // Retries of any age hit every block twice in the end, but only a storm does so this soon.
+  private static final int MAX_TRACKED_BLOCK_COUNT = 256;
   // An isolated retry would not repay the decoding of its whole block.
   private static final int MISSES_BEFORE_LOAD = 2;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.

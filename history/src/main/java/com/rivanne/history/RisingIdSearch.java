@@ -77,10 +77,10 @@ final class RisingIdSearch {
     return instrumentIds.contains(instrumentId) ? foundBlock : null;
   }
 
-  private static void addBlocks(Span.Blocks source, long firstBlock, LongArrayList target) {
+  private void addBlocks(Span.Blocks source, long firstBlock, LongArrayList target) {
     for (long mask = source.mask(); mask != 0; mask &= mask - 1) {
       long block = source.firstBlock() + Long.numberOfTrailingZeros(mask);
-      if (block >= firstBlock) {
+      if (block >= firstBlock && block < range.getEndBlock()) {
         target.addLong(block);
       }
     }
@@ -91,34 +91,46 @@ final class RisingIdSearch {
     foundBlock = null;
     instrumentIds = new IntHashSet();
     int lowIndex = 0;
-    int highIndex = blocks.size();
-    while (lowIndex < highIndex) {
-      int middleIndex = (lowIndex + highIndex) >>> 1;
-      if (searchBlock(blocks.getLong(middleIndex))) {
-        highIndex = middleIndex;
-      } else {
-        lowIndex = middleIndex + 1;
+    // The ID column is quick to read, but also lists what rejected requests name, which can be any
+    // ID. So a block that it selects is decoded, and the search goes on if that was the cause.
+    while (true) {
+      BlockRange candidate = null;
+      for (int highIndex = blocks.size(); lowIndex < highIndex; ) {
+        int middleIndex = (lowIndex + highIndex) >>> 1;
+        BlockRange block = range.loadBlock(blocks.getLong(middleIndex));
+        if (mightReachId(block)) {
+          highIndex = middleIndex;
+          candidate = block;
+        } else {
+          lowIndex = middleIndex + 1;
+        }
       }
+      if (candidate == null || searchBlock(candidate)) {
+        return lowIndex;
+      }
+      lowIndex++;
     }
-    return lowIndex;
+  }
+
+  private boolean mightReachId(BlockRange block) {
+    return EventDecoder.mightUseId(block.readBlock(block.firstBlock()), firm, this::reachesId);
+  }
+
+  private boolean reachesId(ClientOrderId usedId) {
+    return !usedId.isEmpty() && usedId.isNumber() == id.isNumber() && usedId.compareTo(id) >= 0;
   }
 
   /** Returns whether the block has an ID of the counter at or above the sought one. */
-  private boolean searchBlock(long blockNumber) {
-    BlockRange block = range.loadBlock(blockNumber);
+  private boolean searchBlock(BlockRange block) {
     IntHashSet matches = new IntHashSet();
     boolean[] exceeded = {false};
     block.visitEvents(
         event -> {
           OrderRequest request = event.request;
           ClientOrderId usedId = request.getClientOrderId();
-          if (request.getFirm() == firm
-              && event.getType().startsRequest()
-              && !usedId.isEmpty()
-              && usedId.isNumber() == id.isNumber()) {
-            int order = usedId.compareTo(id);
-            exceeded[0] = order > 0;
-            if (order == 0) {
+          if (request.getFirm() == firm && event.getType().startsRequest() && reachesId(usedId)) {
+            exceeded[0] = !usedId.equals(id);
+            if (!exceeded[0]) {
               matches.add(request.getInstrumentId());
             }
           }

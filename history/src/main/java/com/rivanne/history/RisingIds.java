@@ -115,10 +115,15 @@ final class RisingIds {
     }
     long word = highestIds.getWord(counter);
     long firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
+    long endBlock = getLastBlock(counter, word) + 1;
+    // Capturing the open block would pack it.
+    if (endBlock > log.getOpenBlockNumber() && !log.mightHaveOpenRequest(firm, id)) {
+      endBlock--;
+    }
     return new RisingIdSearch(
         firm,
         id,
-        log.captureRange(firstBlock, getLastBlock(counter, word) + 1 - firstBlock),
+        log.captureRange(firstBlock, endBlock - firstBlock),
         new Span.Blocks(spanFirstBlock, word >>> BLOCKS_SHIFT),
         spans.captureView());
   }

@@ -41,10 +41,10 @@ class PackedBlockTest {
             decoder.getEvent().consumesOriginalId()
                 ? request.getOriginalClientOrderId()
                 : request.getClientOrderId();
-        assertThat(EventDecoder.mightUseId(block, request.getFirm(), id)).isTrue();
-        assertThat(EventDecoder.mightUseId(block, 77, id)).isFalse();
+        assertThat(EventDecoder.mightUseId(block, request.getFirm(), id::equals)).isTrue();
+        assertThat(EventDecoder.mightUseId(block, 77, id::equals)).isFalse();
       }
-      assertThat(EventDecoder.mightUseId(block, 1, ClientOrderId.of("unused"))).isFalse();
+      assertThat(EventDecoder.mightUseId(block, 1, ClientOrderId.of("unused")::equals)).isFalse();
     }
   }
 

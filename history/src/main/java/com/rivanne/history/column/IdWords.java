@@ -39,6 +39,20 @@ public final class IdWords {
     }
   }
 
+  /** Returns whether {@code word}, which may be any long, represents the non-empty {@code id}. */
+  public boolean isWordOf(long word, ClientOrderId id) {
+    if (id.isNumber()) {
+      return word == id.getNumber();
+    }
+    int offset = getOffset(word);
+    int length = id.getTextLength();
+    return word < 0
+        && getLength(word) == length
+        && offset >= 0
+        && offset <= text.getLength() - length
+        && Arrays.equals(text.getArray(), offset, offset + length, id.getTextBytes(), 0, length);
+  }
+
   public boolean areEqual(long first, long second) {
     return first == second || ((first & second) < 0 && findMismatch(first, second) < 0);
   }
