@@ -8,6 +8,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,10 @@ final class EventRecorder {
       startEvent(EventType.EXPIRED);
       event.setCancelCause(cause);
       publishEvent();
+    }
+    if (event.remainingQuantity == 0 && event.request.getTimeInForce() == TimeInForce.DAY) {
+      // Its sender expected it to rest, and may cancel it.
+      addEndedId(event.request.getClientOrderId());
     }
     orderInProgress = false;
   }

@@ -110,7 +110,8 @@ final class HistoryReader {
     CandidateBlocks candidates =
         new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
-    RequestLookup lookup = new RequestLookup(search, candidates, getRisingIdSearch(firm, id));
+    RequestLookup lookup =
+        new RequestLookup(search, candidates, getRisingIdSearch(firm, id, dayEnds));
     // Only the worker may run the shared search.
     if (lookup.unindexed() == null && lookup.searchMemory()) {
       sendResult.run();
@@ -125,11 +126,11 @@ final class HistoryReader {
     }
   }
 
-  private @Nullable RisingIdSearch getRisingIdSearch(int firm, ClientOrderId id) {
+  private @Nullable RisingIdSearch getRisingIdSearch(int firm, ClientOrderId id, DayEnds dayEnds) {
     if (sharedSearch == null
         || !sharedSearch.canServe(firm, id, log.getFirstBlockNumber())
         || sharedSearchSequence != recorder.getLastSequence()) {
-      sharedSearch = risingIds.createSearch(firm, id, 0);
+      sharedSearch = risingIds.createSearch(firm, id, 0, dayEnds);
       sharedSearchSequence = recorder.getLastSequence();
     }
     return sharedSearch;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the searches for client order IDs that only blocks can answer, and keeps their results until
- * they are released. It fills the {@link RetryCache} with the blocks that retries keep hitting.
+ * they are released. It fills the {@link RetryCache} with the blocks that searches keep hitting.
  * Owned by the shard's event loop.
  *
  * <p>A search stays valid until its ID is next used, which must release it. So timing decides only
@@ -42,15 +42,13 @@ final class IdSearches {
   static final class Search {
     private final long hash;
     private final RequestSearch request;
-    private final boolean retry;
     private final @Nullable Search next;
     private boolean started;
     private boolean complete;
 
-    private Search(long hash, RequestSearch request, boolean retry, @Nullable Search next) {
+    private Search(long hash, RequestSearch request, @Nullable Search next) {
       this.hash = hash;
       this.request = request;
-      this.retry = retry;
       this.next = next;
     }
 
@@ -172,7 +170,7 @@ final class IdSearches {
     }
     RequestSearch requestSearch =
         new RequestSearch(request.getFirm(), request.getInstrumentId(), id, scope, dayEnds);
-    Search search = new Search(hash, requestSearch, id.equals(request.getClientOrderId()), first);
+    Search search = new Search(hash, requestSearch, first);
     searchesByHash.put(hash, search);
     return search;
   }
@@ -199,15 +197,14 @@ final class IdSearches {
     return new RequestLookup(
         request,
         new CandidateBlocks(log, index, search.hash, firstBlock),
-        risingIds.createSearch(request.getFirm(), request.getId(), firstBlock));
+        risingIds.createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
   }
 
   private void completeSearch(Search search, boolean onLoop) {
     search.complete = true;
     long blockNumber = search.request.getBlockNumber();
     FirstUse use = search.getUse();
-    // The orders that late cancels name are scattered, so their blocks are not worth caching.
-    if (!search.retry || use == null || !search.request.getScope().isDecidedBy(use)) {
+    if (use == null || !search.request.getScope().isDecidedBy(use)) {
       return;
     }
     if (blockNumber == log.getOpenBlockNumber()) {

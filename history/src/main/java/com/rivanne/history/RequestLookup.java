@@ -16,11 +16,12 @@ record RequestLookup(
       return indexed.searchMemory(search);
     }
     boolean located = unindexed.searchMemory();
-    BlockRange block = unindexed.getBlock(search.getInstrumentId());
-    if (block != null && search.searchDecisiveBlock(block)) {
+    FirstUse use = unindexed.getUse(search.getInstrumentId());
+    if (use != null && search.getScope().isDecidedBy(use)) {
+      search.addUse(use, unindexed.getBlockNumber());
       return true;
     }
-    return indexed.searchMemory(search) && (search.isOver() || (located && block == null));
+    return indexed.searchMemory(search) && (search.isOver() || (located && use == null));
   }
 
   /** Finishes the search. Blocks. */
@@ -28,9 +29,9 @@ record RequestLookup(
     // An unindexed use is the earliest, and the search takes blocks newest first.
     if (!indexed.searchAll(search) && unindexed != null) {
       unindexed.searchAll();
-      BlockRange block = unindexed.getBlock(search.getInstrumentId());
-      if (block != null) {
-        search.searchBlock(block);
+      FirstUse use = unindexed.getUse(search.getInstrumentId());
+      if (use != null) {
+        search.addUse(use, unindexed.getBlockNumber());
       }
     }
   }

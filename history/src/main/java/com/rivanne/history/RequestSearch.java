@@ -68,13 +68,12 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     return isOver();
   }
 
-  /** Searches a block out of order, and keeps its use only if no other can be selected. */
-  boolean searchDecisiveBlock(BlockRange block) {
-    searchBlock(block);
-    if (firstUse != null && !scope.isDecidedBy(firstUse)) {
-      firstUse = null;
+  /** Takes a use that is no later than those found so far. */
+  void addUse(FirstUse use, long useBlock) {
+    if (firstUse == null || (use.getDay() < firstUse.getDay() && scope.prefersUse(use, firstUse))) {
+      firstUse = use;
+      blockNumber = useBlock;
     }
-    return firstUse != null;
   }
 
   /** Returns whether no earlier block can change the result. */
@@ -93,10 +92,7 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     } else {
       return true;
     }
-    if (firstUse == null || scope.prefersUse(use, firstUse)) {
-      firstUse = use;
-      blockNumber = eventBlock;
-    }
+    addUse(use, eventBlock);
     return false;
   }
 }

@@ -28,6 +28,8 @@ public final class RetryCache {
   private static final int MAX_TRACKED_BLOCK_COUNT = 256;
   // An isolated retry would not repay the decoding of its whole block.
   private static final int MISSES_BEFORE_LOAD = 2;
+  // The late cancels of a longer backlog miss, and load their blocks as a storm of retries does.
+  private static final int CACHED_REQUESTS_PER_ENDED_ID = 16;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
 
@@ -40,7 +42,7 @@ public final class RetryCache {
   /** Creates a cache for about {@code capacity} requests; 0 disables it. */
   public RetryCache(int capacity) {
     generationCapacity = capacity / 2;
-    endedIds = new EndedIdCache(capacity);
+    endedIds = new EndedIdCache(capacity / CACHED_REQUESTS_PER_ENDED_ID);
   }
 
   /**

@@ -2,7 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +18,12 @@ final class RisingIdSearch {
   private final BlockRange range;
   private final Span.Blocks openBlocks;
   private final SpanLog.View spans;
+  private final DayEnds dayEnds;
 
   private boolean complete;
-  private @Nullable BlockRange foundBlock;
-  // The instruments on which foundBlock uses the ID.
-  private IntHashSet instrumentIds = new IntHashSet();
+  private long blockNumber;
+  // The uses of the ID in that block, by instrument.
+  private final Int2ObjectHashMap<FirstUse> uses = new Int2ObjectHashMap<>();
 
   /**
    * Prepares the search without touching the disk.
@@ -31,7 +32,13 @@ final class RisingIdSearch {
    * @param openBlocks the counter's blocks in the open span
    */
   RisingIdSearch(
-      int firm, ClientOrderId id, BlockRange range, Span.Blocks openBlocks, SpanLog.View spans) {
+      int firm,
+      ClientOrderId id,
+      BlockRange range,
+      Span.Blocks openBlocks,
+      SpanLog.View spans,
+      DayEnds dayEnds) {
+    this.dayEnds = dayEnds;
     this.firm = firm;
     this.counter = FirmIdTable.getCounter(firm, id);
     this.id = new ClientOrderId().copyFrom(id);
@@ -72,9 +79,14 @@ final class RisingIdSearch {
     }
   }
 
-  /** Returns the block found so far if it uses the ID on {@code instrumentId}, or else null. */
-  @Nullable BlockRange getBlock(int instrumentId) {
-    return instrumentIds.contains(instrumentId) ? foundBlock : null;
+  /** Returns the use on {@code instrumentId} that has been found so far, or null. */
+  @Nullable FirstUse getUse(int instrumentId) {
+    return uses.get(instrumentId);
+  }
+
+  /** Returns the block of {@link #getUse}. */
+  long getBlockNumber() {
+    return blockNumber;
   }
 
   private void addBlocks(Span.Blocks source, long firstBlock, LongArrayList target) {
@@ -88,8 +100,7 @@ final class RisingIdSearch {
 
   /** Finds the first of {@code blocks} whose IDs reach the sought one, and returns its index. */
   private int searchBlocks(LongArrayList blocks) {
-    foundBlock = null;
-    instrumentIds = new IntHashSet();
+    uses.clear();
     int lowIndex = 0;
     // The ID column is quick to read, but also lists what rejected requests name, which can be any
     // ID. So a block that it selects is decoded, and the search goes on if that was the cause.
@@ -122,7 +133,8 @@ final class RisingIdSearch {
 
   /** Returns whether the block has an ID of the counter at or above the sought one. */
   private boolean searchBlock(BlockRange block) {
-    IntHashSet matches = new IntHashSet();
+    blockNumber = block.firstBlock();
+    int day = dayEnds.getDayOfBlock(blockNumber);
     boolean[] exceeded = {false};
     block.visitEvents(
         event -> {
@@ -131,16 +143,11 @@ final class RisingIdSearch {
           if (request.getFirm() == firm && event.getType().startsRequest() && reachesId(usedId)) {
             exceeded[0] = !usedId.equals(id);
             if (!exceeded[0]) {
-              matches.add(request.getInstrumentId());
+              uses.put(request.getInstrumentId(), new FirstUse().setToOwnId(event, day));
             }
           }
           return !exceeded[0];
         });
-    if (!exceeded[0] && matches.isEmpty()) {
-      return false;
-    }
-    foundBlock = block;
-    instrumentIds = matches;
-    return true;
+    return exceeded[0] || !uses.isEmpty();
   }
 }

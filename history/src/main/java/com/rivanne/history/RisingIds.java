@@ -108,7 +108,8 @@ final class RisingIds {
   }
 
   /** Returns the search for an unindexed {@code id}, or null if there is certainly none. */
-  @Nullable RisingIdSearch createSearch(int firm, ClientOrderId id, long fromBlock) {
+  @Nullable RisingIdSearch createSearch(
+      int firm, ClientOrderId id, long fromBlock, DayEnds dayEnds) {
     int counter = FirmIdTable.getCounter(firm, id);
     if (highestIds.isAbove(counter, id) || !mightContain(counter, id, fromBlock)) {
       return null;
@@ -125,7 +126,8 @@ final class RisingIds {
         id,
         log.captureRange(firstBlock, endBlock - firstBlock),
         new Span.Blocks(spanFirstBlock, word >>> BLOCKS_SHIFT),
-        spans.captureView());
+        spans.captureView(),
+        dayEnds);
   }
 
   /** Copies the state, and returns its encoder for any thread. */
