@@ -97,10 +97,16 @@ final class SimulatedCluster {
 
   /** Returns the highest epoch that any ledger replica has ever applied. */
   long getSettledEpoch() {
-    return getNodes(Role.LEDGER).stream()
-        .mapToLong(SimulatedNode::sampleHighestEpoch)
-        .max()
-        .orElseThrow();
+    return sampleHighestEpoch(Role.LEDGER);
+  }
+
+  /** Returns an upper bound on the epoch of every event so far. */
+  long getHighestOpenEpoch() {
+    return sampleHighestEpoch(Role.MATCHING);
+  }
+
+  private long sampleHighestEpoch(Role role) {
+    return getNodes(role).stream().mapToLong(SimulatedNode::sampleHighestEpoch).max().orElseThrow();
   }
 
   /** Returns the flipped bytes of which no replica has an intact copy any more. */

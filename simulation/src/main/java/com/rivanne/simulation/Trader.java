@@ -62,7 +62,7 @@ final class Trader {
         (reason, orderId, day) -> {
           unansweredCount--;
           if (reason.getStatus().isFinal()) {
-            history.getTradingDays().addResult(request, reason, day);
+            history.getTradingDays().addResult(request, reason, day, cluster.getHighestOpenEpoch());
           }
           run.coverage().countEvent("result " + reason.getStatus() + " " + reason);
           history.addSubmission(

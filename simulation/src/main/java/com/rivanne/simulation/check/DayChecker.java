@@ -67,7 +67,8 @@ public final class DayChecker {
             checkRule(result.day() == day, "a result has the day that recorded it", result, report);
         case TRADING_DAY_ARCHIVED, TRADING_DAY_REQUIRED ->
             checkRule(
-                day <= result.archivableDay(),
+                // A refusal hides nothing if only a later attempt executes the request.
+                day <= result.archivableDay() || report.epoch() > result.highestOpenEpoch(),
                 "a retry gets the first result until the day that recorded it is archived",
                 result,
                 report);

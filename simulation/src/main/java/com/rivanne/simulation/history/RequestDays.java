@@ -14,7 +14,8 @@ public final class RequestDays {
    *
    * @param archivableDay the last day that can have been archived when the result arrived
    */
-  public record DatedResult(Request request, Reason reason, int day, int archivableDay) {}
+  public record DatedResult(
+      Request request, Reason reason, int day, int archivableDay, long highestOpenEpoch) {}
 
   private final Map<Object, Integer> firstDayByKey = new HashMap<>();
   private final Map<Object, Integer> resultDayByKey = new HashMap<>();
@@ -49,8 +50,8 @@ public final class RequestDays {
     }
   }
 
-  public void addResult(Request request, Reason reason, int day) {
-    results.add(new DatedResult(request, reason, day, lastArchivableDay));
+  public void addResult(Request request, Reason reason, int day, long highestOpenEpoch) {
+    results.add(new DatedResult(request, reason, day, lastArchivableDay, highestOpenEpoch));
   }
 
   public List<DatedResult> getResults() {
