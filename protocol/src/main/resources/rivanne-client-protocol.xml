@@ -5,6 +5,8 @@
                    id="21078" version="1" byteOrder="littleEndian">
   <types>
     <type name="optionalDay" primitiveType="uint16" presence="optional" nullValue="0"/>
+    <type name="optionalTime" primitiveType="int64" presence="optional" nullValue="0"
+          description="Microseconds since 1970 UTC, or 0 if none was recorded"/>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
       <type name="templateId" primitiveType="uint16"/>
@@ -111,6 +113,7 @@
     <field name="firm" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int32"/>
     <field name="attributes" id="11" type="uint8" description="Bits 0-2 kind, 3 side, 4 aggressor, 5-7 cancel cause"/>
+    <field name="time" id="20" type="optionalTime" sinceVersion="1"/>
     <data name="clientOrderText" id="12" type="shortText"/>
   </sbe:message>
 
@@ -198,6 +201,7 @@
       <field name="quantity" id="3" type="int64"/>
       <field name="instrumentId" id="4" type="uint16"/>
       <field name="attributes" id="5" type="uint8" description="Bits 0-3 kind, 4 side"/>
+      <field name="time" id="6" type="optionalTime" sinceVersion="1" description="Of the event; in a snapshot, of the shard's latest entry"/>
     </group>
   </sbe:message>
 

@@ -455,6 +455,12 @@ components:
               price: { type: string }
               quantity: { $ref: "#/components/schemas/Count" }
               remaining_quantity: { $ref: "#/components/schemas/Count" }
+              time: { $ref: "#/components/schemas/Time" }
+
+    Time:
+      type: [string, "null"]
+      format: date-time
+      description: In UTC with microseconds, by the clock of the shard's leader. Null or absent in records of release 0.1.0.
 
     Fills:
       type: object
@@ -475,6 +481,7 @@ components:
               side: { $ref: "#/components/schemas/Side" }
               price: { $ref: "#/components/schemas/Decimal" }
               quantity: { $ref: "#/components/schemas/Count" }
+              time: { $ref: "#/components/schemas/Time" }
         next_cursor: { type: string }
         has_more: { type: boolean }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ShardGroup implements AutoCloseable {
   private final HistoryHost host = new HistoryHost();
   private final ShardState[] shards;
+  private long timeUs;
   private final EntryBuilder[] builders;
   private final ByteReader records = new ByteReader();
 
@@ -47,7 +48,8 @@ final class ShardGroup implements AutoCloseable {
         host.awaitCompletion();
       }
     }
-    return new Round.Entry(shard, builders[shard].takeEntry(0, false), batch, requestCount);
+    return new Round.Entry(
+        shard, builders[shard].takeEntry(0, false, ++timeUs), batch, requestCount);
   }
 
   /**

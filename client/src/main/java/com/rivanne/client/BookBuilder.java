@@ -2,6 +2,7 @@ package com.rivanne.client;
 
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Timestamps;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.Set;
@@ -19,7 +20,13 @@ public final class BookBuilder {
     if (kind == MarketEvent.Kind.TRADE) {
       BigDecimal price = Prices.toDecimal(event.getPrice());
       listener.onTrade(
-          new Trade(symbol, event.getSequence(), event.getSide(), price, event.getQuantity()));
+          new Trade(
+              symbol,
+              event.getSequence(),
+              event.getSide(),
+              price,
+              event.getQuantity(),
+              Timestamps.toInstant(event.getTimeUs())));
     } else if (kind == MarketEvent.Kind.SNAPSHOT_START) {
       booksByInstrument.put(instrumentId, new DepthBook(symbol));
       completeBooks.clear(instrumentId);
@@ -37,7 +44,7 @@ public final class BookBuilder {
   }
 
   private void updateBook(DepthBook book, MarketEvent event, MarketDataListener listener) {
-    book.setSequence(event.getSequence());
+    book.setPosition(event.getSequence(), event.getTimeUs());
     if (event.getKind() == MarketEvent.Kind.STATE) {
       book.setState(event.getState());
       if (completeBooks.get(event.getInstrumentId())) {

@@ -2,11 +2,14 @@ package com.rivanne.client;
 
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.TradingState;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The price levels of one instrument. Read it only on the client's thread, which updates it. */
 public final class DepthBook {
@@ -15,6 +18,7 @@ public final class DepthBook {
   private final NavigableMap<Long, Long> bids = new TreeMap<>(Comparator.reverseOrder());
   private final NavigableMap<Long, Long> asks = new TreeMap<>();
   private long sequence;
+  private long timeUs;
   private TradingState state = TradingState.UNRESTRICTED;
 
   DepthBook(String instrument) {
@@ -28,6 +32,11 @@ public final class DepthBook {
   /** Returns the number of level changes so far. All readers have the same book at one sequence. */
   public long getSequence() {
     return sequence;
+  }
+
+  /** Returns the time of the latest change or snapshot, or null if the venue gave none. */
+  public @Nullable Instant getTime() {
+    return Timestamps.toInstant(timeUs);
   }
 
   /** Returns an immutable copy of the best {@code maxCount} levels, the best first. */
@@ -47,8 +56,9 @@ public final class DepthBook {
     state = value;
   }
 
-  void setSequence(long value) {
-    sequence = value;
+  void setPosition(long changeCount, long changeTimeUs) {
+    sequence = changeCount;
+    timeUs = changeTimeUs;
   }
 
   void setQuantity(Side side, long price, long quantity) {

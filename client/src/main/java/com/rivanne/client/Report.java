@@ -6,9 +6,16 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import java.math.BigDecimal;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
-/** One event of an order. {@link ExecutionReport} documents the fields. */
+/**
+ * One event of an order. {@link ExecutionReport} documents the fields.
+ *
+ * @param time null for an event from before cluster version 2
+ */
 public record Report(
     ReportKind kind,
     long epoch,
@@ -22,7 +29,26 @@ public record Report(
     long remainingQuantity,
     long fillSequence,
     boolean aggressor,
-    CancelCause cancelCause) {
+    CancelCause cancelCause,
+    @Nullable Instant time) {
+
+  public Report withTime(@Nullable Instant value) {
+    return new Report(
+        kind,
+        epoch,
+        firm,
+        instrument,
+        orderId,
+        clientOrderId,
+        side,
+        price,
+        quantity,
+        remainingQuantity,
+        fillSequence,
+        aggressor,
+        cancelCause,
+        value);
+  }
 
   static Report copyOf(ExecutionReport source, ReferenceData referenceData) {
     return new Report(
@@ -38,6 +64,7 @@ public record Report(
         source.getRemainingQuantity(),
         source.getFillSequence(),
         source.isAggressor(),
-        source.getCancelCause());
+        source.getCancelCause(),
+        Timestamps.toInstant(source.getTimeUs()));
   }
 }

@@ -4,7 +4,12 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Timestamps;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import quickfix.Message;
+import quickfix.UtcTimestampPrecision;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecID;
 import quickfix.field.ExecType;
@@ -17,6 +22,7 @@ import quickfix.field.OrigClOrdID;
 import quickfix.field.SecondaryExecID;
 import quickfix.field.Text;
 import quickfix.field.TradingSessionSubID;
+import quickfix.field.TransactTime;
 
 /** Builds the ExecutionReports of accepted orders. */
 final class ExecutionReports {
@@ -38,6 +44,14 @@ final class ExecutionReports {
     long execId =
         OrderIds.createOrderId(OrderIds.getShard(report.getOrderId()), report.getSequence());
     message.setString(ExecID.FIELD, Long.toString(execId));
+    Instant time = Timestamps.toInstant(report.getTimeUs());
+    if (time != null) {
+      // FIX 4.4 allows no finer precision.
+      message.setUtcTimeStamp(
+          TransactTime.FIELD,
+          LocalDateTime.ofInstant(time, ZoneOffset.UTC),
+          UtcTimestampPrecision.MILLIS);
+    }
     switch (report.getKind()) {
       case ACCEPTED -> message.setChar(ExecType.FIELD, ExecType.NEW);
       case REPLACED -> {

@@ -111,7 +111,7 @@ class ClientProtocolFuzzTest {
     report.getClientOrderId().setText("text");
     ByteWriter events = new ByteWriter();
     for (MarketEvent.Kind kind : MarketEvent.Kind.values()) {
-      MarketEvent.appendTo(events, kind, 0, 1, Side.BUY, 100, 5);
+      MarketEvent.appendTo(events, kind, 0, 1, Side.BUY, 100, 5, 9);
     }
     var match = new QueryResult.Match(0, orderId, OrderStatus.FILLED, Reason.NONE, 1, 1);
     return Seeds.addMutations(

@@ -61,6 +61,7 @@ final class Session {
   private int silentSweepCount;
   private long highestReportEpoch;
   private boolean acceptsPacked;
+  private boolean acceptsReportTimes;
   private boolean acceptsPackedResults;
   private Runnable drainListener = () -> {};
   private boolean congested;
@@ -319,6 +320,10 @@ final class Session {
     connection.endFrame();
   }
 
+  void setSchemaVersion(int version) {
+    acceptsReportTimes = version >= PackedReport.TIME_SINCE_VERSION;
+  }
+
   void setAcceptsPacked(boolean value) {
     acceptsPacked = value;
   }
@@ -367,8 +372,10 @@ final class Session {
   void sendReport(PackedReport report) {
     messageCount++;
     highestReportEpoch = Math.max(highestReportEpoch, report.getEpoch());
-    if (acceptsPacked) {
+    if (acceptsPacked && acceptsReportTimes) {
       report.writeTo(connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
+    } else if (acceptsPacked) {
+      report.writeWithoutTime(connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
     } else {
       encoder.writeReport(connection.beginFrame(), report.unpackReport());
     }

@@ -152,6 +152,7 @@ final class SessionProtocol {
           }
           case SUBSCRIBE -> {
             Subscribe subscribe = decoder.readSubscribe();
+            session.setSchemaVersion(decoder.getSchemaVersion());
             if (!subscribe.hasCursor() || !closeIfHistoryChanged(session.getLogon())) {
               handleSubscribe(subscribe);
             }

@@ -36,6 +36,7 @@ final class FillScan {
                 event.request.getInstrumentId(), event.request.getFirm(), event.passiveFirm)) {
       fill.setPosition(
           event.fillCount, event.epoch, event.request.getInstrumentId(), event.fillSequence);
+      fill.setTimeUs(event.timeUs);
       fill.setTrade(event.fillPrice, event.fillQuantity, event.getSide());
       fill.setParty(event.getSide(), event.request.getFirm(), event.request.getClientOrderId());
       fill.setParty(event.getSide().getOpposite(), event.passiveFirm, event.passiveClientOrderId);

@@ -95,9 +95,10 @@ public final class EntryBuilder {
   }
 
   /** Returns the open entry, and starts the next. See {@link ShardEntries#encodeRequests}. */
-  public byte[] takeEntry(long fillEpoch, boolean diskFull) {
+  public byte[] takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
     byte[] payload =
-        ShardEntries.encodeResolvedRequests(verdicts, packer.getRecords(), fillEpoch, diskFull);
+        ShardEntries.encodeResolvedRequests(
+            verdicts, packer.getRecords(), fillEpoch, diskFull, timeUs);
     packer.clear();
     return payload;
   }

@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.VerdictWriter;
+import com.rivanne.protocol.Timestamps;
 
 /**
  * Encodes the entries of a shard's log.
@@ -19,6 +20,7 @@ import com.rivanne.history.VerdictWriter;
  *       | 5 checkpointRequest
  *       | 6 clusterVersion:varint
  *       | 7 byteCount:varint verdicts entry, which has requests
+ *       | 8 timeUs:varint entry
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -38,7 +40,8 @@ public final class ShardEntries {
     COMMAND,
     SWAP_CHECKPOINT,
     RAISE_VERSION,
-    VERDICTS
+    VERDICTS,
+    TIME
   }
 
   private ShardEntries() {}
@@ -64,9 +67,11 @@ public final class ShardEntries {
 
   /** As {@link #encodeRequests}, with the open entry of {@code verdicts}, which this finishes. */
   static byte[] encodeResolvedRequests(
-      VerdictWriter verdicts, ByteWriter records, long fillEpoch, boolean diskFull) {
+      VerdictWriter verdicts, ByteWriter records, long fillEpoch, boolean diskFull, long timeUs) {
     ByteWriter entry =
-        beginEntry(Type.VERDICTS, verdicts.getLength() + MAX_HEADER_BYTES + records.getLength());
+        beginEntry(Type.TIME, verdicts.getLength() + MAX_HEADER_BYTES + records.getLength());
+    entry.writeVarLong(timeUs);
+    entry.writeByte(Type.VERDICTS.ordinal());
     verdicts.finishEntry(entry);
     return finishRequests(entry, records, fillEpoch, diskFull);
   }
@@ -120,6 +125,24 @@ public final class ShardEntries {
     ByteWriter entry = beginEntry(Type.RAISE_VERSION, 0);
     entry.writeVarInt(clusterVersion);
     return entry.toByteArray();
+  }
+
+  /** Stamps an entry that can cause reports with the leader's wall time. */
+  public static byte[] addTime(byte[] payload, long timeUs) {
+    ByteWriter entry = beginEntry(Type.TIME, payload.length);
+    entry.writeVarLong(timeUs);
+    entry.writeBytes(payload);
+    return entry.toByteArray();
+  }
+
+  /** Moves past the time with which {@code entry} may start, and returns it or else none. */
+  static long readTime(ByteReader entry) {
+    int offset = entry.getPosition();
+    if (readType(entry) == Type.TIME) {
+      return entry.readVarLong();
+    }
+    entry.setPosition(offset);
+    return Timestamps.NONE;
   }
 
   /** Moves past the verdicts with which {@code entry} may start, and wraps them. */

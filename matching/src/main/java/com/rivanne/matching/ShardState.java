@@ -160,9 +160,10 @@ public final class ShardState {
    *     the same entry, and continues it
    */
   public boolean applyEntry(byte[] payload, ResultListener results) {
-    ShardEntries.readVerdicts(entry.wrap(payload), verdicts);
+    history.advanceTime(ShardEntries.readTime(entry.wrap(payload)));
+    ShardEntries.readVerdicts(entry, verdicts);
     switch (ShardEntries.readType(entry)) {
-      case VERDICTS -> throw new MalformedDataException("entry has two lists of verdicts");
+      case VERDICTS, TIME -> throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
       case RAISE_VERSION -> raiseVersion(entry.readVarInt());
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());

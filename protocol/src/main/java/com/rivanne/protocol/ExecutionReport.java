@@ -19,6 +19,7 @@ public final class ExecutionReport {
   private int kindCode = ReportKind.ACCEPTED.getCode();
   private long sequence;
   private long epoch;
+  private long timeUs;
   private int firm;
   private int instrumentId;
   private long orderId;
@@ -61,6 +62,16 @@ public final class ExecutionReport {
 
   public ExecutionReport setEpoch(long value) {
     epoch = value;
+    return this;
+  }
+
+  /** Returns when the event happened; see {@link Timestamps}. */
+  public long getTimeUs() {
+    return timeUs;
+  }
+
+  public ExecutionReport setTimeUs(long value) {
+    timeUs = value;
     return this;
   }
 
@@ -189,6 +200,7 @@ public final class ExecutionReport {
     kindCode = source.kindCode;
     sequence = source.sequence;
     epoch = source.epoch;
+    timeUs = source.timeUs;
     firm = source.firm;
     instrumentId = source.instrumentId;
     orderId = source.orderId;
@@ -205,7 +217,7 @@ public final class ExecutionReport {
   @Override
   public String toString() {
     return ("%s sequence=%s epoch=%s firm=%s instrument=%s orderId=%s id=%s %s price=%s quantity=%s"
-            + " remaining=%s fillSequence=%s aggressor=%s cancelCause=%s")
+            + " remaining=%s fillSequence=%s aggressor=%s cancelCause=%s timeUs=%s")
         .formatted(
             getKind(),
             sequence,
@@ -220,6 +232,7 @@ public final class ExecutionReport {
             remainingQuantity,
             fillSequence,
             aggressor,
-            getCancelCause());
+            getCancelCause(),
+            timeUs);
   }
 }

@@ -9,13 +9,14 @@ import com.rivanne.codec.LittleEndian;
  * thread-safe.
  */
 public final class MarketEvent {
-  public static final int ENCODED_BYTES = 27;
+  public static final int ENCODED_BYTES = 35;
 
   private static final int SEQUENCE_OFFSET = 0;
   private static final int PRICE_OFFSET = 8;
   private static final int QUANTITY_OFFSET = 16;
   private static final int INSTRUMENT_OFFSET = 24;
   private static final int ATTRIBUTES_OFFSET = 26;
+  private static final int TIME_OFFSET = 27;
   private static final int KIND_MASK = 0b1111;
   private static final int SIDE_SHIFT = 4;
   private static final Kind[] KINDS = Kind.values();
@@ -37,6 +38,7 @@ public final class MarketEvent {
 
   private byte[] bytes = {};
   private int offset;
+  private int length;
 
   public static void appendTo(
       ByteWriter writer,
@@ -45,18 +47,20 @@ public final class MarketEvent {
       long sequence,
       Side side,
       long price,
-      long quantity) {
+      long quantity,
+      long timeUs) {
     int start = writer.reserveBytes(ENCODED_BYTES);
     byte[] target = writer.getArray();
     LittleEndian.putLong(target, start + SEQUENCE_OFFSET, sequence);
     LittleEndian.putLong(target, start + PRICE_OFFSET, price);
     LittleEndian.putLong(target, start + QUANTITY_OFFSET, quantity);
     LittleEndian.putShort(target, start + INSTRUMENT_OFFSET, instrumentId);
+    LittleEndian.putLong(target, start + TIME_OFFSET, timeUs);
     target[start + ATTRIBUTES_OFFSET] = (byte) (kind.ordinal() | (side.getCode() << SIDE_SHIFT));
   }
 
   public static void appendState(
-      ByteWriter writer, int instrumentId, long sequence, TradingState state) {
+      ByteWriter writer, int instrumentId, long sequence, TradingState state, long timeUs) {
     appendTo(
         writer,
         Kind.STATE,
@@ -64,10 +68,12 @@ public final class MarketEvent {
         sequence,
         state.halted() ? Side.SELL : Side.BUY,
         state.lowerPrice(),
-        state.upperPrice());
+        state.upperPrice(),
+        timeUs);
   }
 
-  public MarketEvent wrap(byte[] source, int sourceOffset) {
+  public MarketEvent wrap(byte[] source, int sourceOffset, int byteCount) {
+    length = byteCount;
     bytes = source;
     offset = sourceOffset;
     return this;
@@ -101,6 +107,13 @@ public final class MarketEvent {
 
   public long getQuantity() {
     return LittleEndian.getLong(bytes, offset + QUANTITY_OFFSET);
+  }
+
+  /** Returns when the event happened, or a snapshot was read; see {@link Timestamps}. */
+  public long getTimeUs() {
+    return length < ENCODED_BYTES
+        ? Timestamps.NONE
+        : LittleEndian.getLong(bytes, offset + TIME_OFFSET);
   }
 
   /** Returns the content of a {@link Kind#STATE} event. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -169,12 +171,15 @@ class CommandLineTest extends UpFixture {
         commands.runAsProcess("fills --instrument RV0001 --format csv").assertSuccess();
     assertThat(fills.getLines())
         .map(line -> line.replaceFirst("^(\\w+,\\d+),\\d+", "$1,EPOCH"))
+        .map(line -> line.replaceFirst(",20\\d\\d-\\d\\d-\\d\\dT[\\d:]{8}\\.\\d{6}Z$", ",TIME"))
         .containsExactly(
             "instrument,sequence,epoch,price,quantity,aggressor_side,"
-                + "buy_firm,buy_client_order_id,sell_firm,sell_client_order_id",
-            "RV0001,1,EPOCH,10.0000,100,buy,3,B-1,1,S-1",
-            "RV0001,2,EPOCH,10.5000,30,buy,3,B-1,2,007",
-            "RV0001,3,EPOCH,10.2500,5,buy,4,B-3,2,7");
+                + "buy_firm,buy_client_order_id,sell_firm,sell_client_order_id,time",
+            "RV0001,1,EPOCH,10.0000,100,buy,3,B-1,1,S-1,TIME",
+            "RV0001,2,EPOCH,10.5000,30,buy,3,B-1,2,007,TIME",
+            "RV0001,3,EPOCH,10.2500,5,buy,4,B-3,2,7,TIME");
+    assertThat(Instant.parse(fills.parseCsv().getLast().getText("time")))
+        .isBetween(Instant.now().minus(Duration.ofHours(1)), Instant.now());
     JsonNode firmFills =
         commands.runInProcess("fills --firm 2 --format json").assertSuccess().parseJson();
     assertThat(firmFills.findValuesAsText("sell_client_order_id")).containsExactly("007", "7");

@@ -46,9 +46,14 @@ class StoredClusterTest extends UpFixture {
     assertThat(answers).isNotEmpty();
     for (MatchResult answer : answers) {
       String command = answer.group("command");
+      String expected = answer.group("stdout");
+      if (command.startsWith("fills") && !expected.contains(",time\n")) {
+        // That release recorded no times, so the last column is empty.
+        expected = expected.replace("\n", ",\n").replaceFirst("\n", "time\n");
+      }
       assertThat(runRecordedCommand(UPGRADED_COMMANDS.getOrDefault(command, command)))
           .as(command)
-          .isEqualTo(answer.group("stdout"));
+          .isEqualTo(expected);
     }
     commands.assertAuditPasses();
     Path archives = commands.clusterDirectory().resolve("archives");

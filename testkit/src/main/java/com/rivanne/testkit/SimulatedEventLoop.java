@@ -44,6 +44,11 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
+  public long getWallTimeUs() {
+    return host.getWallTimeUs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -15,12 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated process, from its start until it is killed. A restart is a new instance. */
 public final class SimulatedHost implements Host {
+  private static final long WALL_TIME_ORIGIN_US = 1_800_000_000_000_000L;
+  private static final long MAX_WALL_CLOCK_SKEW_NS = 4_999_999_937L;
   private static final long MAX_CLOCK_OFFSET_NS = Duration.ofDays(100).toNanos();
 
   private final Simulator simulator;
@@ -155,6 +158,12 @@ public final class SimulatedHost implements Host {
 
   int getNodeId() {
     return nodeId;
+  }
+
+  /** Hosts disagree by up to {@link #MAX_WALL_CLOCK_SKEW_NS}, and a jump can set one back. */
+  long getWallTimeUs() {
+    long skewNs = clockOffsetNs % MAX_WALL_CLOCK_SKEW_NS;
+    return WALL_TIME_ORIGIN_US + TimeUnit.NANOSECONDS.toMicros(simulator.getTimeNs() + skewNs);
   }
 
   long getTimeNs() {

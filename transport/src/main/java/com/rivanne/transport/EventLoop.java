@@ -18,6 +18,9 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time from an arbitrary origin. */
   long getTimeNs();
 
+  /** Returns the microseconds since 1970 UTC by the host's clock, which may be set back. */
+  long getWallTimeUs();
+
   RandomGenerator getRandom();
 
   /** Queues {@code task} to run on this loop. Tasks from one thread run in order. */

@@ -16,6 +16,7 @@ import com.rivanne.operator.read.HistorySource;
 import com.rivanne.operator.recovery.AccessClient;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -80,7 +81,8 @@ public final class FillsCommand extends ClusterCommand {
                 "buy_firm",
                 "buy_client_order_id",
                 "sell_firm",
-                "sell_client_order_id");
+                "sell_client_order_id",
+                "time");
     FillStream stream =
         new FillStream(source, selection, outputThread, new FillPrinter(source, rows, getErr()));
     if (range != null) {
@@ -132,7 +134,8 @@ public final class FillsCommand extends ClusterCommand {
           fill.getFirm(Side.BUY),
           fill.getClientOrderId(Side.BUY).toString(),
           fill.getFirm(Side.SELL),
-          fill.getClientOrderId(Side.SELL).toString());
+          fill.getClientOrderId(Side.SELL).toString(),
+          Timestamps.formatTime(Timestamps.toInstant(fill.getTimeUs())));
     }
 
     @Override

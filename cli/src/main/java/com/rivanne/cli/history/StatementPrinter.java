@@ -10,6 +10,7 @@ import com.rivanne.operator.statement.FillLeg;
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.operator.statement.StatementFills;
 import com.rivanne.operator.statement.StatementReader;
+import com.rivanne.protocol.Timestamps;
 import java.io.PrintWriter;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -56,7 +57,8 @@ record StatementPrinter(HistorySource source, Executor outputThread, @Nullable F
             "side",
             "price",
             "quantity",
-            "cash_change");
+            "cash_change",
+            "time");
     Consumer<FillLeg> consumer =
         leg ->
             rows.writeRow(
@@ -67,7 +69,8 @@ record StatementPrinter(HistorySource source, Executor outputThread, @Nullable F
                 leg.side().getLabel(),
                 leg.price(),
                 leg.quantity(),
-                leg.getCashChange());
+                leg.getCashChange(),
+                Timestamps.formatTime(leg.time()));
     ControlTotals totals =
         fills == null
             ? StatementFills.readLegs(source, statement, outputThread, consumer).join()

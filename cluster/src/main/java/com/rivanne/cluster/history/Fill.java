@@ -11,6 +11,7 @@ public final class Fill {
   private final ClientOrderId[] clientOrderIdBySide = {new ClientOrderId(), new ClientOrderId()};
   private long fillNumber;
   private long epoch;
+  private long timeUs;
   private int instrumentId;
   private long fillSequence;
   private long price;
@@ -24,6 +25,15 @@ public final class Fill {
 
   public long getEpoch() {
     return epoch;
+  }
+
+  /** Returns the time of the trade; see {@code Timestamps}. */
+  public long getTimeUs() {
+    return timeUs;
+  }
+
+  public void setTimeUs(long timeUs) {
+    this.timeUs = timeUs;
   }
 
   public int getInstrumentId() {

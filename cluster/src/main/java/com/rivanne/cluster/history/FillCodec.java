@@ -6,14 +6,15 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.Side;
 
 /**
- * Encodes or decodes the rows of one {@link FillsPage}. A row's fill number and epoch are relative
- * to the row before it. Not thread-safe.
+ * Encodes or decodes the rows of one {@link FillsPage}. A row's fill number, epoch and time are
+ * relative to the row before it. Not thread-safe.
  */
 public final class FillCodec {
   private final boolean includeClientOrderIds;
   private final ClientOrderId clientOrderId = new ClientOrderId();
   private long fillNumber;
   private long epoch;
+  private long timeUs;
 
   public FillCodec(boolean includeClientOrderIds) {
     this.includeClientOrderIds = includeClientOrderIds;
@@ -24,6 +25,8 @@ public final class FillCodec {
     rows.writeVarLong(((fill.getEpoch() - epoch) << 1) | fill.getAggressorSide().getCode());
     fillNumber = fill.getFillNumber();
     epoch = fill.getEpoch();
+    rows.writeVarLong(fill.getTimeUs() - timeUs);
+    timeUs = fill.getTimeUs();
     rows.writeVarInt(fill.getInstrumentId());
     rows.writeVarLong(fill.getFillSequence());
     rows.writeVarLong(fill.getPrice());
@@ -36,6 +39,8 @@ public final class FillCodec {
     fillNumber += rows.readVarLong();
     long epochDeltaAndSide = rows.readVarLong();
     epoch += epochDeltaAndSide >> 1;
+    timeUs += rows.readVarLong();
+    fill.setTimeUs(timeUs);
     fill.setPosition(fillNumber, epoch, rows.readVarInt(), rows.readVarLong());
     fill.setTrade(
         rows.readVarLong(), rows.readVarLong(), Side.fromCode((int) (epochDeltaAndSide & 1)));

@@ -7,6 +7,7 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
+import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Requester;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,12 +21,14 @@ public final class CommandProposer {
 
   private static final int MAX_PENDING_COMMANDS = 64;
 
+  private final EventLoop loop;
   private final Replica replica;
   private final ShardState state;
   private final long term;
   private final Map<Long, Requester> requestersByLogIndex = new LinkedHashMap<>();
 
-  public CommandProposer(Replica replica, ShardState state) {
+  public CommandProposer(EventLoop loop, Replica replica, ShardState state) {
+    this.loop = loop;
     this.replica = replica;
     this.state = state;
     this.term = replica.getTerm();
@@ -55,7 +58,8 @@ public final class CommandProposer {
       replica.confirmRead(
           confirmed -> ControlService.sendResponse(requester, readControls(confirmed)));
     } else {
-      proposeEntry(requester, ShardEntries.encodeCommand(request.expectedRevision(), command));
+      byte[] payload = ShardEntries.encodeCommand(request.expectedRevision(), command);
+      proposeEntry(requester, ShardEntries.addTime(payload, loop.getWallTimeUs()));
     }
   }
 

@@ -4,6 +4,7 @@ import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.matching.SessionTable;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.replication.Replica;
+import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class DisconnectWatcher {
 
   private static final int MAX_SESSIONS_PER_TICK = 4096;
 
+  private final EventLoop loop;
   private final Replica replica;
   private final SessionTable sessions;
   private final long term;
@@ -27,7 +29,8 @@ public final class DisconnectWatcher {
   private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
   private long tick;
 
-  public DisconnectWatcher(Replica replica, SessionTable sessions) {
+  public DisconnectWatcher(EventLoop loop, Replica replica, SessionTable sessions) {
+    this.loop = loop;
     this.replica = replica;
     this.sessions = sessions;
     this.term = replica.getTerm();
@@ -71,6 +74,7 @@ public final class DisconnectWatcher {
   private boolean proposeExpiry(List<Long> sessionIds) {
     byte[] payload =
         ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, new ExpireSessions(sessionIds));
-    return replica.proposeEntry(payload) != Replica.NOT_PROPOSED;
+    return replica.proposeEntry(ShardEntries.addTime(payload, loop.getWallTimeUs()))
+        != Replica.NOT_PROPOSED;
   }
 }

@@ -89,7 +89,11 @@ final class MarketPages {
       OrderBook book = Objects.requireNonNull(state.findBook(instrumentId));
       position =
           page.appendBook(
-              instrumentId, book, state.getCommands().getTradingState(instrumentId), position);
+              instrumentId,
+              book,
+              state.getCommands().getTradingState(instrumentId),
+              state.getHistory().getTimeUs(),
+              position);
     }
     return position;
   }
@@ -127,7 +131,8 @@ final class MarketPages {
             fill.getFillSequence(),
             fill.getSide(),
             fill.getPrice(),
-            fill.getQuantity());
+            fill.getQuantity(),
+            fill.getTimeUs());
       }
     }
 
@@ -138,19 +143,31 @@ final class MarketPages {
 
     /** Appends levels from {@code start} until the page is full, and returns the next position. */
     BookPosition appendBook(
-        int instrumentId, OrderBook book, TradingState tradingState, BookPosition start) {
+        int instrumentId,
+        OrderBook book,
+        TradingState tradingState,
+        long timeUs,
+        BookPosition start) {
       long sequence = book.getLevelChangeCount();
       if (!start.hasStartedBook(instrumentId)) {
-        MarketEvent.appendTo(events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, 0);
+        MarketEvent.appendTo(
+            events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, 0, timeUs);
         if (!tradingState.equals(TradingState.UNRESTRICTED)) {
-          MarketEvent.appendState(events, instrumentId, sequence, tradingState);
+          MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
         }
       }
       for (Side side : EnumSet.range(start.side(), Side.SELL)) {
         LevelVisitor visitor =
             (price, quantity) -> {
               MarketEvent.appendTo(
-                  events, Kind.SNAPSHOT_LEVEL, instrumentId, sequence, side, price, quantity);
+                  events,
+                  Kind.SNAPSHOT_LEVEL,
+                  instrumentId,
+                  sequence,
+                  side,
+                  price,
+                  quantity,
+                  timeUs);
               lastPrice = price;
               return !isFull();
             };
@@ -159,7 +176,8 @@ final class MarketPages {
           return new BookPosition(instrumentId, side, lastPrice);
         }
       }
-      MarketEvent.appendTo(events, Kind.SNAPSHOT_END, instrumentId, sequence, Side.BUY, 0, 0);
+      MarketEvent.appendTo(
+          events, Kind.SNAPSHOT_END, instrumentId, sequence, Side.BUY, 0, 0, timeUs);
       return BookPosition.startOf(instrumentId + 1);
     }
 

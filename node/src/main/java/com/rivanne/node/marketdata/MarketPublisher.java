@@ -3,6 +3,7 @@ package com.rivanne.node.marketdata;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.ShardState;
 import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
@@ -94,11 +95,13 @@ public final class MarketPublisher {
           feedsByLink.values().stream()
               .filter(feed -> feed.instrumentIds.get(instrumentId))
               .toArray(Feed[]::new);
-      book.setObserver(feeds.length == 0 ? null : new FeedObserver(instrumentId, feeds));
+      book.setObserver(
+          feeds.length == 0 ? null : new FeedObserver(instrumentId, feeds, state.getHistory()));
     }
   }
 
-  private record FeedObserver(int instrumentId, Feed[] feeds) implements BookObserver {
+  private record FeedObserver(int instrumentId, Feed[] feeds, ShardHistory history)
+      implements BookObserver {
     @Override
     public void onLevelChange(long sequence, Side side, long price, long quantity) {
       appendEvent(MarketEvent.Kind.LEVEL, sequence, side, price, quantity);
@@ -112,7 +115,8 @@ public final class MarketPublisher {
     @Override
     public void onStateChange(long sequence, TradingState tradingState) {
       for (Feed feed : feeds) {
-        MarketEvent.appendState(feed.prepareAppend(), instrumentId, sequence, tradingState);
+        MarketEvent.appendState(
+            feed.prepareAppend(), instrumentId, sequence, tradingState, history.getTimeUs());
       }
     }
 
@@ -120,7 +124,14 @@ public final class MarketPublisher {
         MarketEvent.Kind kind, long sequence, Side side, long price, long quantity) {
       for (Feed feed : feeds) {
         MarketEvent.appendTo(
-            feed.prepareAppend(), kind, instrumentId, sequence, side, price, quantity);
+            feed.prepareAppend(),
+            kind,
+            instrumentId,
+            sequence,
+            side,
+            price,
+            quantity,
+            history.getTimeUs());
       }
     }
   }

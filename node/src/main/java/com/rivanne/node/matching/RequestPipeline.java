@@ -202,7 +202,7 @@ final class RequestPipeline implements ResultListener {
 
   private byte[] takeOpenEntry() {
     boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
-    byte[] payload = openEntry.takeEntry(openFillEpoch, diskFull);
+    byte[] payload = openEntry.takeEntry(openFillEpoch, diskFull, loop.getWallTimeUs());
     openFillEpoch = 0;
     return payload;
   }

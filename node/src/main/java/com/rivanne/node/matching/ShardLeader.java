@@ -57,9 +57,9 @@ final class ShardLeader {
     this.marketPublisher =
         new MarketPublisher(
             replica, state, config.reportFrameBytes(), config.maxLinkBacklogBytes());
-    this.commands = new CommandProposer(replica, state);
+    this.commands = new CommandProposer(loop, replica, state);
     this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands());
-    this.disconnects = new DisconnectWatcher(replica, state.getCommands().getSessions());
+    this.disconnects = new DisconnectWatcher(loop, replica, state.getCommands().getSessions());
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
     this.dayPublisher = new DayPublisher(shard, state);

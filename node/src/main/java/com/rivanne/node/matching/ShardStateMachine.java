@@ -174,7 +174,8 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
     byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule);
-    return replica.proposeEntry(payload) != Replica.NOT_PROPOSED;
+    return replica.proposeEntry(ShardEntries.addTime(payload, context.loop().getWallTimeUs()))
+        != Replica.NOT_PROPOSED;
   }
 
   private void registerWithLoop() {

@@ -4,15 +4,19 @@ import com.rivanne.cluster.history.Fill;
 import com.rivanne.operator.read.HistorySource;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One firm's side of a fill, which does not name the counterparty. A trade of a firm with itself
  * has two legs.
  *
  * @param sequence the number of the fill within its instrument
+ * @param time null for a fill from before cluster version 2
  */
 public record FillLeg(
     long epoch,
@@ -21,7 +25,8 @@ public record FillLeg(
     String clientOrderId,
     Side side,
     BigDecimal price,
-    long quantity) {
+    long quantity,
+    @Nullable Instant time) {
   private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
 
   /** Passes each side of {@code fill} that belongs to {@code firm} to {@code consumer}. */
@@ -37,7 +42,8 @@ public record FillLeg(
                 fill.getClientOrderId(side).toString(),
                 side,
                 Prices.toDecimal(fill.getPrice()),
-                fill.getQuantity()));
+                fill.getQuantity(),
+                Timestamps.toInstant(fill.getTimeUs())));
       }
     }
   }

@@ -31,7 +31,7 @@ public record MarketData(
 
   /** Points {@code view} at the event with {@code index}, and returns it. */
   public MarketEvent getEvent(int index, MarketEvent view) {
-    return view.wrap(bytes, offset + index * eventBytes);
+    return view.wrap(bytes, offset + index * eventBytes, eventBytes);
   }
 
   public void copyEventsTo(ByteWriter writer) {

@@ -189,6 +189,7 @@ public final class MessageDecoder {
         .setAttributes(decoder.attributes())
         .setSequence(decoder.reportSequence())
         .setEpoch(decoder.epoch())
+        .setTimeUs(decoder.time())
         .setOrderId(decoder.orderId())
         .setPrice(decoder.price())
         .setQuantity(decoder.quantity())

@@ -188,6 +188,7 @@ public final class MessageEncoder {
         .wrapAndApplyHeader(buffer, 0, header)
         .reportSequence(report.getSequence())
         .epoch(report.getEpoch())
+        .time(report.getTimeUs())
         .orderId(report.getOrderId())
         .clientOrderNumber(id.getNumber())
         .price(report.getPrice())

@@ -7,6 +7,7 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.sbe.PackedReportsEncoder;
 
 /**
@@ -19,6 +20,12 @@ public final class PackedReport {
   public static final long MESSAGE_HEADER =
       WireBits.packEmptyHeader(PackedReportsEncoder.TEMPLATE_ID);
 
+  /** The schema version from which a client accepts a time at the end of a report. */
+  public static final int TIME_SINCE_VERSION = 1;
+
+  // In the length byte.
+  private static final int HAS_TIME = 0x80;
+  private static final int TIME_BYTES = 7;
   private static final int ATTRIBUTES_OFFSET = 1;
   private static final int INSTRUMENT_OFFSET = 2;
   private static final int FIRM_OFFSET = 4;
@@ -31,12 +38,13 @@ public final class PackedReport {
   private static final int LOWEST_WIDTH_BITS = 0b001_001_001_001_001_001_001_001;
   private static final int MIN_BYTES = HEAD_BYTES + INTEGER_COUNT;
   private static final int MAX_BYTES =
-      HEAD_BYTES + INTEGER_COUNT * Long.BYTES + ClientOrderId.MAX_LENGTH;
+      HEAD_BYTES + INTEGER_COUNT * Long.BYTES + ClientOrderId.MAX_LENGTH + Long.BYTES;
 
   private final ExecutionReport report = new ExecutionReport();
   private byte[] bytes = {};
   private int offset;
   private int length;
+  private int timeBytes;
   private int widths;
 
   public static void writeReport(ByteWriter writer, ExecutionReport report) {
@@ -53,22 +61,24 @@ public final class PackedReport {
     state = writeInteger(target, state, report.getRemainingQuantity());
     state = writeInteger(target, state, report.getFillSequence());
     state = writeInteger(target, state, id.getNumber());
-    writer.truncate((int) state);
+    int timeOffset = (int) state + id.getTextLength();
     if (id.getTextLength() > 0) {
-      writer.writeBytes(id.getTextBytes(), 0, id.getTextLength());
+      System.arraycopy(id.getTextBytes(), 0, target, (int) state, id.getTextLength());
     }
+    LittleEndian.putLong(target, timeOffset, report.getTimeUs());
+    writer.truncate(timeOffset + TIME_BYTES);
     // The low byte of this store is then overwritten by the firm.
     LittleEndian.putInt(target, start + WIDTHS_OFFSET - 1, (int) (state >>> Integer.SIZE));
     LittleEndian.putInt(target, start + FIRM_OFFSET, report.getFirm());
     LittleEndian.putShort(target, start + INSTRUMENT_OFFSET, report.getInstrumentId());
     target[start + ATTRIBUTES_OFFSET] = (byte) report.getAttributes();
-    target[start] = (byte) (writer.getLength() - start);
+    target[start] = (byte) (HAS_TIME | (writer.getLength() - start));
   }
 
   /** Consumes the next report of {@code reader}, and returns its firm. */
   public static int skipReport(ByteReader reader) {
     int start = reader.skipBytes(MIN_BYTES);
-    reader.skipBytes(Byte.toUnsignedInt(reader.getArray()[start]) - MIN_BYTES);
+    reader.skipBytes((reader.getArray()[start] & (HAS_TIME - 1)) - MIN_BYTES);
     int firm = LittleEndian.getInt(reader.getArray(), start + FIRM_OFFSET);
     if (firm < 0) {
       throw new MalformedDataException("firm " + firm + " of a packed report is negative");
@@ -88,7 +98,8 @@ public final class PackedReport {
     report.setAttributes(Byte.toUnsignedInt(bytes[offset + ATTRIBUTES_OFFSET]));
     length = reader.getPosition() - offset;
     widths = LittleEndian.getInt(bytes, offset + WIDTHS_OFFSET);
-    if (getEndOfInteger(INTEGER_COUNT - 1) > offset + length) {
+    timeBytes = (bytes[offset] & HAS_TIME) / HAS_TIME * TIME_BYTES;
+    if (getEndOfInteger(INTEGER_COUNT - 1) > offset + length - timeBytes) {
       throw new MalformedDataException("integers exceed a packed report's length " + length);
     }
     report.setSequence(getInteger(0)).setEpoch(getInteger(1));
@@ -115,14 +126,22 @@ public final class PackedReport {
     writer.writeBytes(bytes, offset, length);
   }
 
+  /** Writes the report for a client of a schema version before {@link #TIME_SINCE_VERSION}. */
+  public void writeWithoutTime(ByteWriter writer) {
+    writer.writeByte(length - timeBytes);
+    writer.writeBytes(bytes, offset + 1, length - timeBytes - 1);
+  }
+
   /** Decodes all fields into a holder that the next {@link #readFrom} overwrites. */
   public ExecutionReport unpackReport() {
     int textOffset = getEndOfInteger(INTEGER_COUNT - 1);
-    int textLength = offset + length - textOffset;
+    int textLength = offset + length - timeBytes - textOffset;
+    long lastWord = LittleEndian.getLong(bytes, offset + length - Long.BYTES);
     MessageDecoder.combineId(
         getInteger(INTEGER_COUNT - 1), bytes, textOffset, textLength, report.getClientOrderId());
     return report
         .setInstrumentId(LittleEndian.getUnsignedShort(bytes, offset + INSTRUMENT_OFFSET))
+        .setTimeUs(timeBytes == 0 ? Timestamps.NONE : lastWord >>> Byte.SIZE)
         .setOrderId(getInteger(2))
         .setPrice(getInteger(3))
         .setQuantity(getInteger(4))

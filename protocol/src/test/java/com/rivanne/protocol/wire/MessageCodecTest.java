@@ -204,6 +204,25 @@ class MessageCodecTest {
   }
 
   @Test
+  void shouldStripTheTimeFromAPackedReportForVersionZero() {
+    ExecutionReport report = createReport();
+    report.getClientOrderId().setText("ab");
+    ByteWriter timed = new ByteWriter();
+    PackedReport.writeReport(timed, report);
+    PackedReport view = new PackedReport().readFrom(new ByteReader(timed.toByteArray()));
+    ByteWriter untimed = new ByteWriter();
+
+    view.writeWithoutTime(untimed);
+
+    assertThat(view.unpackReport()).hasToString(report.toString());
+    assertThat(HexFormat.of().formatHex(untimed.toByteArray()))
+        .isEqualTo(
+            "15%02x040003000000000000".formatted(report.getAttributes()) + "01020506070809006162");
+    assertThat(view.readFrom(new ByteReader(untimed.toByteArray())).unpackReport())
+        .hasToString(report.setTimeUs(0).toString());
+  }
+
+  @Test
   void shouldLayOutMarketEventsAsSchemaDoes() {
     ByteWriter frame = new ByteWriter();
     writeMarketData(frame);
@@ -213,8 +232,8 @@ class MessageCodecTest {
             .wrapAndApplyHeader(new WireBuffer(frame.toByteArray()), 0, new MessageHeaderDecoder());
     var event = generated.events().next();
 
-    assertThat(List.of(event.sequence(), event.price(), event.quantity()))
-        .containsExactly(5L, 6L, 7L);
+    assertThat(List.of(event.sequence(), event.price(), event.quantity(), event.time()))
+        .containsExactly(5L, 6L, 7L, 8L);
     assertThat(event.instrumentId()).isEqualTo(40_000);
     assertThat(event.attributes()).isEqualTo((short) 0x11);
     assertThat(generated.limit()).isEqualTo(frame.getLength());
@@ -278,7 +297,7 @@ class MessageCodecTest {
       }
       case MARKET_DATA ->
           new Sample(
-              List.of(3, 77L, MarketEvent.Kind.TRADE, 40_000, 5L, Side.SELL, 6L, 7L),
+              List.of(3, 77L, MarketEvent.Kind.TRADE, 40_000, 5L, Side.SELL, 6L, 7L, 8L),
               this::writeMarketData);
       case SWAP_CHECKPOINT -> new Sample(SWAP, writer -> encoder.writeSwapCheckpoint(writer, SWAP));
       case CHECKPOINT ->
@@ -297,7 +316,7 @@ class MessageCodecTest {
 
   private void writeMarketData(ByteWriter writer) {
     ByteWriter events = new ByteWriter();
-    MarketEvent.appendTo(events, MarketEvent.Kind.TRADE, 40_000, 5, Side.SELL, 6, 7);
+    MarketEvent.appendTo(events, MarketEvent.Kind.TRADE, 40_000, 5, Side.SELL, 6, 7, 8);
     encoder.writeMarketData(writer, MarketData.wrap(3, 77, events));
   }
 
@@ -306,7 +325,8 @@ class MessageCodecTest {
     for (int index = 0; index < data.eventCount(); index++) {
       MarketEvent event = data.getEvent(index, new MarketEvent());
       fields.addAll(List.of(event.getKind(), event.getInstrumentId(), event.getSequence()));
-      fields.addAll(List.of(event.getSide(), event.getPrice(), event.getQuantity()));
+      fields.addAll(
+          List.of(event.getSide(), event.getPrice(), event.getQuantity(), event.getTimeUs()));
     }
     return fields;
   }
@@ -381,6 +401,7 @@ class MessageCodecTest {
     ExecutionReport report = new ExecutionReport().setKind(ReportKind.FILL).setSide(Side.SELL);
     report.getClientOrderId().setNumber(Long.MAX_VALUE);
     report.setSequence(1).setEpoch(2).setFirm(3).setInstrumentId(4).setOrderId(5).setPrice(6);
+    report.setTimeUs(1_800_000_000_000_001L);
     return report.setQuantity(7).setRemainingQuantity(8).setFillSequence(9).setAggressor(true);
   }
 }

@@ -1,9 +1,12 @@
 package com.rivanne.simulation.check;
 
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Checks a run's history against the promises. Shares no logic with the code that it checks. */
 public final class HistoryChecker {
@@ -20,12 +23,24 @@ public final class HistoryChecker {
         reference.reports().stream().filter(report -> report.epoch() <= lastEpoch).toList();
     ReportIndex index = new ReportIndex(reports);
     new RequestChecker(history, index).checkRequests();
+    checkTimes(reports);
     new BookChecker().checkReports(reports);
     new ControlChecker(history, reports, index).checkControls();
     SettlementChecker.checkNets(reports, reference.nets(), lastEpoch);
     new LookupChecker(history, index).checkLookups();
     for (Subscription subscription : history.getSubscriptions()) {
       SubscriptionChecker.checkSubscription(subscription, reference, lastEpoch);
+    }
+  }
+
+  private static void checkTimes(List<Report> reports) {
+    Map<Integer, Long> timeUsByShard = new HashMap<>();
+    for (Report report : reports) {
+      Long previousUs = timeUsByShard.put(OrderIds.getShard(report.orderId()), report.timeUs());
+      Violations.checkRule(
+          report.timeUs() >= (previousUs == null ? 1 : previousUs),
+          "each report has a time, which never falls within a shard",
+          report);
     }
   }
 }

@@ -9,6 +9,7 @@ import com.rivanne.client.Trade;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.simulation.history.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,7 +89,8 @@ public final class MarketDataChecker {
                     fill.fillSequence(),
                     fill.side(),
                     Prices.toDecimal(fill.price()),
-                    fill.quantity()))
+                    fill.quantity(),
+                    Timestamps.toInstant(fill.timeUs())))
         .forEach(unexplained::remove);
     checkRule(unexplained.isEmpty(), "P2: every public trade is a fill", unexplained);
   }

@@ -20,7 +20,8 @@ public record Report(
     long remainingQuantity,
     long fillSequence,
     boolean aggressor,
-    CancelCause cancelCause) {
+    CancelCause cancelCause,
+    long timeUs) {
 
   public static Report copyOf(ExecutionReport report) {
     return new Report(
@@ -37,7 +38,8 @@ public record Report(
         report.getRemainingQuantity(),
         report.getFillSequence(),
         report.isAggressor(),
-        report.getCancelCause());
+        report.getCancelCause(),
+        report.getTimeUs());
   }
 
   /** Returns the key of the request that entered or last replaced the order. */

@@ -10,6 +10,8 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -78,6 +80,11 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public long getTimeNs() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getWallTimeUs() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

@@ -90,6 +90,7 @@ final class ModelOrder {
         getOpenQuantity(),
         fillSequence,
         aggressor,
-        cancelCause);
+        cancelCause,
+        null);
   }
 }

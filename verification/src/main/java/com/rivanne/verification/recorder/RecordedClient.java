@@ -140,7 +140,9 @@ final class RecordedClient implements ReportListener {
 
   @Override
   public void onReport(Report report, ReportCursor cursor) {
-    context.recordEvent(timeNs -> new Event.ReportReceived(timeNs, clientId, report));
+    // The checker compares reports with those of a model, which has no clock.
+    Report untimed = report.withTime(null);
+    context.recordEvent(timeNs -> new Event.ReportReceived(timeNs, clientId, untimed));
     storedCursor = cursor;
     missingReportCount--;
     reportHandler.accept(report);

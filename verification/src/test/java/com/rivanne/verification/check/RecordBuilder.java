@@ -142,7 +142,8 @@ final class RecordBuilder {
             remainingQuantity,
             0,
             false,
-            cause));
+            cause,
+            null));
   }
 
   void reportFill(Request resting, Request aggressor, long quantity, long fillSequence) {
@@ -161,7 +162,8 @@ final class RecordBuilder {
               0,
               fillSequence,
               order.equals(aggressor),
-              CancelCause.NONE));
+              CancelCause.NONE,
+              null));
     }
   }
 

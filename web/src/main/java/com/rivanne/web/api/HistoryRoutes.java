@@ -10,6 +10,7 @@ import com.rivanne.operator.statement.FillLeg;
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.operator.statement.StatementReader;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.web.server.WebException;
 import com.rivanne.web.server.WebResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One firm's fills and statements. No response names a counterparty. Thread-safe. */
 final class HistoryRoutes {
@@ -35,7 +37,8 @@ final class HistoryRoutes {
       String clientOrderId,
       String side,
       String price,
-      long quantity) {}
+      long quantity,
+      @Nullable String time) {}
 
   private record FillsBody(int firm, List<FillBody> fills, String nextCursor, boolean hasMore) {}
 
@@ -128,7 +131,8 @@ final class HistoryRoutes {
                     leg.clientOrderId(),
                     leg.side().getLabel(),
                     leg.price().toPlainString(),
-                    leg.quantity()))
+                    leg.quantity(),
+                    Timestamps.formatTime(leg.time())))
         .toList();
   }
 
