@@ -2,12 +2,15 @@ package com.rivanne.client;
 
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A resting order.
  *
  * @param clientOrderId the ID of the request that created or last replaced it
  * @param quantity the total, fills included
+ * @param time when it was accepted, which a replace does not change; null before cluster version 2
  */
 public record LiveOrder(
     String instrument,
@@ -16,8 +19,9 @@ public record LiveOrder(
     Side side,
     BigDecimal price,
     long quantity,
-    long remainingQuantity) {
+    long remainingQuantity,
+    @Nullable Instant time) {
   LiveOrder withRemainingQuantity(long value) {
-    return new LiveOrder(instrument, orderId, clientOrderId, side, price, quantity, value);
+    return new LiveOrder(instrument, orderId, clientOrderId, side, price, quantity, value, time);
   }
 }

@@ -3,8 +3,10 @@ package com.rivanne.client;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.OrderDetails;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.Subscribe;
@@ -114,7 +116,8 @@ public final class OrderLister {
   }
 
   private void applyMatch(QueryResult.Match match, Map<Long, LiveOrder> shardOrders) {
-    long remainingQuantity = Objects.requireNonNull(match.terms()).remainingQuantity();
+    OrderTerms terms = Objects.requireNonNull(match.terms());
+    long remainingQuantity = terms.remainingQuantity();
     OrderDetails details = match.details();
     if (remainingQuantity == 0) {
       shardOrders.remove(match.orderId());
@@ -131,7 +134,8 @@ public final class OrderLister {
               details.side(),
               Prices.toDecimal(details.price()),
               details.quantity(),
-              remainingQuantity));
+              remainingQuantity,
+              Timestamps.toInstant(terms.timeUs())));
     }
   }
 

@@ -66,7 +66,7 @@ final class ReportStream {
   /** Returns the message that resumes the stream on a new connection. */
   Subscribe prepareResume() {
     receivedNetCount = 0;
-    return new Subscribe(firms, topicMask, reportSequences, settledEpoch, true);
+    return new Subscribe(firms, topicMask, reportSequences, settledEpoch, true, true);
   }
 
   /** Tells the listener, once, that no selected position is still "from now". */

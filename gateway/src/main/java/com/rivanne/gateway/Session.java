@@ -16,6 +16,7 @@ import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
@@ -320,12 +321,9 @@ final class Session {
     connection.endFrame();
   }
 
-  void setSchemaVersion(int version) {
-    acceptsReportTimes = version >= PackedReport.TIME_SINCE_VERSION;
-  }
-
-  void setAcceptsPacked(boolean value) {
-    acceptsPacked = value;
+  void setReportFormat(Subscribe request) {
+    acceptsPacked = request.acceptsPacked();
+    acceptsReportTimes = request.acceptsTimes();
   }
 
   /** Accounts for the requests of a frame that {@link #recordFrame} has counted as one message. */

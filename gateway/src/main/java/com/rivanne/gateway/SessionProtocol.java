@@ -152,7 +152,6 @@ final class SessionProtocol {
           }
           case SUBSCRIBE -> {
             Subscribe subscribe = decoder.readSubscribe();
-            session.setSchemaVersion(decoder.getSchemaVersion());
             if (!subscribe.hasCursor() || !closeIfHistoryChanged(session.getLogon())) {
               handleSubscribe(subscribe);
             }

@@ -37,7 +37,7 @@ final class SubscriptionManager {
   }
 
   Subscription addSubscription(Session session, Subscribe request) {
-    session.setAcceptsPacked(request.acceptsPacked());
+    session.setReportFormat(request);
     Subscription subscription = new Subscription(session, request, ++filterVersion);
     // Sent at once, so that it precedes the session's next request on every link.
     ReportSelection added =
@@ -85,7 +85,8 @@ final class SubscriptionManager {
         request.topicMask(),
         sequences,
         settledEpoch.getAsLong(),
-        request.acceptsPacked());
+        request.acceptsPacked(),
+        request.acceptsTimes());
   }
 
   /** Returns the update that brings the empty filter of a new link up to date. */

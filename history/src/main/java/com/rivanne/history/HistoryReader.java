@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +147,19 @@ final class HistoryReader {
       long orderId, long beforeSequence, Consumer<@Nullable OrderDetails> callback) {
     OrderDetailsSearch search = new OrderDetailsSearch(orderId, beforeSequence);
     searchOrder(orderId, search, () -> callback.accept(search.getResult()));
+  }
+
+  void queryOrderTimes(LongStream orderIds, Consumer<LongUnaryOperator> callback) {
+    OrderTimeSearch search = new OrderTimeSearch();
+    orderIds
+        .map(OrderIds::getReportSequence)
+        .filter(sequence -> recorder.getBlockNumber(sequence) >= log.getFirstBlockNumber())
+        .sorted()
+        .forEachOrdered(sequence -> search.addOrder(sequence, getBlockNumber(sequence), log));
+    workers.runTask(
+        workers.queryWorker,
+        search::searchBlocks,
+        () -> callback.accept(orderId -> search.getTimeUs(OrderIds.getReportSequence(orderId))));
   }
 
   private void searchOrder(long orderId, CandidateBlocks.BlockSearch search, Runnable callback) {

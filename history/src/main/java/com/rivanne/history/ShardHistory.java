@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -464,6 +466,11 @@ public final class ShardHistory {
   public void queryOrderDetails(
       long orderId, long beforeSequence, Consumer<@Nullable OrderDetails> callback) {
     reader.queryOrderDetails(orderId, beforeSequence, callback);
+  }
+
+  /** Finds when some of this shard's orders were accepted, as a function of the order ID. */
+  public void queryOrderTimes(LongStream orderIds, Consumer<LongUnaryOperator> callback) {
+    reader.queryOrderTimes(orderIds, callback);
   }
 
   /** Reads one page of two-sided fills. */

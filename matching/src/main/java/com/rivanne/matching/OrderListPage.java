@@ -46,6 +46,23 @@ final class OrderListPage implements ReportSink {
   }
 
   void readPage(long term, Consumer<QueryResult> callback) {
+    readMatches(term, page -> addTimes(page, callback));
+  }
+
+  private void addTimes(QueryResult page, Consumer<QueryResult> callback) {
+    if (matches.isEmpty()) {
+      callback.accept(page);
+      return;
+    }
+    history.queryOrderTimes(
+        matches.stream().filter(match -> match.details() != null).mapToLong(Match::orderId),
+        timeUsByOrderId -> {
+          matches.replaceAll(match -> match.withTime(timeUsByOrderId.applyAsLong(match.orderId())));
+          callback.accept(createResult(Objects.requireNonNull(page.listPosition())));
+        });
+  }
+
+  private void readMatches(long term, Consumer<QueryResult> callback) {
     if (start.term() != term) {
       // Another replica has other handles.
       callback.accept(scanOrders(term, 0, history.getLastSequence()));

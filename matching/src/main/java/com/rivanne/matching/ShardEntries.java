@@ -136,7 +136,7 @@ public final class ShardEntries {
   }
 
   /** Moves past the time with which {@code entry} may start, and returns it or else none. */
-  static long readTime(ByteReader entry) {
+  public static long readTime(ByteReader entry) {
     int offset = entry.getPosition();
     if (readType(entry) == Type.TIME) {
       return entry.readVarLong();

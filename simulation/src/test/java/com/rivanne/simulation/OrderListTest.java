@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -131,7 +132,8 @@ class OrderListTest {
                 report.side(),
                 hasTerms ? report.price() : before.price(),
                 hasTerms ? report.quantity() : before.quantity(),
-                report.remainingQuantity()));
+                report.remainingQuantity(),
+                before == null ? Objects.requireNonNull(report.time()) : before.time()));
       }
     }
     return List.copyOf(live.values());

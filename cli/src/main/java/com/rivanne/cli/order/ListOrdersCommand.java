@@ -11,6 +11,7 @@ import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.Timestamps;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,8 @@ final class ListOrdersCommand extends ClusterCommand {
                 "side",
                 "price",
                 "remaining_quantity",
-                "quantity")) {
+                "quantity",
+                "time")) {
       for (LiveOrder order : orders) {
         rows.writeRow(
             order.instrument(),
@@ -82,7 +84,8 @@ final class ListOrdersCommand extends ClusterCommand {
             order.side().getLabel(),
             order.price(),
             order.remainingQuantity(),
-            order.quantity());
+            order.quantity(),
+            Timestamps.formatTime(order.time()));
       }
     }
   }

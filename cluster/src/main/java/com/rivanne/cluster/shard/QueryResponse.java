@@ -55,7 +55,10 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
         reader.readVarInt(),
         reader.readBoolean()
             ? new OrderTerms(
-                Side.fromCode(reader.readByte()), reader.readVarLong(), reader.readVarLong())
+                Side.fromCode(reader.readByte()),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong())
             : null,
         reader.readBoolean() ? readDetails(reader) : null);
   }
@@ -86,6 +89,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
       writer.writeByte(terms.side().getCode());
       writer.writeVarLong(terms.price());
       writer.writeVarLong(terms.remainingQuantity());
+      writer.writeVarLong(terms.timeUs());
     }
     OrderDetails details = match.details();
     writer.writeBoolean(details != null);

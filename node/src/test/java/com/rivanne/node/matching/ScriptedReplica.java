@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.replication.testkit.FollowerReplica;
@@ -78,11 +79,17 @@ final class ScriptedReplica extends FollowerReplica {
   @Override
   public long proposeEntry(byte[] payload) {
     // Without a ledger the shard would seal by its own clock, so only the test appends seals.
-    if (!leading || transferring || payload[0] == SEAL_ENTRY_TYPE) {
+    if (!leading || transferring || readEntryType(payload) == SEAL_ENTRY_TYPE) {
       return NOT_PROPOSED;
     }
     unappliedEntries.add(new Entry(term, payload));
     return appliedIndex + unappliedEntries.size();
+  }
+
+  private static int readEntryType(byte[] payload) {
+    ByteReader entry = new ByteReader(payload);
+    ShardEntries.readTime(entry);
+    return entry.readByte();
   }
 
   @Override

@@ -357,7 +357,8 @@ public final class MessageDecoder {
         topicMask,
         sequences.build().toArray(),
         checkMinimum("settledEpoch", decoder.settledEpoch(), Subscribe.FROM_OLDEST),
-        topicMask != decoder.topics());
+        topicMask != decoder.topics(),
+        version >= PackedReport.TIME_SINCE_VERSION);
   }
 
   private QueryResult decodeQueryResult() {
@@ -376,7 +377,10 @@ public final class MessageDecoder {
               match.side() == QueryResultDecoder.MatchesDecoder.sideNullValue()
                   ? null
                   : new OrderTerms(
-                      Side.fromCode(match.side()), match.price(), match.remainingQuantity()),
+                      Side.fromCode(match.side()),
+                      match.price(),
+                      match.remainingQuantity(),
+                      match.time()),
               decodeDetails(match.details())));
     }
     return new QueryResult(

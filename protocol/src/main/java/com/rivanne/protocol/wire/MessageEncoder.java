@@ -262,7 +262,7 @@ public final class MessageEncoder {
   }
 
   public void writeQueryResult(ByteWriter writer, QueryResult result) {
-    ensureCapacity(MAX_FIXED_BYTES * result.matches().size());
+    ensureCapacity(2 * MAX_FIXED_BYTES * result.matches().size());
     ListPosition position = Objects.requireNonNullElse(result.listPosition(), NO_LISTING);
     QueryResultEncoder encoder =
         new QueryResultEncoder()
@@ -288,6 +288,7 @@ public final class MessageEncoder {
           .tradingDay(match.tradingDay())
           .price(terms == null ? 0 : terms.price())
           .remainingQuantity(terms == null ? 0 : terms.remainingQuantity())
+          .time(terms == null ? 0 : terms.timeUs())
           .side(
               terms == null
                   ? QueryResultEncoder.MatchesEncoder.sideNullValue()

@@ -4,6 +4,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,14 @@ public record QueryResult(
     public Match withDetails(@Nullable OrderDetails value) {
       return new Match(
           instrumentId, orderId, status, reason, filledQuantity, tradingDay, terms, value);
+    }
+
+    /** The match must have terms. */
+    public Match withTime(long timeUs) {
+      OrderTerms old = Objects.requireNonNull(terms);
+      OrderTerms timed = new OrderTerms(old.side(), old.price(), old.remainingQuantity(), timeUs);
+      return new Match(
+          instrumentId, orderId, status, reason, filledQuantity, tradingDay, timed, details);
     }
 
     public Match withTerms(Side side, long price, long remainingQuantity) {

@@ -11,13 +11,15 @@ import java.util.Arrays;
  * @param reportSequences for each shard, the sequence after which reports start
  * @param settledEpoch the epoch after which nets start
  * @param acceptsPacked whether the gateway may send {@link PackedReport}s and {@link PackedNets}
+ * @param acceptsTimes false for schema version 0, whose packed reports end without a time
  */
 public record Subscribe(
     FirmSet firms,
     int topicMask,
     long[] reportSequences,
     long settledEpoch,
-    boolean acceptsPacked) {
+    boolean acceptsPacked,
+    boolean acceptsTimes) {
   public static final long FROM_NOW = -1;
 
   /** Stands for the start of the first trading day that is not archived. */
@@ -25,7 +27,7 @@ public record Subscribe(
 
   /** Creates a subscription whose reports and nets come as plain SBE messages. */
   public Subscribe(FirmSet firms, int topicMask, long[] reportSequences, long settledEpoch) {
-    this(firms, topicMask, reportSequences, settledEpoch, false);
+    this(firms, topicMask, reportSequences, settledEpoch, false, true);
   }
 
   /** Returns whether the subscription continues after some report or epoch. */

@@ -242,7 +242,7 @@ class MessageCodecTest {
   private Sample createSample(MessageType type) {
     var logon = new Logon("token", -5, 6, 7);
     var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
-    var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true);
+    var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true, true);
     var query = new Query(1, 2, Query.ANY_INSTRUMENT, 0, ClientOrderId.of("q"));
     var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30, 2);
     var details =

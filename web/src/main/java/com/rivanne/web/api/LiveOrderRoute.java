@@ -4,10 +4,12 @@ import com.rivanne.client.ClientException;
 import com.rivanne.client.LiveOrder;
 import com.rivanne.client.OrderLister;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.web.server.WebException;
 import com.rivanne.web.server.WebResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a firm's live orders. Thread-safe. */
 final class LiveOrderRoute {
@@ -23,7 +25,8 @@ final class LiveOrderRoute {
       String side,
       String price,
       long quantity,
-      long remainingQuantity) {}
+      long remainingQuantity,
+      @Nullable String time) {}
 
   private record ListBody(List<OrderBody> orders, String reportCursor) {}
 
@@ -60,6 +63,7 @@ final class LiveOrderRoute {
         order.side().getLabel(),
         order.price().toPlainString(),
         order.quantity(),
-        order.remainingQuantity());
+        order.remainingQuantity(),
+        Timestamps.formatTime(order.time()));
   }
 }
