@@ -66,6 +66,11 @@ final class LoopbackLoop implements EventLoop {
   }
 
   @Override
+  public long getWallTimeUs() {
+    return getTimeNs() / 1000;
+  }
+
+  @Override
   public long getTimeNs() {
     return iterationCount * ITERATION_NS;
   }
