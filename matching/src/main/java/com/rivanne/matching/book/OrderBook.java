@@ -201,7 +201,6 @@ public final class OrderBook extends PriceLevels {
     int order = getHead(queue);
     do {
       int next = orders.getNext(order);
-      orders.preloadSuccessor(next);
       long orderQuantity = orders.getRemainingQuantity(order);
       long fillQuantity = Math.min(unfilledQuantity, orderQuantity);
       unfilledQuantity -= fillQuantity;

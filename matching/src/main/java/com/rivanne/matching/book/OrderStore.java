@@ -79,8 +79,11 @@ public final class OrderStore {
   }
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
-    removeKey(order);
-    addKey(order, clientOrderId);
+    long[] page = records.getWritablePage(order);
+    int offset = records.getOffset(order);
+    removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
+    page[offset + CLIENT_ORDER_ID] =
+        addKey(order, page[offset + FIRM_AND_INSTRUMENT], clientOrderId);
   }
 
   public int getOrderCount() {
@@ -225,11 +228,6 @@ public final class OrderStore {
     return getRemainingQuantity(order);
   }
 
-  /** As {@link #preloadOrder}, for a caller that continues with other work during the miss. */
-  void preloadSuccessor(int order) {
-    loadSink = preloadOrder(order);
-  }
-
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */
   long preloadReferences(int order) {
     return preloadOrder(getNext(order))
@@ -248,7 +246,8 @@ public final class OrderStore {
     page[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
     page[offset + RANK] = rank;
     page[offset + QUANTITY] = request.getQuantity();
-    addKey(order, request.getClientOrderId());
+    page[offset + CLIENT_ORDER_ID] =
+        addKey(order, page[offset + FIRM_AND_INSTRUMENT], request.getClientOrderId());
     orderCount++;
     setSessionId(order, NO_SESSION);
     if (firmIndex != null && !firmIndex.offerOrder(order, request.getFirm())) {
@@ -292,8 +291,10 @@ public final class OrderStore {
   }
 
   void deleteOrder(int order) {
-    removeKey(order);
-    setRemainingQuantity(order, 0);
+    long[] page = records.getWritablePage(order);
+    int offset = records.getOffset(order);
+    page[offset + REMAINING_QUANTITY] = 0;
+    removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
     if (firmOrderCounts != null) {
       firmOrderCounts.decrementCount(getFirm(order));
     }
@@ -318,16 +319,15 @@ public final class OrderStore {
     return getRemainingQuantity(order) > 0;
   }
 
-  private void addKey(int order, ClientOrderId clientOrderId) {
-    int hash = hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), clientOrderId);
-    records.setWord(order, CLIENT_ORDER_ID, clientOrderIds.storeId(clientOrderId));
-    keyIndex.addEntry(hash, order);
+  /** Returns the reference that the record must hold for {@code clientOrderId}. */
+  private long addKey(int order, long firmAndInstrument, ClientOrderId clientOrderId) {
+    keyIndex.addEntry(hashKey(firmAndInstrument, clientOrderId), order);
+    return clientOrderIds.storeId(clientOrderId);
   }
 
-  private void removeKey(int order) {
-    long idReference = records.getWord(order, CLIENT_ORDER_ID);
-    clientOrderIds.loadId(idReference, storedId);
-    keyIndex.removeEntry(hashKey(records.getWord(order, FIRM_AND_INSTRUMENT), storedId), order);
+  private void removeKey(int order, long firmAndInstrument, long idReference) {
+    keyIndex.removeEntry(
+        hashKey(firmAndInstrument, clientOrderIds.loadId(idReference, storedId)), order);
     clientOrderIds.releaseId(idReference);
   }
 
