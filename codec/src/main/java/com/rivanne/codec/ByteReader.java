@@ -10,16 +10,11 @@ import java.util.Objects;
  */
 public final class ByteReader {
   private static final byte[] NO_BYTES = {};
-  private static final int CACHE_LINE_BYTES = 64;
 
   private byte[] bytes = NO_BYTES;
   private int position;
   private int limit;
   private long secondValue;
-
-  // Only written, so that the compiler cannot remove the loads of preloadBytes.
-  @SuppressWarnings("UnusedVariable")
-  private int loadSink;
 
   public ByteReader() {}
 
@@ -167,19 +162,6 @@ public final class ByteReader {
     int value = readByte();
     position--;
     return value;
-  }
-
-  /**
-   * Loads up to {@code byteCount} of the remaining bytes into the CPU cache, with overlapping
-   * misses. The CPU foresees them only after several lines.
-   */
-  public void preloadBytes(int byteCount) {
-    int endOffset = position + Math.min(byteCount, getRemaining());
-    int sum = 0;
-    for (int offset = position; offset < endOffset; offset += CACHE_LINE_BYTES) {
-      sum += bytes[offset];
-    }
-    loadSink = sum;
   }
 
   public long readSignedVarLong() {

@@ -14,8 +14,6 @@ public final class RecordWindow {
   // More than the misses that a core can have outstanding, and small enough for the L1 cache.
   public static final int CAPACITY = 96;
 
-  private static final int TYPICAL_RECORD_BYTES = 24;
-
   private final RequestRecord[] records = new RequestRecord[CAPACITY];
   private final OrderRequest[] requests = new OrderRequest[CAPACITY];
   private final int[] offsets = new int[CAPACITY];
@@ -28,7 +26,6 @@ public final class RecordWindow {
 
   /** Replaces the content by the next records of {@code entry}; returns false if there are none. */
   boolean readRecords(ByteReader entry) {
-    entry.preloadBytes(CAPACITY * TYPICAL_RECORD_BYTES);
     int index = 0;
     while (index < CAPACITY && entry.hasRemaining()) {
       offsets[index] = entry.getPosition();

@@ -50,7 +50,10 @@ public final class BookPreloader {
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
     classifyRequests(requests, requestCount);
-    long sum = preloadBooks(requests, requestCount) + preloadNamedKeys(requests);
+    long sum =
+        preloadBooks(requests, enteringRequests, enteringCount)
+            + preloadBooks(requests, namingRequests, namingCount)
+            + preloadNamedKeys(requests);
     guessEnteredQueues(requests);
     findNamedOrders();
     int orderCount = namingCount + enteringCount;
@@ -73,9 +76,13 @@ public final class BookPreloader {
   private void classifyRequests(OrderRequest[] requests, int requestCount) {
     int entering = 0;
     int naming = 0;
+    int previousId = -1;
     for (int index = 0; index < requestCount; index++) {
+      // An instrument that repeats is busy, so its best levels are in the cache already.
+      int instrumentId = requests[index].getInstrumentId();
       enteringRequests[entering] = index;
-      entering += requests[index].countTerms();
+      entering += requests[index].countTerms() & Integer.signum(instrumentId ^ previousId);
+      previousId = instrumentId;
       namingRequests[naming] = index;
       naming += requests[index].countOriginalIds();
     }
@@ -83,10 +90,10 @@ public final class BookPreloader {
     namingCount = naming;
   }
 
-  private long preloadBooks(OrderRequest[] requests, int requestCount) {
+  private long preloadBooks(OrderRequest[] requests, int[] requestIndexes, int count) {
     long sum = 0;
-    for (int index = 0; index < requestCount; index++) {
-      OrderBook book = booksByInstrument.apply(requests[index].getInstrumentId());
+    for (int index = 0; index < count; index++) {
+      OrderBook book = booksByInstrument.apply(requests[requestIndexes[index]].getInstrumentId());
       sum += book == null ? 0 : book.preloadHeaders();
     }
     return sum;
