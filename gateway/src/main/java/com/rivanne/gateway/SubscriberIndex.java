@@ -1,9 +1,9 @@
 package com.rivanne.gateway;
 
 import com.rivanne.protocol.FirmSet;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,21 +14,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriberIndex<T> {
   private final T[] noSubscribers;
-  private final List<T[]> subscribersByFirm;
+  private T[][] subscribersByFirm;
   private final FirmBits subscribedFirms;
   private final FirmBits releasedFirms;
   private @Nullable FirmSet cachedFirms;
 
+  @SuppressWarnings("unchecked") // The element type is that of noSubscribers.
   SubscriberIndex(int firmCount, T[] noSubscribers) {
     this.noSubscribers = noSubscribers;
-    subscribersByFirm = new ArrayList<>(Collections.nCopies(firmCount + 1, noSubscribers));
+    subscribersByFirm = (T[][]) Array.newInstance(noSubscribers.getClass(), firmCount + 1);
+    Arrays.fill(subscribersByFirm, noSubscribers);
     subscribedFirms = new FirmBits();
     releasedFirms = new FirmBits();
   }
 
   /** Returns the subscribers of {@code firm} in an array that must not be modified. */
   T[] getSubscribers(int firm) {
-    return firm < subscribersByFirm.size() ? subscribersByFirm.get(firm) : noSubscribers;
+    return firm < subscribersByFirm.length ? subscribersByFirm[firm] : noSubscribers;
   }
 
   /** Returns the firms that have a subscriber. */
@@ -73,16 +75,18 @@ final class SubscriberIndex<T> {
     T[] previous = null;
     T[] replacement = noSubscribers;
     for (int index = 0; index < firms.getRangeCount(); index++) {
-      while (subscribersByFirm.size() <= firms.getLastFirm(index)) {
-        subscribersByFirm.add(noSubscribers);
+      int oldLength = subscribersByFirm.length;
+      if (firms.getLastFirm(index) >= oldLength) {
+        subscribersByFirm = Arrays.copyOf(subscribersByFirm, firms.getLastFirm(index) + 1);
+        Arrays.fill(subscribersByFirm, oldLength, subscribersByFirm.length, noSubscribers);
       }
       for (int firm = firms.getFirstFirm(index); firm <= firms.getLastFirm(index); firm++) {
-        T[] current = subscribersByFirm.get(firm);
+        T[] current = subscribersByFirm[firm];
         if (!Arrays.equals(current, previous)) {
           previous = current;
           replacement = change.apply(current);
         }
-        subscribersByFirm.set(firm, replacement);
+        subscribersByFirm[firm] = replacement;
         if (current.length == 0 || replacement.length == 0) {
           subscribedFirms.setFirm(firm, replacement.length > 0);
           releasedFirms.setFirm(firm, replacement.length == 0);
