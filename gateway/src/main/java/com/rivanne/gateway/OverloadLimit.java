@@ -9,7 +9,7 @@ package com.rivanne.gateway;
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;
 
-  // The queue must grow at the start, in the middle and at the end, which a short burst does not.
+  // The queue must grow from the first tick, in the middle and at the end, unlike in a short burst.
   private static final int EDGE_TICKS = 3;
 
   private static final int MAX_SILENT_TICKS = 2;
@@ -77,6 +77,7 @@ final class OverloadLimit {
     }
     return silentTicks <= MAX_SILENT_TICKS
         && queueLength > getQueueLength(OVERLOADED_QUEUE_TICKS)
+        && hasGrown(0, 1)
         && hasGrown(0, EDGE_TICKS)
         && hasGrown(EDGE_TICKS, WINDOW_TICKS - EDGE_TICKS)
         && hasGrown(WINDOW_TICKS - EDGE_TICKS, WINDOW_TICKS);
@@ -88,8 +89,13 @@ final class OverloadLimit {
     return (double) offeredCount > MIN_OFFERED_RATIO * (double) answeredCount;
   }
 
+  /** Takes the best tick's rate, because the mean includes stalls and the start of a burst. */
   private int getQueueLength(int ticks) {
-    return (int) (sumCounts(answerCounts, 0, WINDOW_TICKS) * ticks / WINDOW_TICKS);
+    int peakCount = 0;
+    for (int count : answerCounts) {
+      peakCount = Math.max(peakCount, count);
+    }
+    return ticks * peakCount;
   }
 
   private static long sumCounts(int[] counts, int startIndex, int endIndex) {

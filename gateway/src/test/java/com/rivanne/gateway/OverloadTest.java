@@ -107,6 +107,17 @@ class OverloadTest {
   }
 
   @Test
+  void shouldRefuseNothingWhileAColdShardSpeedsUp() {
+    runSteps(STEPS_PER_SECOND, CAPACITY / 10, CAPACITY);
+    runSteps(70, CAPACITY * 9 / 10, CAPACITY / 4);
+    runSteps(40, CAPACITY * 9 / 10, CAPACITY * 8 / 10);
+    runSteps(2 * STEPS_PER_SECOND, CAPACITY * 9 / 10, CAPACITY);
+    runSteps(STEPS_PER_SECOND, 0, CAPACITY);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
   void shouldNotForwardRequestsThatRequireARefusedPredecessor() {
     TestClient client = clients.getFirst();
     long refusedNumber = MAX_SESSION_REQUESTS + 1;
