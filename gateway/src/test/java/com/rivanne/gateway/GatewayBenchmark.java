@@ -141,7 +141,7 @@ final class GatewayBenchmark {
                 .map(firms::get)
                 .toArray());
     Subscribe subscribe =
-        new Subscribe(ownFirms, ReportTopic.FILLS.getMask(), new long[SHARD_COUNT], 0, true);
+        new Subscribe(ownFirms, ReportTopic.FILLS.getMask(), new long[SHARD_COUNT], 0, true, true);
     MessageEncoder encoder = new MessageEncoder();
     session.addInput(frame -> encoder.writeLogon(frame, new Logon("all", index + 1, 0, 0)));
     session.addInput(frame -> encoder.writeSubscribe(frame, subscribe));
@@ -294,6 +294,11 @@ final class GatewayBenchmark {
     @Override
     public long getTimeNs() {
       return System.nanoTime();
+    }
+
+    @Override
+    public long getWallTimeUs() {
+      return 0;
     }
 
     @Override
