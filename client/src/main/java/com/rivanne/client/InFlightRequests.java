@@ -43,7 +43,7 @@ final class InFlightRequests {
   private int requestCount;
   private int lastSlot;
 
-  // Keeps the JIT compiler from removing the loads of prefetchEnds.
+  // Keeps the JIT compiler from removing the loads of prefetchHead.
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -80,9 +80,9 @@ final class InFlightRequests {
     return size == 0 ? EMPTY_QUEUE : packQueue(size, nextSlot, getTail(queue));
   }
 
-  /** Loads the links at both ends into the CPU cache. The misses of consecutive calls overlap. */
-  void prefetchEnds(long queue) {
-    prefetchSink += links[LINK_WORDS * getHead(queue)] + links[LINK_WORDS * getTail(queue)];
+  /** Loads the first link into the CPU cache. The misses of consecutive calls overlap. */
+  void prefetchHead(long queue) {
+    prefetchSink += links[LINK_WORDS * getHead(queue)];
   }
 
   long getFirstCorrelationId(long queue) {

@@ -41,7 +41,7 @@ final class LoopResources {
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 
-  /** The router that last handled a request or a result, and so is in the CPU cache. */
+  /** The router that last handled a result, and so is in the CPU cache. */
   @Nullable RequestRouter activeRouter;
 
   private long iterationTimeNs;

@@ -79,7 +79,6 @@ final class RequestRouter implements PackedResults.Handler {
       sendersByShard = new ShardSender[logon.referenceData().getShardCount()];
       shardWords = new long[SHARD_WORDS * sendersByShard.length];
     }
-    prefetchQueues();
     long deadlineNs = resources.getIterationTimeNs() + requestTimeoutNs;
     int tradingDay = unknownRequests.selectTradingDay(request, logon.tradingDay());
     long queue = getQueue(shard);
@@ -272,7 +271,7 @@ final class RequestRouter implements PackedResults.Handler {
     senderCount--;
   }
 
-  /** Overlaps the cache misses of a busy session's queues when the loop turns to that session. */
+  /** Overlaps the cache misses of a busy session's queues when the loop turns to its results. */
   @SuppressWarnings("ReferenceEquality")
   private void prefetchQueues() {
     if (resources.activeRouter == this) {
@@ -282,7 +281,7 @@ final class RequestRouter implements PackedResults.Handler {
     int shardCount = shardWords.length / SHARD_WORDS;
     if (pendingCount >= shardCount / MAX_PREFETCHED_SHARDS_PER_REQUEST) {
       for (int shard = 0; shard < shardCount; shard++) {
-        inFlight.prefetchEnds(getQueue(shard));
+        inFlight.prefetchHead(getQueue(shard));
       }
     }
   }

@@ -3,7 +3,6 @@ package com.rivanne.load;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
-import com.rivanne.load.traffic.TrafficPlan;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.NetChange;
@@ -21,17 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One client session, which sends for a set of firms and receives their fills and nets. */
 final class LoadConnection implements SessionListener {
-  // In seconds of the connection's requests: the fills of an epoch, and the requests of a write.
-  private static final double EXPECTED_FILLS_S = 0.125;
-  private static final double EXPECTED_DUE_S = 0.02;
-
   private final WorkerContext context;
   private final FirmSet firms;
   private final Runnable onFirstLogon;
   private final UnsettledFills unsettledFills;
   private final long[] openEpochByShard;
   private final ClientSession session;
-  private final LongArrayList dueKeys;
+  private final LongArrayList dueKeys = new LongArrayList();
   private final DeferredTask submitTask;
   // Null while no request waits for its shard.
   private @Nullable ShardBacklogs backlogs;
@@ -44,17 +39,14 @@ final class LoadConnection implements SessionListener {
   LoadConnection(
       WorkerContext context,
       FirmSet firms,
-      TrafficPlan plan,
+      int shardCount,
       Function<SessionListener, ClientSession> sessionFactory,
       Runnable onFirstLogon) {
     this.onFirstLogon = onFirstLogon;
     this.context = context;
     this.firms = firms;
-    openEpochByShard = new long[plan.getReferenceData().getShardCount()];
-    // Sized for the burst, so that its start allocates nothing.
-    double rate = plan.computeBurstRate(firms);
-    unsettledFills = new UnsettledFills(context.measurements(), (int) (rate * EXPECTED_FILLS_S));
-    dueKeys = new LongArrayList((int) (rate * EXPECTED_DUE_S), LongArrayList.DEFAULT_NULL_VALUE);
+    openEpochByShard = new long[shardCount];
+    unsettledFills = new UnsettledFills(context.measurements());
     submitTask = new DeferredTask(context.loop(), this::submitDueRequests);
     session = sessionFactory.apply(this);
   }
@@ -166,7 +158,7 @@ final class LoadConnection implements SessionListener {
       }
     }
     for (int index = 0; index < dueKeys.size(); index++) {
-      context.tracker().prefetchRequest(dueKeys.getLong(index));
+      context.tracker().prefetchTerms(dueKeys.getLong(index));
     }
     for (int index = 0; index < dueKeys.size() && !session.isClosed(); index++) {
       long key = dueKeys.getLong(index);

@@ -147,7 +147,7 @@ final class LoadWorker implements ReportPositions {
         new LoadConnection(
             context,
             firms,
-            plan,
+            plan.getReferenceData().getShardCount(),
             listener -> cluster.openSession(group, cancelsOnDisconnect, listener),
             () -> openNextConnection(cluster, group));
     connections.add(connection);

@@ -4,22 +4,19 @@ import java.util.Arrays;
 
 /** The aggressive fills of one connection that await settlement. Owned by its event loop. */
 final class UnsettledFills {
-  // The open epoch, and those that a healthy ledger lags.
-  private static final int INITIAL_LIST_COUNT = 4;
+  // Lists start small on purpose. Doubling one takes microseconds, but if that first happened in a
+  // burst, the JIT compiler would discard the code of all checks.
+  private static final int INITIAL_LIST_CAPACITY = 4;
   private static final int PHASE_BITS = 8;
   private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
 
   private final Measurements measurements;
-  private final int listCapacity;
-  private EpochFills[] lists = {};
-  private EpochFills lastList;
+  private EpochFills[] lists = {new EpochFills()};
+  private EpochFills lastList = lists[0];
   private long settledEpoch;
 
-  /** {@code listCapacity} is the expected number of fills in an epoch. */
-  UnsettledFills(Measurements measurements, int listCapacity) {
+  UnsettledFills(Measurements measurements) {
     this.measurements = measurements;
-    this.listCapacity = Math.max(1, listCapacity);
-    lastList = addLists(INITIAL_LIST_COUNT);
   }
 
   void addFill(long epoch, int phaseIndex, long scheduledNs, long nowNs) {
@@ -60,27 +57,19 @@ final class UnsettledFills {
         emptyList = list;
       }
     }
-    return emptyList != null ? emptyList : addLists(1);
-  }
-
-  /** Returns the last of the added lists. */
-  private EpochFills addLists(int addedCount) {
-    lists = Arrays.copyOf(lists, lists.length + addedCount);
-    for (int index = lists.length - addedCount; index < lists.length; index++) {
-      lists[index] = new EpochFills(listCapacity);
+    if (emptyList == null) {
+      emptyList = new EpochFills();
+      lists = Arrays.copyOf(lists, lists.length + 1);
+      lists[lists.length - 1] = emptyList;
     }
-    return lists[lists.length - 1];
+    return emptyList;
   }
 
   private static final class EpochFills {
     long epoch;
     // Each packs the low bits of an aggressor's scheduled time above its phase index.
-    long[] words;
+    long[] words = new long[INITIAL_LIST_CAPACITY];
     int fillCount;
-
-    EpochFills(int capacity) {
-      words = new long[capacity];
-    }
 
     void addWord(long word) {
       if (fillCount == words.length) {

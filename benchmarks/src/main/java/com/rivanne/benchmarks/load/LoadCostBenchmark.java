@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Prints the CPU time of the load generator and the client library for each request, without
  * sockets and TLS. One loop sends a sixth of a workload to a {@link PrivateVenue}, and each timed
- * round repeats that run against the recorded answers. Arguments: a workload and a round count.
+ * round repeats that run against the recorded answers. Arguments: a workload, a round count and,
+ * optionally, the number of connections.
  */
 public final class LoadCostBenchmark {
   private static final int LOOP_COUNT = 6;
@@ -35,29 +36,32 @@ public final class LoadCostBenchmark {
         full.withRate(full.rate() / LOOP_COUNT)
             .withRestingOrders(full.restingOrders() / LOOP_COUNT)
             .withBurstDuration(BURST_DURATION_S);
-    Queue<byte[]> answers = recordAnswers(workload);
+    LoadOptions options =
+        LoadOptions.DEFAULT.withConnectionCount(
+            arguments.length > 2 ? Integer.parseInt(arguments[2]) : 256 / LOOP_COUNT);
+    Queue<byte[]> answers = recordAnswers(workload, options);
     for (int round = 0; round < Integer.parseInt(arguments[1]); round++) {
       System.gc();
-      long costNs = runWorkload(workload, new LoopbackLoop(new ArrayDeque<>(answers)));
+      long costNs = runWorkload(workload, options, new LoopbackLoop(new ArrayDeque<>(answers)));
       System.out.println(costNs + " ns/request");
     }
   }
 
-  private static Queue<byte[]> recordAnswers(Workload workload) {
+  private static Queue<byte[]> recordAnswers(Workload workload, LoadOptions options) {
     Queue<byte[]> answers = new ArrayDeque<>();
     LoopbackLoop loop = new LoopbackLoop(answers);
     PrivateVenue venue = new PrivateVenue(64, 2400, 40_000 / LOOP_COUNT);
     loop.setServer(venue.startServing(loop, Duration.ofMillis(100), Duration.ofNanos(100_000)));
-    runWorkload(workload, loop);
+    runWorkload(workload, options, loop);
     return answers;
   }
 
   /** Returns the CPU time from the end of the filling on, for each request. */
-  private static long runWorkload(Workload workload, LoopbackLoop loop) {
+  private static long runWorkload(Workload workload, LoadOptions options, LoopbackLoop loop) {
     var cluster = new ClusterAccess(List.of(new Endpoint.ClientPort("loopback", 1)), "token");
     long[] startNs = new long[1];
     CompletableFuture<LoadReport> run =
-        new LoadRun(cluster, workload, LoadOptions.DEFAULT.withConnectionCount(256 / LOOP_COUNT))
+        new LoadRun(cluster, workload, options)
             .start(
                 List.of(loop),
                 new RunObserver() {

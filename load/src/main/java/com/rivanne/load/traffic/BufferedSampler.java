@@ -2,9 +2,12 @@ package com.rivanne.load.traffic;
 
 import java.util.SplittableRandom;
 
-/** Draws from a large table in blocks, so that the cache misses overlap. Not thread-safe. */
+/**
+ * Draws from a large table in blocks, so that the cache misses overlap and a line serves several
+ * draws. Not thread-safe.
+ */
 final class BufferedSampler {
-  private static final int BLOCK_SIZE = 128;
+  private static final int BLOCK_SIZE = 4096;
 
   private final AliasTable table;
   private final SplittableRandom random;

@@ -63,9 +63,12 @@ final class OpenOrders {
   /** Returns the slot of the open order with {@code key}, or {@link RequestTable#NO_SLOT}. */
   int findOrder(long key) {
     int slot = table.getSlot(key);
-    return key != RequestKeys.NONE && table.getLong(slot, KEY) == key && testOpen(slot) != 0
-        ? slot
-        : NO_SLOT;
+    // One branch, because a slot is rarely reused before a late cancel names its former order.
+    int isFound =
+        Flags.testNonZero(key)
+            & ~Flags.testNonZero(table.getLong(slot, KEY) ^ key)
+            & testOpen(slot);
+    return isFound != 0 ? slot : NO_SLOT;
   }
 
   /** Notes the acceptance of a new order, which may serve as a barrier. */

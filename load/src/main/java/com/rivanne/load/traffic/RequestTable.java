@@ -51,6 +51,9 @@ final class RequestTable {
   static final Field WAS_UNKNOWN = new Field(4, 53, 1);
 
   private static final int RECORD_WORDS = 8;
+  // With the array's header, one cache line. The launcher aligns objects to cache lines, so that
+  // each record lies in one.
+  private static final int PADDING_WORDS = 6;
 
   private long[] words;
   private int slotMask;
@@ -61,7 +64,7 @@ final class RequestTable {
 
   /** {@code capacity} must be a power of two. */
   RequestTable(int capacity) {
-    words = new long[Math.multiplyExact(capacity, RECORD_WORDS)];
+    words = new long[getLength(capacity)];
     slotMask = capacity - 1;
   }
 
@@ -75,7 +78,7 @@ final class RequestTable {
   }
 
   long getLong(int slot, Field field) {
-    return (words[slot * RECORD_WORDS + field.word] >>> field.shift) & field.getMask();
+    return (words[getOffset(slot) + field.word] >>> field.shift) & field.getMask();
   }
 
   int getInt(int slot, Field field) {
@@ -87,21 +90,21 @@ final class RequestTable {
   }
 
   void setValue(int slot, Field field, long value) {
-    int index = slot * RECORD_WORDS + field.word;
+    int index = getOffset(slot) + field.word;
     long mask = field.getMask() << field.shift;
     words[index] = (words[index] & ~mask) | ((value << field.shift) & mask);
   }
 
   /** The sum must fit the field. */
   void addValue(int slot, Field field, long change) {
-    words[slot * RECORD_WORDS + field.word] += change << field.shift;
+    words[getOffset(slot) + field.word] += change << field.shift;
   }
 
   /** Overwrites the slot of {@code key} with a record whose other fields are 0, and returns it. */
   int createRecord(long key) {
     int slot = getSlot(key);
     for (int word = 0; word < RECORD_WORDS; word++) {
-      words[slot * RECORD_WORDS + word] = 0;
+      words[getOffset(slot) + word] = 0;
     }
     setValue(slot, KEY, key);
     return slot;
@@ -109,20 +112,28 @@ final class RequestTable {
 
   /** Loads a record into the CPU cache. The misses of consecutive calls overlap. */
   void prefetchRecord(int slot) {
-    prefetchSink += words[slot * RECORD_WORDS] + words[(slot + 1) * RECORD_WORDS - 1];
+    prefetchSink += words[getOffset(slot)] + words[getOffset(slot) + RECORD_WORDS - 1];
+  }
+
+  private static int getLength(int capacity) {
+    return PADDING_WORDS + Math.multiplyExact(capacity, RECORD_WORDS);
+  }
+
+  private static int getOffset(int slot) {
+    return PADDING_WORDS + slot * RECORD_WORDS;
   }
 
   /** Doubles the capacity. A record keeps its slot, or moves up by the former capacity. */
   void doubleCapacity() {
     int formerCapacity = getCapacity();
-    words = Arrays.copyOf(words, Math.multiplyExact(2, words.length));
+    words = Arrays.copyOf(words, getLength(2 * formerCapacity));
     slotMask += formerCapacity;
     for (int slot = 0; slot < formerCapacity; slot++) {
       // The key of an unused slot is 0, which does not name that slot.
       int newSlot = slot + (getInt(slot, KEY) & formerCapacity);
       if (newSlot != slot) {
-        System.arraycopy(words, slot * RECORD_WORDS, words, newSlot * RECORD_WORDS, RECORD_WORDS);
-        Arrays.fill(words, slot * RECORD_WORDS, (slot + 1) * RECORD_WORDS, 0);
+        System.arraycopy(words, getOffset(slot), words, getOffset(newSlot), RECORD_WORDS);
+        Arrays.fill(words, getOffset(slot), getOffset(slot + 1), 0);
       }
     }
   }

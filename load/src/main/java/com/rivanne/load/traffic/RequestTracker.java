@@ -77,6 +77,10 @@ public final class RequestTracker {
   private int backlogCount;
   private int peakTrackedCount;
 
+  // Keeps the JIT compiler from removing the load of prefetchTerms.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   public RequestTracker(TrafficPlan plan, FirmSet firms, Violations violations) {
     this.referenceData = plan.getReferenceData();
     this.violations = violations;
@@ -159,6 +163,12 @@ public final class RequestTracker {
   /** Loads a request into the CPU cache. The misses of consecutive calls overlap. */
   public void prefetchRequest(long key) {
     table.prefetchRecord(table.getSlot(key));
+  }
+
+  /** Like {@link #prefetchRequest}, for all that {@link #readRequest} needs. */
+  public void prefetchTerms(long key) {
+    prefetchRequest(key);
+    prefetchSink += tickSizes[table.getInt(table.getSlot(key), INSTRUMENT_ID)];
   }
 
   /** Like {@link #prefetchRequest}, for all that {@link #recordFill} needs. */

@@ -67,12 +67,6 @@ public final class TrafficPlan {
     return burstIndex;
   }
 
-  /** Returns the requests per second that {@code senders} offer in the burst. */
-  public double computeBurstRate(FirmSet senders) {
-    PhasePlan burst = phases.get(burstIndex);
-    return burst.getRate() * burst.sumRequestShares(senders);
-  }
-
   public int getHighestFirm() {
     return firms[firms.length - 1];
   }
