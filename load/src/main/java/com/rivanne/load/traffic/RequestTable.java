@@ -51,9 +51,6 @@ final class RequestTable {
   static final Field WAS_UNKNOWN = new Field(4, 53, 1);
 
   private static final int RECORD_WORDS = 8;
-  // With the array's header, one cache line. The launcher aligns objects to cache lines, so that
-  // each record lies in one.
-  private static final int PADDING_WORDS = 6;
 
   private long[] words;
   private int slotMask;
@@ -64,7 +61,7 @@ final class RequestTable {
 
   /** {@code capacity} must be a power of two. */
   RequestTable(int capacity) {
-    words = new long[getLength(capacity)];
+    words = new long[Math.multiplyExact(capacity, RECORD_WORDS)];
     slotMask = capacity - 1;
   }
 
@@ -115,18 +112,14 @@ final class RequestTable {
     prefetchSink += words[getOffset(slot)] + words[getOffset(slot) + RECORD_WORDS - 1];
   }
 
-  private static int getLength(int capacity) {
-    return PADDING_WORDS + Math.multiplyExact(capacity, RECORD_WORDS);
-  }
-
   private static int getOffset(int slot) {
-    return PADDING_WORDS + slot * RECORD_WORDS;
+    return slot * RECORD_WORDS;
   }
 
   /** Doubles the capacity. A record keeps its slot, or moves up by the former capacity. */
   void doubleCapacity() {
     int formerCapacity = getCapacity();
-    words = Arrays.copyOf(words, getLength(2 * formerCapacity));
+    words = Arrays.copyOf(words, Math.multiplyExact(2, words.length));
     slotMask += formerCapacity;
     for (int slot = 0; slot < formerCapacity; slot++) {
       // The key of an unused slot is 0, which does not name that slot.
