@@ -31,6 +31,7 @@ Start with the [baseline](baseline.md).
 - [FIX resends after a confirmation, and conformance of the session layer](fix-conformance.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [The nodes' garbage collector](garbage-collector.md)
+- [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [Gateway queues and leader tracking](gateway-queues.md)
 - [Report streams without gap or repeat](gateway-streams.md)
 - [History and duplicate detection](history.md)

@@ -57,3 +57,34 @@ Bundles started with a quarter of the host's memory and could grow to half. At 1
 collections and touched the new pages inside the pause: 692 ms on matching nodes and 1.4 s on ledger nodes. With
 fixed heaps, the longest pauses in six runs were 66 ms on matching nodes, 78 ms on ledger nodes and 123 ms on gateways.
 A cluster of 69 nodes was up in 16 to 18 s.
+
+Half of a host of 60 GiB is beyond compressed references, and the JVM then silently does without them. Asking for
+them explicitly makes it cap the heap at 29.5 GiB instead.
+
+## The first collection
+
+On an idle machine at 2M/s, a matching node paused for 56, 20 and 5 ms, ten seconds apart. So the steady state was
+fine, and the large young generation was itself the fault: nothing was collected before the burst, so the first pause
+copied all 300 MB of books and tables, and the second copied them again.
+
+| Option, one run each | Pauses of matching nodes in the burst, in ms |
+|---|---|
+| Fixed young generation of 2.5 GiB | 37 to 63, then 20 to 28, then 4 to 7 |
+| The same, tenuring at once | First pause 26 to 53 |
+| Generational Shenandoah | 2 to 25, and it served only 1.3M/s of 2M/s |
+| A periodic collection every 5 s | 5 to 24, but every other one starts marking, whose remark took 6 to 19 |
+| Adaptive young generation, pause goal of 10 ms | 5 to 12, every 2 to 3 s, because the young generation stays small |
+| **Adaptive, default goal** (3M/s for 35 s) | 6 to 10, every 5 to 7 s; 0.13% of the time |
+
+The goal of 2 ms is missed. A pause that copied only 29 MB took 5.3 ms, of which the copying was 1.1; the rest is waking
+workers and freeing 2,000 regions. ZGC was not tried again, because this kernel still gives it no huge pages.
+
+Three more settings came from the logs of a 16-shard cluster, and were not timed alone:
+
+- G1 sizes the young generation without the large arrays that are allocated meanwhile. On a ledger node those were 70% of
+  it, so the heap filled and grew inside a pause of 50 ms. The young generation is now at most 45%, with a reserve of 25%.
+- The same arrays count toward the marking threshold, and caused ten pauses in a row. It is now a fixed 70%.
+- Without class unloading, remark took 2 ms.
+
+Ledger nodes still pause for 6 to 38 ms, on two collector threads. Their cache of recent epochs is 64 MiB of small
+arrays, of which every collection copies the new ones. No order waits for that, and settlement's p99 was 170 ms at 2M/s.

@@ -11,6 +11,11 @@ import java.util.function.ToLongFunction;
 
 /** Staggers the snapshots and snapshot downloads of one event loop's replicas. */
 final class SnapshotScheduler {
+  // The first capture of a process links its code, which holds the loop for about 20 ms. So it
+  // comes
+  // with the first trickle of requests, and not in a burst.
+  static final long FIRST_SNAPSHOT_LOG_BYTES = 256 << 10;
+
   private static final int MAX_CONCURRENT_SAVES = 2;
   private static final int MAX_CONCURRENT_DOWNLOADS = 4;
   private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(10);
@@ -23,6 +28,8 @@ final class SnapshotScheduler {
   private final long snapshotLogBytes;
   // The live list of the loop's replicas. Rotated at every call, so that no replica starves.
   private final List<HostedReplica> replicas;
+
+  private boolean hasStartedSave;
 
   SnapshotScheduler(
       WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
@@ -42,6 +49,7 @@ final class SnapshotScheduler {
   private void startSave() {
     long saveCount =
         replicas.stream().filter(replica -> replica.getLifecycle().isSavingSnapshot()).count();
+    hasStartedSave |= saveCount > 0;
     if (saveCount >= MAX_CONCURRENT_SAVES) {
       return;
     }
@@ -54,7 +62,8 @@ final class SnapshotScheduler {
       }
     }
     findReplicaWithExcessLog()
-        .ifPresent(replica -> replica.getSnapshotRequests().saveSnapshotIfDue(true));
+        .ifPresent(
+            replica -> hasStartedSave |= replica.getSnapshotRequests().saveSnapshotIfDue(true));
   }
 
   /**
@@ -68,10 +77,11 @@ final class SnapshotScheduler {
                 ? 0
                 : replica.getLifecycle().getLogBytesSinceSnapshot();
     long totalBytes = replicas.stream().mapToLong(logBytes).sum();
-    if (totalBytes <= snapshotLogBytes / LOW_RATE_DIVISOR) {
+    boolean firstSaveDue = !hasStartedSave && totalBytes > FIRST_SNAPSHOT_LOG_BYTES;
+    if (!firstSaveDue && totalBytes <= snapshotLogBytes / LOW_RATE_DIVISOR) {
       return Optional.empty();
     }
-    long minAgeNs = totalBytes > snapshotLogBytes ? 0 : OLD_SNAPSHOT_AGE_NS;
+    long minAgeNs = firstSaveDue || totalBytes > snapshotLogBytes ? 0 : OLD_SNAPSHOT_AGE_NS;
     return replicas.stream()
         .filter(replica -> replica.getLifecycle().getSnapshotAgeNs() >= minAgeNs)
         .max(Comparator.comparingLong(logBytes));

@@ -33,6 +33,7 @@ final class ListCluster {
   final List<ListMachine> allMachines = new ArrayList<>();
   final List<Integer> committedValues = new ArrayList<>();
 
+  private final ReplicationConfig config;
   private final ClusterConfig topology;
 
   ListCluster() {
@@ -41,6 +42,11 @@ final class ListCluster {
 
   /** Adds further groups on the same event loops, which only {@link #allMachines} lists. */
   ListCluster(int groupCount) {
+    this(groupCount, CONFIG);
+  }
+
+  ListCluster(int groupCount, ReplicationConfig config) {
+    this.config = config;
     topology =
         new ClusterConfig(
             new UUID(1, 2),
@@ -53,7 +59,7 @@ final class ListCluster {
             200);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       disks[nodeId] = new MemoryDisk(nodeId);
-      DataDirectory.formatDirectory(disks[nodeId].getRoot(), topology, nodeId, CONFIG.wal());
+      DataDirectory.formatDirectory(disks[nodeId].getRoot(), topology, nodeId, config.wal());
       startNode(nodeId);
     }
     runUntilStable();
@@ -64,7 +70,7 @@ final class ListCluster {
     host.attachDisk(disks[nodeId]);
     hosts[nodeId] = host;
     machines[nodeId] = null;
-    var node = new RecoveredNode(host, disks[nodeId].getRoot(), topology, nodeId, CONFIG);
+    var node = new RecoveredNode(host, disks[nodeId].getRoot(), topology, nodeId, config);
     StateMachineFactory factory =
         (replica, files, state) -> {
           ListMachine machine = new ListMachine(replica, files, state);
