@@ -4,7 +4,6 @@ package com.rivanne.raft;
  * A leader's view of one follower.
  *
  * @param matchIndex the highest index that the follower's current boot has acknowledged as durable
- * @param appliedIndex the index that it recently reported as applied, or {@link #UNKNOWN_INDEX}
  * @param responsive whether it has answered within the election timeout
  * @param electable whether it is responsive, trusted and allowed to campaign
  * @param needsSnapshot whether the entries that it needs next have been compacted
@@ -13,10 +12,7 @@ package com.rivanne.raft;
 public record FollowerStatus(
     int nodeId,
     long matchIndex,
-    long appliedIndex,
     boolean responsive,
     boolean electable,
     boolean needsSnapshot,
-    int connectivity) {
-  public static final long UNKNOWN_INDEX = -1;
-}
+    int connectivity) {}

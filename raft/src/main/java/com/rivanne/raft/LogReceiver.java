@@ -3,7 +3,6 @@ package com.rivanne.raft;
 import com.rivanne.raft.Message.Append;
 import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.AppendRejected;
-import com.rivanne.raft.Message.ApplyProgress;
 import com.rivanne.raft.Message.Heartbeat;
 import com.rivanne.raft.Message.HeartbeatResponse;
 import com.rivanne.raft.Message.SnapshotNotice;
@@ -75,13 +74,6 @@ final class LogReceiver {
       rejectAppend(notice.baseIndex(), notice.baseTerm());
     } else {
       context.output().requestSnapshot(getLeaderId(), notice.baseIndex());
-    }
-  }
-
-  /** Entries beyond {@code matchIndex} may come from a later term than this leader's. */
-  void reportAppliedIndex(long appliedIndex) {
-    if (appliedIndex <= matchIndex) {
-      local.sendMessage(leaderId, new ApplyProgress(appliedIndex));
     }
   }
 

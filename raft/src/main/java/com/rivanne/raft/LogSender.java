@@ -3,7 +3,6 @@ package com.rivanne.raft;
 import com.rivanne.raft.Message.Append;
 import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.AppendRejected;
-import com.rivanne.raft.Message.ApplyProgress;
 import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.FollowerResponse;
 import com.rivanne.raft.Message.HeartbeatResponse;
@@ -20,7 +19,6 @@ import java.util.List;
  * rises.
  */
 final class LogSender {
-  private static final int APPLY_PROGRESS_EXPIRY_IN_ELECTION_TIMEOUTS = 2;
 
   private enum Mode {
     /** Looks for the last common entry, with one request at a time. */
@@ -39,8 +37,6 @@ final class LogSender {
   // The previous index of the next append.
   private long sentIndex;
   private long sentCommitIndex;
-  private long appliedIndex = FollowerStatus.UNKNOWN_INDEX;
-  private long ticksUntilAppliedIndexExpiry;
   private long readRound;
   private long membershipVersion;
   private boolean electable;
@@ -83,20 +79,11 @@ final class LogSender {
 
   FollowerStatus getStatus() {
     return new FollowerStatus(
-        peerId,
-        matchIndex,
-        appliedIndex,
-        isResponsive(),
-        isElectable(),
-        needsSnapshot(),
-        connectivity);
+        peerId, matchIndex, isResponsive(), isElectable(), needsSnapshot(), connectivity);
   }
 
   void onTick() {
     ticksSinceResponse++;
-    if (--ticksUntilAppliedIndexExpiry == 0) {
-      appliedIndex = FollowerStatus.UNKNOWN_INDEX;
-    }
     boolean isIdle = mode == Mode.PIPELINE && matchIndex == sentIndex;
     ticksSinceProgress = isIdle ? 0 : ticksSinceProgress + 1;
   }
@@ -104,7 +91,6 @@ final class LogSender {
   /** Stops sending entries until the follower answers again. */
   void onDisconnected() {
     electable = false;
-    appliedIndex = FollowerStatus.UNKNOWN_INDEX;
     mode = Mode.PROBE;
     probeInFlight = true;
   }
@@ -115,7 +101,6 @@ final class LogSender {
       case AppendAccepted accepted -> onAccepted(accepted.matchIndex());
       case AppendRejected rejected -> onRejected(rejected);
       case HeartbeatResponse heartbeat -> onHeartbeatResponse(heartbeat);
-      case ApplyProgress progress -> onApplyProgress(progress.appliedIndex());
     }
   }
 
@@ -171,13 +156,6 @@ final class LogSender {
     if (ticksSinceProgress >= config.heartbeatTicks()) {
       sendProbe(false);
     }
-  }
-
-  private void onApplyProgress(long index) {
-    Invariants.checkRange("applied index", index, 0, log.getLastIndex());
-    appliedIndex = index;
-    ticksUntilAppliedIndexExpiry =
-        (long) APPLY_PROGRESS_EXPIRY_IN_ELECTION_TIMEOUTS * config.electionTicks();
   }
 
   private void startProbe(long previousIndex) {

@@ -64,9 +64,6 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   /** The follower's log durably matches the leader's through {@code matchIndex}. */
   public record AppendAccepted(long matchIndex) implements FollowerResponse {}
 
-  /** How far the follower's state machine is. Only the leader's flow control depends on it. */
-  public record ApplyProgress(long appliedIndex) implements FollowerResponse {}
-
   /** The follower cannot match {@code previousIndex}, and names an entry that it has instead. */
   public record AppendRejected(long previousIndex, long hintIndex, long hintTerm)
       implements FollowerResponse {}

@@ -7,7 +7,6 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.raft.Message.Append;
 import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.AppendRejected;
-import com.rivanne.raft.Message.ApplyProgress;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.CommitNotice;
@@ -45,7 +44,6 @@ public final class MessageCodec {
   private static final int VOTE = 10;
   private static final int TERM_NOTICE = 11;
   private static final int HANDSHAKE = 12;
-  private static final int APPLY_PROGRESS = 13;
   private static final Trust[] TRUST_LEVELS = Trust.values();
 
   private MessageCodec() {}
@@ -69,7 +67,6 @@ public final class MessageCodec {
         writeFields(writer, APPEND, previousIndex, previousTerm, commitIndex, entries.size());
         entries.forEach(entry -> entry.writeTo(writer));
       }
-      case ApplyProgress(long appliedIndex) -> writeFields(writer, APPLY_PROGRESS, appliedIndex);
       case AppendAccepted(long matchIndex) -> writeFields(writer, APPEND_ACCEPTED, matchIndex);
       case CommitNotice(long commitIndex) -> writeFields(writer, COMMIT_NOTICE, commitIndex);
       case AppendRejected(long previousIndex, long hintIndex, long hintTerm) ->
@@ -122,7 +119,6 @@ public final class MessageCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               ListCodec.readList(reader, Entry::readFrom));
-      case APPLY_PROGRESS -> new ApplyProgress(reader.readVarLong());
       case APPEND_ACCEPTED -> new AppendAccepted(reader.readVarLong());
       case COMMIT_NOTICE -> new CommitNotice(reader.readVarLong());
       case APPEND_REJECTED ->

@@ -162,11 +162,6 @@ public final class RaftReplica {
     roles.setConnectivity(connectivity);
   }
 
-  /** Sends a follower's {@link FollowerStatus#appliedIndex} to its leader. */
-  public void reportAppliedIndex(long appliedIndex) {
-    roles.reportAppliedIndex(appliedIndex);
-  }
-
   /** Frees the entries through {@code index}, which a durable snapshot must cover. */
   public void compactLog(long index) {
     if (index > log.getBaseIndex()) {

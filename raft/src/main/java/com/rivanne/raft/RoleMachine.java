@@ -72,12 +72,6 @@ final class RoleMachine {
         : RaftReplica.NO_LEADER;
   }
 
-  void reportAppliedIndex(long appliedIndex) {
-    if (receiver != null) {
-      receiver.reportAppliedIndex(appliedIndex);
-    }
-  }
-
   void setCampaigningAllowed(boolean allowed) {
     campaigningAllowed = allowed;
     if (!allowed) {

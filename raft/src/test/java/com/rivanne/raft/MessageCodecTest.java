@@ -28,7 +28,6 @@ class MessageCodecTest {
     return Stream.of(
             new Message.Append(1L << 40, 2, 3, entries),
             new Message.AppendAccepted(4),
-            new Message.ApplyProgress(3),
             new Message.AppendRejected(5, 6, 7),
             new Message.CommitNotice(8),
             new Message.SnapshotNotice(9, 10),

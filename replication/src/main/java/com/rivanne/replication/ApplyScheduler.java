@@ -9,21 +9,23 @@ import java.util.List;
  * Decides which replicas of an event loop apply committed entries, and how many. Owned by that
  * loop.
  *
- * <p>One iteration applies about {@link #ITERATION_BYTES}, which keeps heartbeats, downloads and
- * lookups moving. Leaders run before the iteration's writes, because clients wait for them.
- * Followers run after the writes, in a slice that grows with their backlog: it is too short to
- * delay a request while they keep up, and takes most of a saturated loop when they do not.
+ * <p>Leaders run before the iteration's writes, because clients wait for them, and followers after
+ * the writes. Each of the two classes gets a minimum plus a fixed fraction of its backlog. So an
+ * iteration takes under a millisecond while the loop keeps up, and grows to {@link
+ * #MAX_ITERATION_BYTES} in overload, where the cost of its writes would otherwise lower capacity.
  */
 final class ApplyScheduler {
-  static final long ITERATION_BYTES = 128 << 10;
+  static final long MAX_ITERATION_BYTES = 128 << 10;
+  static final long MIN_LEADER_BYTES = 16 << 10;
 
   /** A follower lets this much accumulate, to load its shard into the CPU cache once for all. */
   static final long BATCH_BYTES = 128 << 10;
 
   // About 100 µs of work.
   private static final long MIN_SLICE_BYTES = 2 << 10;
-  private static final long MAX_SLICE_BYTES = ITERATION_BYTES * 3 / 4;
+  private static final long MAX_SLICE_BYTES = MAX_ITERATION_BYTES * 3 / 4;
   private static final int BACKLOG_BYTES_PER_SLICE_BYTE = 32;
+  private static final int BACKLOG_BYTES_PER_LEADER_BYTE = 16;
   // The batch of a follower that is far behind is this fraction of its backlog.
   private static final int BACKLOG_BYTES_PER_BATCH_BYTE = 16;
   // A leader with less than this does not wait for overloaded ones.
@@ -69,7 +71,7 @@ final class ApplyScheduler {
   // Both are round-robin queues.
   private final ArrayDeque<Applier> leaders = new ArrayDeque<>();
   private final List<Batch> batches = new ArrayList<>();
-  private long leaderBudgetBytes = ITERATION_BYTES;
+  private long leaderBudgetBytes = MIN_LEADER_BYTES;
   // Negative after an entry that was larger than the rest of its slice.
   private long followerBudgetBytes;
   private boolean finishScheduled;
@@ -146,14 +148,19 @@ final class ApplyScheduler {
     finishScheduled = false;
     boolean hasRunnableWork = false;
     boolean hasNewLeader = false;
+    long leaderBacklogBytes = 0;
     for (Applier leader : leaders) {
+      leaderBacklogBytes += leader.getRunnableBacklogBytes();
       hasRunnableWork |= leader.canApply();
       hasNewLeader |= leader.getApplyPriority() == Priority.NEW_LEADER;
     }
 
     // Followers pause even while a new leader waits for a lookup, to leave it the workers.
     long sliceBytes = hasNewLeader ? 0 : computeSliceBytes();
-    leaderBudgetBytes = ITERATION_BYTES - sliceBytes;
+    leaderBudgetBytes =
+        Math.min(
+            MAX_ITERATION_BYTES - sliceBytes,
+            MIN_LEADER_BYTES + leaderBacklogBytes / BACKLOG_BYTES_PER_LEADER_BYTE);
     if (sliceBytes > 0) {
       applySlice(sliceBytes);
       for (Batch batch : batches) {

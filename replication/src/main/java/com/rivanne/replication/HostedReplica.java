@@ -46,7 +46,6 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private boolean backlogFull;
   private boolean commitIndexWriteDue;
   private long storedCommitIndex;
-  private long unreportedAppliedBytes;
   private @Nullable ReplicaHost moveTarget;
   private long moveDeadlineNs;
 
@@ -305,11 +304,6 @@ final class HostedReplica implements ApplyScheduler.Applier {
   public long applyEntries(long maxBytes) {
     int factor = groupId == ClusterConfig.LEDGER_GROUP_ID ? LEDGER_BUDGET_FACTOR : 1;
     long appliedBytes = lifecycle.driveMachine(factor * maxBytes);
-    unreportedAppliedBytes += appliedBytes;
-    if (unreportedAppliedBytes >= ApplyScheduler.BATCH_BYTES) {
-      unreportedAppliedBytes = 0;
-      raft.reportAppliedIndex(lifecycle.getAppliedIndex());
-    }
     return Math.ceilDiv(appliedBytes, factor);
   }
 

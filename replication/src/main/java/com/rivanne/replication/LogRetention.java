@@ -53,7 +53,7 @@ final class LogRetention {
    * the entries that follow the downloaded snapshot, the follower would have to download again.
    */
   private long findNeededIndex(FollowerStatus follower) {
-    return LongStream.of(follower.appliedIndex(), follower.matchIndex(), uploadedIndex)
+    return LongStream.of(follower.matchIndex(), uploadedIndex)
         .filter(index -> index >= raft.getBaseIndex() && index <= raft.getLastIndex())
         .filter(index -> raft.getLogBytesAfter(index) <= maxBytesPerFollower)
         .findFirst()

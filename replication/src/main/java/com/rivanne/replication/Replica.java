@@ -43,12 +43,6 @@ public interface Replica {
   /** Returns whether new orders must be refused, because every quorum needs a nearly full disk. */
   boolean isDiskSpaceLow();
 
-  /**
-   * Returns the size of this leader's entries that its slowest follower has yet to apply. Followers
-   * that are down, stalled or downloading a snapshot do not count.
-   */
-  long getFollowerLagBytes();
-
   /** Stops the state machine and restores it once its retained files are repaired. */
   void reportCorruption(String fileName);
 

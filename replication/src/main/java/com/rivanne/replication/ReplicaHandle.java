@@ -162,15 +162,6 @@ final class ReplicaHandle implements Replica {
   }
 
   @Override
-  public long getFollowerLagBytes() {
-    return raft.getFollowers().stream()
-        .filter(follower -> follower.appliedIndex() >= raft.getBaseIndex())
-        .mapToLong(follower -> raft.getLogBytesAfter(follower.appliedIndex()))
-        .max()
-        .orElse(0);
-  }
-
-  @Override
   public void reportCorruption(String fileName) {
     Runnable report =
         () -> {

@@ -1,7 +1,8 @@
 package com.rivanne.replication;
 
 import static com.rivanne.replication.ApplyScheduler.BATCH_BYTES;
-import static com.rivanne.replication.ApplyScheduler.ITERATION_BYTES;
+import static com.rivanne.replication.ApplyScheduler.MAX_ITERATION_BYTES;
+import static com.rivanne.replication.ApplyScheduler.MIN_LEADER_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.replication.ApplyScheduler.Priority;
@@ -25,9 +26,19 @@ class ApplySchedulerTest {
     FakeReplica quiet = addReplica(Priority.LEADER, ENTRY_BYTES);
     scheduler.applyLeaders();
 
-    assertThat(overloaded.appliedBytes).isEqualTo(ITERATION_BYTES);
+    assertThat(overloaded.appliedBytes).isEqualTo(MIN_LEADER_BYTES);
     assertThat(quiet.backlogBytes).isZero();
     runUntil(() -> overloaded.backlogBytes == 0);
+    assertThat(overloaded.largestRunBytes).isEqualTo(MAX_ITERATION_BYTES - (2 << 10));
+  }
+
+  @Test
+  void shouldSpreadTheBacklogOfAShortStallOverShortIterations() {
+    FakeReplica leader = addReplica(Priority.LEADER, MAX_ITERATION_BYTES);
+
+    runUntil(() -> leader.backlogBytes == 0);
+
+    assertThat(leader.largestRunBytes).isBetween(MIN_LEADER_BYTES, MAX_ITERATION_BYTES / 5);
   }
 
   @Test
@@ -61,7 +72,7 @@ class ApplySchedulerTest {
     FakeReplica leader = addReplica(Priority.LEADER, LARGE_BACKLOG_BYTES);
     FakeReplica newLeader = addReplica(Priority.NEW_LEADER, LARGE_BACKLOG_BYTES);
 
-    runUntil(() -> newLeader.backlogBytes <= ITERATION_BYTES);
+    runUntil(() -> newLeader.backlogBytes <= MAX_ITERATION_BYTES);
 
     assertThat(leader.appliedBytes + follower.appliedBytes).isZero();
     runUntil(() -> leader.backlogBytes + follower.backlogBytes == 0);

@@ -162,23 +162,6 @@ class ReplicaHostTest {
   }
 
   @Test
-  void shouldMeasureTheLagOfAFollowerOnlyWhileItApplies() {
-    Replica leader = cluster.machines[0].replica;
-    int batchValueCount = (int) ApplyScheduler.BATCH_BYTES / ListMachine.RECORD_BYTES;
-    cluster.commitEntries(1, batchValueCount);
-    cluster.runUntil(() -> cluster.machines[2].values.size() == batchValueCount);
-
-    cluster.machines[2].suspended = true;
-    cluster.commitEntries(1, batchValueCount);
-    cluster.simulator.runFor(Duration.ofMillis(50));
-    assertThat(leader.getFollowerLagBytes())
-        .isBetween(ApplyScheduler.BATCH_BYTES, ApplyScheduler.BATCH_BYTES + 100);
-
-    cluster.runUntilStable();
-    assertThat(leader.getFollowerLagBytes()).isZero();
-  }
-
-  @Test
   void shouldReplaceALongReplayWithASnapshot() {
     ListMachine slowFollower = cluster.machines[2];
     slowFollower.suspended = true;

@@ -91,7 +91,7 @@ final class RequestPipeline implements ResultListener {
     this.openEntry = admission.getBuilder();
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
-    this.flowControl = new FlowControl(replica::getFollowerLagBytes, loop.getTimeNs());
+    this.flowControl = new FlowControl(loop.getTimeNs());
   }
 
   boolean isFull() {
@@ -216,11 +216,9 @@ final class RequestPipeline implements ResultListener {
       unproposedEntries.add(takeOpenEntry());
     }
     long nowNs = loop.getTimeNs();
-    long queueDelayNs =
-        pendingBatches.isEmpty() ? 0 : nowNs - pendingBatches.getFirst().arrivalTimeNs();
     while (!unproposedEntries.isEmpty()) {
       long index =
-          flowControl.admitProposal(nowNs, queueDelayNs)
+          flowControl.canPropose()
               ? replica.proposeEntry(unproposedEntries.getFirst())
               : Replica.NOT_PROPOSED;
       if (index == Replica.NOT_PROPOSED) {
@@ -235,7 +233,7 @@ final class RequestPipeline implements ResultListener {
     }
   }
 
-  /** Polls for credit, or during a leadership transfer, whose failure no callback reports. */
+  /** Polls during a leadership transfer, whose failure no callback reports. */
   private void scheduleRetry() {
     if (!retryScheduled) {
       retryScheduled = true;

@@ -46,11 +46,6 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
-  public long getFollowerLagBytes() {
-    return 0;
-  }
-
-  @Override
   public boolean isDiskSpaceLow() {
     return false;
   }
