@@ -51,6 +51,7 @@ Start with the [baseline](baseline.md).
 - [Where and how fills are netted](netting.md)
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)
+- [The tick window, and what else the book could save](tick-window.md)
 - [Listing live orders](order-list.md)
 - [Price bands](price-bands.md)
 - [The event log](event-log.md)
