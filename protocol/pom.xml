@@ -81,7 +81,7 @@
             <configuration>
               <target>
                 <replaceregexp match="(org\.agrona\.)?\b(Mutable)?DirectBuffer\b" flags="g"
-                               replace="com.rivanne.protocol.wire.WireBuffer">
+                               replace="com.rivanne.protocol.buffer.WireBuffer">
                   <fileset dir="${project.build.directory}/generated-sources/sbe"/>
                 </replaceregexp>
               </target>

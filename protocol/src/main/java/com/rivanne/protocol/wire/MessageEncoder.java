@@ -8,6 +8,7 @@ import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointEncoder;
 import com.rivanne.protocol.sbe.EpochSettledEncoder;
 import com.rivanne.protocol.sbe.HeartbeatEncoder;

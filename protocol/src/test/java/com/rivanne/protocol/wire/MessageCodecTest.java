@@ -23,6 +23,7 @@ import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.MessageHeaderDecoder;
 import com.rivanne.protocol.sbe.MessageHeaderEncoder;

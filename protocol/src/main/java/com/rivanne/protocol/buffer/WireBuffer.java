@@ -1,4 +1,4 @@
-package com.rivanne.protocol.wire;
+package com.rivanne.protocol.buffer;
 
 import com.rivanne.codec.LittleEndian;
 import java.nio.ByteOrder;
@@ -33,7 +33,7 @@ public final class WireBuffer {
     wrap(source.bytes, source.toOffset(index, length), length);
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return bytes;
   }
 
