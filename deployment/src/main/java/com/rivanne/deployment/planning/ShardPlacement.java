@@ -19,6 +19,7 @@ public final class ShardPlacement {
     // triples then recur, and each recurrence moves the leader on by one.
     boolean triplesRecur = nodeCount % REPLICA_COUNT == 0;
     int assignedCount = 0;
+    int[] leaderCounts = new int[nodeCount];
     // Going by shard number instead would give each of 6 nodes only even or only odd shards, which
     // leaves half of its loops without any.
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
@@ -29,6 +30,10 @@ public final class ShardPlacement {
           replicas.add(assignedCount++ % nodeCount);
         }
         Collections.rotate(replicas, -leaderIndex);
+        // The first follower wins a failover, so alternating splits a failed node's leaderships.
+        if (leaderCounts[replicas.getFirst()]++ % 2 == 1) {
+          Collections.swap(replicas, 1, 2);
+        }
         replicasByShard.put(shard, replicas);
       }
     }

@@ -1,5 +1,7 @@
 package com.rivanne.deployment.planning;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -30,6 +32,17 @@ class ShardPlacementTest {
       assertThat(getSpread(replicaCounts)).isLessThanOrEqualTo(1);
       assertThat(getSpread(leaderCounts)).as("%d nodes", nodeCount).isLessThanOrEqualTo(1);
       assertThat(Arrays.stream(replicaCountsByLoop)).allMatch(counts -> getSpread(counts) <= 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6, 8})
+  void shouldSplitTheShardsOfEachLeaderBetweenTwoFirstFollowers(int nodeCount) {
+    List<List<Integer>> shards = ShardPlacement.assignReplicas(SHARD_COUNT, nodeCount, 5);
+
+    for (var ledShards : shards.stream().collect(groupingBy(List::getFirst)).values()) {
+      var shardCounts = ledShards.stream().collect(groupingBy(ids -> ids.get(1), counting()));
+      assertThat(shardCounts.values()).allMatch(count -> count <= (ledShards.size() + 1) / 2);
     }
   }
 
