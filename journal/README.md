@@ -30,6 +30,8 @@ Start with the [baseline](baseline.md).
 - [FIX sessions on gateways without durable state](fix-sessions.md)
 - [FIX resends after a confirmation, and conformance of the session layer](fix-conformance.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
+- [A lagging follower no longer slows its leader](lagging-followers.md)
+- [The gap after a silent failure](failover-at-peak.md)
 - [The nodes' garbage collector](garbage-collector.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [Gateway queues and leader tracking](gateway-queues.md)

@@ -91,3 +91,5 @@ In the second run the node's three loops were 224 MiB behind after 4 s, and had 
 52 downloads. Its leaders had sent all that log in vain, which is why they now drop it. In both runs the
 busiest shards were the first to return, within 2 s of the node being ready. The slow start is the answer to
 that; its gain and that of dropping the log are not measured.
+
+[lagging-followers.md](lagging-followers.md) removed the credit.
