@@ -6,7 +6,6 @@ import com.rivanne.history.column.ColumnWriter;
 import com.rivanne.history.column.IdColumnWriter;
 import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.Action;
-import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
 
 /**
@@ -19,6 +18,28 @@ final class BlockPacker {
   private static final int NO_SLOT = -1;
 
   private final ColumnWriter[] columns = new ColumnWriter[BlockColumn.values().length];
+  private final ColumnWriter kindColumn = addColumn(BlockColumn.KIND);
+  private final ColumnWriter clockGapColumn = addColumn(BlockColumn.CLOCK_GAP);
+  private final ColumnWriter epochChangeColumn = addColumn(BlockColumn.EPOCH_CHANGE);
+  private final ColumnWriter timeChangeColumn = addColumn(BlockColumn.TIME_CHANGE);
+  private final ColumnWriter instrumentSlotColumn = addColumn(BlockColumn.INSTRUMENT_SLOT);
+  private final ColumnWriter instrumentIdColumn = addColumn(BlockColumn.INSTRUMENT_ID);
+  private final ColumnWriter firstPriceColumn = addColumn(BlockColumn.FIRST_PRICE);
+  private final ColumnWriter dayPriceColumn = addColumn(BlockColumn.DAY_PRICE);
+  private final ColumnWriter immediatePriceColumn = addColumn(BlockColumn.IMMEDIATE_PRICE);
+  private final ColumnWriter earlierOrderPriceColumn = addColumn(BlockColumn.EARLIER_ORDER_PRICE);
+  private final ColumnWriter marketPriceColumn = addColumn(BlockColumn.MARKET_PRICE);
+  private final ColumnWriter quantityColumn = addColumn(BlockColumn.QUANTITY);
+  private final ColumnWriter fillCountColumn = addColumn(BlockColumn.FILL_COUNT);
+  private final ColumnWriter orderLinkColumn = addColumn(BlockColumn.ORDER_LINK);
+  private final ColumnWriter earlierOrderAgeColumn = addColumn(BlockColumn.EARLIER_ORDER_AGE);
+  private final ColumnWriter earlierOrderRemainderColumn =
+      addColumn(BlockColumn.EARLIER_ORDER_REMAINDER);
+  private final ColumnWriter filledQuantityColumn = addColumn(BlockColumn.FILLED_QUANTITY);
+  private final ColumnWriter fillSequenceSkipColumn = addColumn(BlockColumn.FILL_SEQUENCE_SKIP);
+  private final ColumnWriter fillShortfallColumn = addColumn(BlockColumn.FILL_SHORTFALL);
+  private final ColumnWriter rejectedPriceColumn = addColumn(BlockColumn.REJECTED_PRICE);
+  private final ColumnWriter rejectedQuantityColumn = addColumn(BlockColumn.REJECTED_QUANTITY);
   private final IdColumnWriter usedIds = new IdColumnWriter();
   private final IdColumnWriter earlierOrderIds = new IdColumnWriter();
   private final ColumnPacker columnPacker = new ColumnPacker();
@@ -32,9 +53,7 @@ final class BlockPacker {
   private IdWords ids = rows.getIds();
   private long sequence;
 
-  private BlockPacker() {
-    Arrays.setAll(columns, _ -> new ColumnWriter());
-  }
+  private BlockPacker() {}
 
   static byte[] packBlock(EventRows rows, long firstSequence, long fillCount) {
     BlockPacker packer = PACKERS.get();
@@ -56,9 +75,9 @@ final class BlockPacker {
     while (row < source.getLength()) {
       long kind = source.getWord(row, EventRows.KIND);
       if (EventKinds.getCategory(kind) == EventKinds.CLOCK) {
-        addValue(BlockColumn.CLOCK_GAP, clockGap);
-        addValue(BlockColumn.EPOCH_CHANGE, source.getWord(row, EventRows.EPOCH) - epoch);
-        addValue(BlockColumn.TIME_CHANGE, source.getWord(row, EventRows.TIME) - timeUs);
+        clockGapColumn.addValue(clockGap);
+        epochChangeColumn.addValue(source.getWord(row, EventRows.EPOCH) - epoch);
+        timeChangeColumn.addValue(source.getWord(row, EventRows.TIME) - timeUs);
         epoch = source.getWord(row, EventRows.EPOCH);
         timeUs = source.getWord(row, EventRows.TIME);
         clockGap = 0;
@@ -66,7 +85,7 @@ final class BlockPacker {
         kind = source.getWord(row, EventRows.KIND);
       }
       clockGap++;
-      addValue(BlockColumn.KIND, kind);
+      kindColumn.addValue(kind);
       row = EventKinds.isNewOrder(kind) ? addNewOrder(row, kind) : addOtherEvent(row, kind);
     }
   }
@@ -104,7 +123,7 @@ final class BlockPacker {
     } else if (action == Action.CANCEL) {
       addCancellation(row, kind);
     } else if (action == Action.MASS_CANCEL) {
-      addValue(BlockColumn.REJECTED_QUANTITY, rows.getWord(row, EventRows.CANCELLED_ORDER_COUNT));
+      rejectedQuantityColumn.addValue(rows.getWord(row, EventRows.CANCELLED_ORDER_COUNT));
     } else {
       return addReplaceOrContinuation(row, kind);
     }
@@ -119,10 +138,10 @@ final class BlockPacker {
       slotIndex = slots.getUsedCount();
       slotIndexByInstrument.put(instrumentId, slotIndex);
       slots.addSlot(instrumentId);
-      addValue(BlockColumn.INSTRUMENT_ID, instrumentId);
+      instrumentIdColumn.addValue(instrumentId);
     }
     slots.selectSlot(slotIndex);
-    addValue(BlockColumn.INSTRUMENT_SLOT, slotIndex);
+    instrumentSlotColumn.addValue(slotIndex);
     usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
   }
 
@@ -131,13 +150,13 @@ final class BlockPacker {
       usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ORIGINAL_ID), ids);
     }
     if (action == Action.NEW || action == Action.REPLACE) {
-      addValue(BlockColumn.REJECTED_PRICE, rows.getWord(row, EventRows.PRICE));
-      addValue(BlockColumn.REJECTED_QUANTITY, rows.getWord(row, EventRows.QUANTITY));
+      rejectedPriceColumn.addValue(rows.getWord(row, EventRows.PRICE));
+      rejectedQuantityColumn.addValue(rows.getWord(row, EventRows.QUANTITY));
     }
   }
 
   private void addCancellation(int row, long kind) {
-    addValue(BlockColumn.FILLED_QUANTITY, rows.getWord(row, EventRows.FILLED_QUANTITY));
+    filledQuantityColumn.addValue(rows.getWord(row, EventRows.FILLED_QUANTITY));
     addRestingOrder(
         row,
         EventKinds.getOrderSideCode(kind),
@@ -154,7 +173,7 @@ final class BlockPacker {
       addLink(order, EventKinds.getOrderSideCode(kind));
     }
     long filledQuantity = rows.getWord(row, EventRows.FILLED_QUANTITY);
-    addValue(BlockColumn.FILLED_QUANTITY, filledQuantity);
+    filledQuantityColumn.addValue(filledQuantity);
     if (EventKinds.getCategory(kind) == EventKinds.REQUEST) {
       sequence++;
     }
@@ -170,14 +189,14 @@ final class BlockPacker {
     long quantity = rows.getWord(row, EventRows.QUANTITY);
     boolean canRest = EventKinds.canRest(kind);
     if (canRest) {
-      addPrice(BlockColumn.DAY_PRICE, price, sideCode);
+      addPrice(dayPriceColumn, price, sideCode);
       slots.setLastPrice(price);
     } else if (EventKinds.isMarketOrder(kind)) {
-      addValue(BlockColumn.MARKET_PRICE, price);
+      marketPriceColumn.addValue(price);
     } else {
-      addPrice(BlockColumn.IMMEDIATE_PRICE, price, sideCode);
+      addPrice(immediatePriceColumn, price, sideCode);
     }
-    addValue(BlockColumn.QUANTITY, quantity);
+    quantityColumn.addValue(quantity);
     long remainder = Math.max(0, quantity - filledQuantity);
     int nextRow = firstFillRow;
     while (nextRow < rows.getLength()
@@ -185,7 +204,7 @@ final class BlockPacker {
       remainder -= addFill(nextRow, sideCode ^ 1, remainder);
       nextRow += EventRows.FULL_ROW_WORDS;
     }
-    addValue(BlockColumn.FILL_COUNT, (nextRow - firstFillRow) / EventRows.FULL_ROW_WORDS);
+    fillCountColumn.addValue((nextRow - firstFillRow) / EventRows.FULL_ROW_WORDS);
     if (canRest) {
       addKnownOrder(row, orderSequence, rows.getWord(row, EventRows.ID), remainder);
     }
@@ -200,9 +219,9 @@ final class BlockPacker {
     int order =
         addRestingOrder(row, passiveSideCode, rows.getWord(row, EventRows.ID), earlierRemainder);
     orders.setRemainder(order, remainder);
-    addValue(BlockColumn.FILL_SHORTFALL, Math.min(aggressorRemainder, earlierRemainder) - quantity);
+    fillShortfallColumn.addValue(Math.min(aggressorRemainder, earlierRemainder) - quantity);
     long fillSequence = rows.getWord(row, EventRows.FILL_SEQUENCE);
-    addValue(BlockColumn.FILL_SEQUENCE_SKIP, fillSequence - slots.getLastFillSequence() - 1);
+    fillSequenceSkipColumn.addValue(fillSequence - slots.getLastFillSequence() - 1);
     slots.setLastFill(fillSequence, rows.getWord(row, EventRows.PRICE), passiveSideCode, order);
     sequence += EventType.FILL.getSequenceCount();
     return quantity;
@@ -219,8 +238,8 @@ final class BlockPacker {
       return order;
     }
     addEarlierOrder(row, id);
-    addPrice(BlockColumn.EARLIER_ORDER_PRICE, price, sideCode);
-    addValue(BlockColumn.EARLIER_ORDER_REMAINDER, remainder);
+    addPrice(earlierOrderPriceColumn, price, sideCode);
+    earlierOrderRemainderColumn.addValue(remainder);
     return addKnownOrder(row, rows.getWord(row, EventRows.ORDER_SEQUENCE), id, remainder);
   }
 
@@ -236,12 +255,12 @@ final class BlockPacker {
   }
 
   private void addLink(int order, int sideCode) {
-    addValue(BlockColumn.ORDER_LINK, orders.encodeLink(order, slots.getLastPassive(sideCode)));
+    orderLinkColumn.addValue(orders.encodeLink(order, slots.getLastPassive(sideCode)));
   }
 
   private void addEarlierOrder(int row, long id) {
-    addValue(BlockColumn.ORDER_LINK, KnownOrders.NO_LINK);
-    addValue(BlockColumn.EARLIER_ORDER_AGE, sequence - rows.getWord(row, EventRows.ORDER_SEQUENCE));
+    orderLinkColumn.addValue(KnownOrders.NO_LINK);
+    earlierOrderAgeColumn.addValue(sequence - rows.getWord(row, EventRows.ORDER_SEQUENCE));
     earlierOrderIds.addId(rows.getFirm(row), id, ids);
   }
 
@@ -252,15 +271,16 @@ final class BlockPacker {
     return order;
   }
 
-  private void addPrice(BlockColumn column, long price, int sideCode) {
+  private void addPrice(ColumnWriter column, long price, int sideCode) {
     if (slots.getLastPrice() == 0) {
-      addValue(BlockColumn.FIRST_PRICE, price);
+      firstPriceColumn.addValue(price);
     } else {
-      addValue(column, EventFormat.orientPriceChange(price - slots.getLastPrice(), sideCode));
+      column.addValue(EventFormat.orientPriceChange(price - slots.getLastPrice(), sideCode));
     }
   }
 
-  private void addValue(BlockColumn column, long value) {
-    columns[column.ordinal()].addValue(value);
+  private ColumnWriter addColumn(BlockColumn column) {
+    columns[column.ordinal()] = new ColumnWriter();
+    return columns[column.ordinal()];
   }
 }

@@ -72,11 +72,14 @@ public final class ColumnPacker {
   }
 
   private static long findMinimum(long[] values, int count) {
-    long minimum = Long.MAX_VALUE;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
+    // Two independent chains without branches.
+    long first = values[0];
+    long second = values[count - 1];
+    for (int index = 0; index + 1 < count; index += 2) {
+      first = Math.min(first, values[index]);
+      second = Math.min(second, values[index + 1]);
     }
-    return minimum;
+    return Math.min(first, second);
   }
 
   /** Returns the bitwise OR of the differences, which are unsigned. */
@@ -121,7 +124,19 @@ public final class ColumnPacker {
       long mask = ColumnFormat.getMask(width);
       long pendingBits = 0;
       int pendingCount = 0;
-      for (int index = 0; index < count; index++) {
+      // Each store depends on the one before, so narrow values are stored four at a time.
+      int groupedCount = width <= ColumnFormat.MAX_UNALIGNED_WIDTH / 4 ? count & ~3 : 0;
+      for (int index = 0; index < groupedCount; index += 4) {
+        long firstPair = (values[index] & mask) | ((values[index + 1] & mask) << width);
+        long secondPair = (values[index + 2] & mask) | ((values[index + 3] & mask) << width);
+        pendingBits |= (firstPair | (secondPair << (2 * width))) << pendingCount;
+        LittleEndian.putLong(bytes, offset, pendingBits);
+        pendingCount += 4 * width;
+        offset += pendingCount >>> 3;
+        pendingBits >>>= pendingCount & ~7;
+        pendingCount &= 7;
+      }
+      for (int index = groupedCount; index < count; index++) {
         pendingBits |= (values[index] & mask) << pendingCount;
         LittleEndian.putLong(bytes, offset, pendingBits);
         pendingCount += width;
@@ -129,6 +144,7 @@ public final class ColumnPacker {
         pendingBits >>>= pendingCount & ~7;
         pendingCount &= 7;
       }
+      LittleEndian.putLong(bytes, offset, pendingBits);
     }
   }
 
