@@ -4,6 +4,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,12 +18,14 @@ import java.util.function.Consumer;
  */
 final class EventLog {
   static final String NAME = "events";
+  private static final boolean ON_WRITER = Boolean.getBoolean("packOnWriter");
 
   private final HistoryConfig config;
   private final Workers workers;
   private final BlockLog blockLog;
   // The complete blocks just before the open one, including every block that is not written yet.
-  private final List<byte[]> cachedBlocks = new ArrayList<>();
+  private final List<CompleteBlock> cachedBlocks = new ArrayList<>();
+  private final ArrayDeque<EventRows> spareRows = new ArrayDeque<>();
   private BlockEncoder encoder = new VarintBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
@@ -105,7 +108,15 @@ final class EventLog {
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount) {
-    cachedBlocks.add(encoder.copyBlock());
+    // Rows take ten times the memory of a payload, so the loop packs for a writer that is behind.
+    if (ON_WRITER
+        && encoder instanceof EventRows rows
+        && openBlockNumber - writtenBlockCount < 2L * config.blocksPerWrite()) {
+      cachedBlocks.add(new CompleteBlock(rows));
+      encoder = spareRows.isEmpty() ? new EventRows() : spareRows.pop();
+    } else {
+      cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
+    }
     openBlockNumber++;
     startBlock(firstSequence, fillCount);
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
@@ -120,21 +131,24 @@ final class EventLog {
     if (firstBlock == endBlock) {
       return;
     }
-    List<byte[]> payloads = getCachedBlocks(firstBlock, endBlock);
+    List<CompleteBlock> blocks =
+        List.copyOf(
+            cachedBlocks.subList(
+                (int) (firstBlock - getFirstCachedBlockNumber()), cachedBlocks.size()));
     submittedBlockCount = endBlock;
     boolean startsFile = firstBlock == fileStartBlockNumber;
     workers.runTask(
         workers.writer,
         () -> {
-          for (int index = 0; index < payloads.size(); index++) {
+          for (int index = 0; index < blocks.size(); index++) {
             if (index == 0 && startsFile) {
-              blockLog.appendBlockToNewFile(firstBlock, payloads.getFirst());
+              blockLog.appendBlockToNewFile(firstBlock, blocks.getFirst().getPayload());
             } else {
-              blockLog.appendBlock(firstBlock + index, payloads.get(index));
+              blockLog.appendBlock(firstBlock + index, blocks.get(index).getPayload());
             }
           }
         },
-        () -> onBlocksWritten(endBlock));
+        () -> onBlocksWritten(blocks, endBlock));
   }
 
   /** Captures up to {@code maxBlockCount} blocks from {@code firstBlock}, which must exist. */
@@ -190,12 +204,16 @@ final class EventLog {
       payloads.add(
           block == openBlockNumber
               ? encoder.copyBlock()
-              : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())));
+              : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())).getPayload());
     }
     return payloads;
   }
 
-  private void onBlocksWritten(long endBlock) {
+  private void onBlocksWritten(List<CompleteBlock> blocks, long endBlock) {
+    blocks.stream()
+        .map(CompleteBlock::releaseRows)
+        .filter(Objects::nonNull)
+        .forEach(spareRows::push);
     writtenBlockCount = endBlock;
     int retainedCount = Math.max(config.cachedBlockCount(), (int) (openBlockNumber - endBlock));
     cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount)).clear();

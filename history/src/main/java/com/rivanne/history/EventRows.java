@@ -63,7 +63,7 @@ final class EventRows implements BlockEncoder {
   @Override
   public byte[] copyBlock() {
     if (packedBlock == null || packedLength != length) {
-      packedBlock = BlockPacker.packBlock(this, firstSequence, earlierFillCount);
+      packedBlock = packRows();
       packedLength = length;
     }
     return packedBlock;
@@ -78,6 +78,11 @@ final class EventRows implements BlockEncoder {
       }
     }
     return false;
+  }
+
+  /** Changes nothing, so several threads may call it once the block is complete. */
+  byte[] packRows() {
+    return BlockPacker.packBlock(this, firstSequence, earlierFillCount);
   }
 
   @Override
