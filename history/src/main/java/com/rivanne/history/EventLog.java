@@ -18,7 +18,10 @@ import java.util.function.Consumer;
  */
 final class EventLog {
   static final String NAME = "events";
-  private static final boolean ON_WRITER = Boolean.getBoolean("packOnWriter");
+
+  // In units of HistoryConfig.blocksPerWrite.
+  private static final int MAX_UNPACKED_WRITES = 8;
+  private static final int MAX_SPARE_WRITES = 4;
 
   private final HistoryConfig config;
   private final Workers workers;
@@ -109,9 +112,9 @@ final class EventLog {
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount) {
     // Rows take ten times the memory of a payload, so the loop packs for a writer that is behind.
-    if (ON_WRITER
-        && encoder instanceof EventRows rows
-        && openBlockNumber - writtenBlockCount < 2L * config.blocksPerWrite()) {
+    if (encoder instanceof EventRows rows
+        && openBlockNumber - writtenBlockCount
+            < (long) MAX_UNPACKED_WRITES * config.blocksPerWrite()) {
       cachedBlocks.add(new CompleteBlock(rows));
       encoder = spareRows.isEmpty() ? new EventRows() : spareRows.pop();
     } else {
@@ -210,10 +213,12 @@ final class EventLog {
   }
 
   private void onBlocksWritten(List<CompleteBlock> blocks, long endBlock) {
-    blocks.stream()
-        .map(CompleteBlock::releaseRows)
-        .filter(Objects::nonNull)
-        .forEach(spareRows::push);
+    for (CompleteBlock block : blocks) {
+      EventRows rows = block.releaseRows();
+      if (rows != null && spareRows.size() < MAX_SPARE_WRITES * config.blocksPerWrite()) {
+        spareRows.push(rows);
+      }
+    }
     writtenBlockCount = endBlock;
     int retainedCount = Math.max(config.cachedBlockCount(), (int) (openBlockNumber - endBlock));
     cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount)).clear();
