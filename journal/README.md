@@ -71,6 +71,8 @@ Start with the [baseline](baseline.md).
 - [CPU time of the shard state machine](shard-state-machine.md)
 - [Catching up after sessions move](shared-report-scans.md)
 - [Deterministic simulation](simulation.md)
+- [Packed event blocks](packed-blocks.md)
+- [The time of an event](event-times.md)
 - [The one-hour soak](soak.md)
 - [Status and the dashboard during outages](status-during-outages.md)
 - [System tests and the demo](system-tests.md)
