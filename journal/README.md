@@ -42,6 +42,7 @@ Start with the [baseline](baseline.md).
 - [The ledger's layout, and statements](ledger-layout.md)
 - [Where scaling stops](ledger-scaling.md)
 - [Balancing event loops and leaders](load-balancing.md)
+- [The load generator's cost, stalls and backlog](load-cost.md)
 - [The load generator and its verifier](load-generator.md)
 - [Creating and starting a cluster](local-cluster.md)
 - [A connection for each firm](many-connections.md)

@@ -99,7 +99,9 @@ public final class RequestGenerator {
         postponedOrders.getOrderCount() / MAX_POSTPONED_PER_PENDING < maxPendingCount
             ? maxCount
             : 0;
-    for (int dueCount = 0; dueCount < dueLimit && sentCount < freeCount; ) {
+    // One branch for both limits, since the first would otherwise be new to the JIT compiler in a
+    // burst.
+    for (int dueCount = 0; Math.min(dueLimit - dueCount, freeCount - sentCount) > 0; ) {
       ArrivalSchedule arrivals = schedule;
       if (arrivals == null || arrivals.getNextNs() - nowNs > 0) {
         break;
@@ -131,7 +133,7 @@ public final class RequestGenerator {
     int shardCount = referenceData.getShardCount();
     int sentCount = 0;
     for (int visitCount = 0;
-        visitCount < shardCount && sentCount < maxCount && postponedOrders.getOrderCount() > 0;
+        postponedOrders.getOrderCount() > 0 && visitCount < shardCount && sentCount < maxCount;
         visitCount++) {
       resumedShard = (resumedShard + 1) % shardCount;
       while (sentCount < maxCount
