@@ -34,6 +34,15 @@ All of the state machine, history included, in ns per request and relative to th
 
 That is 50 to 80 ns, about a fifth of the stage. We had hoped for half.
 
+The book alone (`OrderBookBenchmark`), in three JVMs each, side by side on the measuring machine:
+
+| Flow | Instruments | Start | End (`b20ca57a`) |
+|---|---|---|---|
+| `open` | 1 | 128, 139, 118 | 92, 94, 101 |
+| `quoting` | 1 | 151, 149, 156 | 110, 108, 111 |
+| `open` | 2,400 | 363, 329, 212 | 290, 265, 280 |
+| `quoting` | 2,400 | 406, 368 (the third timed out) | 290, 242, 203 |
+
 ## Levels
 
 | Option | Verdict |
@@ -89,10 +98,10 @@ was not measured either.
 
 ## Mass cancel
 
-One firm's 1M orders took 0.8 to 1.1 s: 42% in the heap that sorted them, 25% in a chain of the index
+One firm's 1M orders took 0.8 to 1.2 s: 42% in the heap that sorted them, 25% in a chain of the index
 by firm, and 29% in cancelling. Now a job scans if that is cheaper than the chain, sorts by radix, and
 cancels in preloaded groups of 32. It takes 0.30 to 0.44 s. The first mass cancel of few orders only
-scans, in 4 to 8 ms instead of 13 to 17. Day close, blocks and disconnects use the same job.
+scans, in 4 to 11 ms instead of 13 to 54. Day close, blocks and disconnects use the same job.
 
 The other instruments of the shard still wait for all of it. Letting them pass needs a job that spans
 log entries and snapshots, and a result that overtakes none of its stream. Splitting it into several
@@ -113,3 +122,7 @@ entries on the leader would end its atomicity. Neither was built.
 In the `open` run, applying entries was 66% of the loop: history and reports 29%, the book with its
 index and preloader 17%, decoding 4% and the epoch's fills 2%. The largest item of the book is the walk
 along a queue, 4%, whose misses are serial.
+
+One hot instrument does not reach 1M/s. `news` at 3M/s achieved 2.16M/s with a p99 of 21 s, in one run
+of 12 s with 203 s of steal time. `hot-cancels` at 3M/s also fell seconds behind. At 800 ns a request,
+a loop that did nothing but apply would stop at 1.25M/s.
