@@ -18,12 +18,8 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 abstract class CredentialCases {
   private static final List<String> GATEWAYS =
       List.of(SplitCluster.LOCAL_GATEWAY, SplitCluster.REMOTE_GATEWAY);
@@ -105,7 +101,6 @@ abstract class CredentialCases {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
   void shouldNeverAcceptTokenThatWasRevokedWhileGatewayWasDown() throws Exception {
     ClientCredential revoked = cluster.issueCredential("missed", "--firms 33");
     cluster.remoteCommands.runInProcess("down").assertSuccess();

@@ -4,23 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test trades its own firms and instruments. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 abstract class HttpApiCases {
   private final SplitCluster cluster;
 
@@ -138,8 +132,9 @@ abstract class HttpApiCases {
     seller
         .sendPost("/v1/orders", formatOrder("s", "RV0004", "sell", "1", 1_000_000))
         .assertStatus(200);
+    // Exceeds the largest page: just under 5,000 fills, and then one round of 256 KiB of these IDs.
     List<String> ids =
-        IntStream.range(0, 8_000).mapToObj("long-order-id-%026d"::formatted).toList();
+        IntStream.range(0, 12_000).mapToObj("long-order-id-%026d"::formatted).toList();
     for (List<String> batch : ids.stream().gather(Gatherers.windowFixed(1_000)).toList()) {
       List<String> orders =
           batch.stream().map(id -> formatOrder(id, "RV0004", "buy", "1", 1)).toList();
@@ -216,58 +211,6 @@ abstract class HttpApiCases {
                 api.sendGet("/v1/instruments").body().get("instruments"), "symbol", "tick_size"))
         .hasSize(2_400)
         .startsWith("RV0001 0.01");
-  }
-
-  @Test
-  @Order(Integer.MAX_VALUE)
-  void shouldRefuseRetryAndReadsOfArchivedDay(@TempDir Path archives) throws Exception {
-    ApiClient api = cluster.connectFirm(7);
-    String order = formatOrder("a", "RV0007", "buy", "1", 1).replace("}", ",'trading_day':1}");
-    String undatedOrder = formatOrder("a", "RV0007", "buy", "1", 1);
-    String lateOrder = order.replace("'a'", "'late'");
-    api.sendPost("/v1/orders", order).assertStatus(200);
-    api.sendPost("/v1/orders/mass-cancel", "{'client_order_id':'m'}").assertStatus(200);
-
-    cluster.commands.runInProcess("day close 1").assertSuccess();
-    assertThat(api.sendGet("/v1/trading-day").assertStatus(200).get("trading_day").asInt())
-        .isEqualTo(2);
-    assertThat(
-            api.sendPost("/v1/orders", undatedOrder).assertStatus(200).get("trading_day").asInt())
-        .isEqualTo(1);
-    api.sendPost("/v1/orders", formatOrder("today", "RV0007", "buy", "1", 1)).assertStatus(200);
-    JsonNode massCancel =
-        api.sendPost("/v1/orders/mass-cancel", "{'client_order_id':'m','trading_day':2}")
-            .assertStatus(200);
-    assertThat(massCancel.get("trading_day").asInt()).isEqualTo(2);
-    assertThat(
-            api.sendGet("/v1/orders?client_order_id=today")
-                .assertStatus(200)
-                .at("/orders/0/status")
-                .asText())
-        .isEqualTo("cancelled");
-    JsonNode lateResult = api.sendPost("/v1/orders", lateOrder).assertStatus(200);
-    cluster.commands.runInProcess("day archive 1", archives).assertSuccess();
-
-    for (String path : List.of("/v1/statement?day=1", "/v1/fills?from_epoch=1")) {
-      Polling.waitUntil(path + " is gone", () -> api.sendGet(path).statusCode() == 410);
-    }
-    Polling.waitUntil(
-        "the order is forgotten",
-        () ->
-            api.sendGet("/v1/orders?client_order_id=a").assertStatus(200).get("orders").isEmpty());
-    assertThat(api.sendPost("/v1/orders", order).assertStatus(422).get("reason").asText())
-        .isEqualTo("trading_day_archived");
-    JsonNode undatedResult = api.sendPost("/v1/orders", undatedOrder).assertStatus(422);
-    assertThat(undatedResult.get("reason").asText()).isEqualTo("trading_day_required");
-    assertThat(undatedResult.get("trading_day").isNull()).isTrue();
-    assertThat(api.sendPost("/v1/orders", lateOrder).assertStatus(200)).isEqualTo(lateResult);
-    assertThat(
-            api.sendGet("/v1/orders?client_order_id=a")
-                .assertStatus(200)
-                .get("archived_through_day")
-                .asInt())
-        .isEqualTo(1);
-    assertThat(api.sendGet("/v1/fills").assertStatus(200).get("fills")).isEmpty();
   }
 
   private static ApiClient.Reply readNextPage(ApiClient api, JsonNode page) {

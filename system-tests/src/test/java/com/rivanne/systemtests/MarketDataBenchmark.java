@@ -85,7 +85,7 @@ final class MarketDataBenchmark implements SessionListener {
         bookSequences[event.getInstrumentId()] = event.getSequence();
       }
       case SNAPSHOT_LEVEL -> recordProbes(event);
-      case SNAPSHOT_END -> {}
+      case SNAPSHOT_END, STATE -> {}
     }
   }
 

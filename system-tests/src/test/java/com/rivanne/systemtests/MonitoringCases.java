@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 abstract class MonitoringCases {
@@ -29,6 +31,14 @@ abstract class MonitoringCases {
     Supplier<Double> readRequestCount =
         () -> sumSamples(SplitCluster.REMOTE_GATEWAY, "rivanne_gateway_requests_total");
     double earlierRequestCount = readRequestCount.get();
+    Map<String, Double> earlierSampleCounts =
+        Stream.of(
+                "rivanne_gateway_ack_latency_seconds_count",
+                formatHopCountName("gateway_queue"),
+                formatHopCountName("shard_round_trip"))
+            .collect(
+                Collectors.toMap(
+                    name -> name, name -> sumSamples(SplitCluster.REMOTE_GATEWAY, name)));
 
     api.sendPost("/v1/orders", HttpApiCases.formatOrder("s", "RV0020", "sell", "1", 1))
         .assertStatus(200);
@@ -39,12 +49,11 @@ abstract class MonitoringCases {
         "two more requests are counted",
         readRequestCount,
         count -> count == earlierRequestCount + 2);
-    assertThat(sumSamples(SplitCluster.REMOTE_GATEWAY, "rivanne_gateway_ack_latency_seconds_count"))
-        .isEqualTo(earlierRequestCount + 2);
-    for (String hop : List.of("gateway_queue", "shard_round_trip")) {
-      assertThat(sumSamples(SplitCluster.REMOTE_GATEWAY, formatHopCountName(hop)))
-          .isEqualTo(earlierRequestCount + 2);
-    }
+    earlierSampleCounts.forEach(
+        (name, earlierCount) ->
+            assertThat(sumSamples(SplitCluster.REMOTE_GATEWAY, name))
+                .as(name)
+                .isEqualTo(earlierCount + 2));
     assertThat(sumSamples("matching-1", formatHopCountName("log_sync"))).isPositive();
     int fillCount = cluster.commands.readFills().size();
     Polling.waitForValue(
