@@ -12,6 +12,8 @@ from decimal import Decimal
 from anomalies import ANOMALIES, plant_anomaly
 
 SIDES = ("buy", "sell")
+# Quantities by side and price.
+Book = dict[tuple[str, Decimal], int]
 
 
 def group_by(items, get_key):
@@ -37,10 +39,11 @@ def parse_fix_result(message):
 
 
 class Checker:
-    """The fills and order states that were read after the last fault are the reference for all other answers."""
+    """The fills and order states that were read after the last fault are the reference for all answers."""
 
     def __init__(self, events):
-        self.violations, self.counts = defaultdict(list), Counter()
+        self.violations = defaultdict(list)
+        self.counts: Counter[str] = Counter()
         self.events = group_by(events, lambda event: event["kind"])
         self.requests = {event["client_order_id"]: event for event in self.events["request"]}
         self.orders = {
@@ -156,7 +159,7 @@ class Checker:
                 "FILLS",
                 instrument,
             )
-        filled = Counter()
+        filled: Counter[str] = Counter()
         for instrument, _, side, firm, key, _, price, quantity in self.executions:
             filled[key] += quantity
             order = self.orders[key]
@@ -173,9 +176,9 @@ class Checker:
                 filled[key] == quantity <= order["quantity"], "FILLS", order, filled[key], quantity
             )
         for finished in self.events["finished"]:
-            firm = str(finished["followed_firm"])
+            firm_text = str(finished["followed_firm"])
             expected = [
-                fill for fill in self.fills if firm in (fill["buy_firm"], fill["sell_firm"])
+                fill for fill in self.fills if firm_text in (fill["buy_firm"], fill["sell_firm"])
             ]
             actual = [
                 event["row"] for event in self.events["fill"] if event["reader"] == "follower"
@@ -248,7 +251,9 @@ class Checker:
 
     def check_fix_session(self, session, messages):
         """Returns each instrument's ExecIDs in order."""
-        reports, totals, executions = {}, defaultdict(lambda: (0, Decimal(0))), []
+        reports: dict[str, dict[str, str]] = {}
+        totals: dict[str, tuple[int, Decimal]] = defaultdict(lambda: (0, Decimal(0)))
+        executions = []
         for message in messages:
             self.require(message["35"] not in ("3", "sequence_too_low"), "FIX", session, message)
             self.counts["fix logon"] += message["35"] == "A"
@@ -327,7 +332,8 @@ class Checker:
 
     def check_book_stream(self, name, rows, book_hashes):
         """Returns the last book. book_hashes holds what earlier readers had at each sequence."""
-        book, sequence, in_snapshot = {}, 0, False
+        book: Book = {}
+        sequence, in_snapshot = 0, False
         changes = [row for row in rows if row["event"] != "trade"]
         for row, next_row in zip(changes, changes[1:] + [None]):
             row_sequence = int(row["sequence"])
@@ -364,7 +370,9 @@ class Checker:
         return book
 
     def check_market_data(self):
-        live_books, final_books, book_hashes = defaultdict(Counter), defaultdict(Counter), {}
+        live_books: dict[str, Book] = defaultdict(Counter)
+        final_books: dict[str, Book] = defaultdict(Counter)
+        book_hashes: dict[tuple[str, int], int] = {}
         for key, state in self.final_states.items():
             if state["status"] == "live":
                 order = self.orders[key]
@@ -405,7 +413,8 @@ class Checker:
     def check_statements(self):
         executions_by_firm = group_by(self.executions, lambda execution: execution[3])
         for event in self.events["statement"]:
-            opening, closing = Counter(), Counter()
+            opening: dict[str, Decimal] = defaultdict(Decimal)
+            closing: dict[str, Decimal] = defaultdict(Decimal)
             for instrument, _, side, _, _, epoch, price, quantity in executions_by_firm[
                 event["firm"]
             ]:

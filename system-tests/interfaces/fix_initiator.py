@@ -21,7 +21,7 @@ class FixInitiator:
     def __init__(self, gateways, tls, token, sender, target, on_message):
         self.gateways, self.tls, self.token = gateways, tls, token
         self.sender, self.target, self.on_message = sender, target, on_message
-        self.outbox = queue.SimpleQueue()
+        self.outbox: queue.SimpleQueue = queue.SimpleQueue()
         self.logged_on = threading.Event()
         self.next_outbound = 1
         self.next_inbound = 1

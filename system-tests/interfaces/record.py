@@ -16,6 +16,7 @@ import tomllib
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlencode
 
 from fix_initiator import FixInitiator, format_time
@@ -24,9 +25,9 @@ from fix_initiator import FixInitiator, format_time
 FIRMS = list(range(39933, 39937))
 INSTRUMENTS = [f"RV{number}" for number in range(2329, 2337)]
 FINAL_RESULTS = ("accepted", "rejected")
-ORDER_COLUMNS = "firm,client_order_id,action,instrument,side,type,time_in_force,price,quantity,original_client_order_id".split(
-    ","
-)
+ORDER_COLUMNS = (
+    "firm client_order_id action instrument side type time_in_force price quantity original_client_order_id"
+).split()
 DRAIN_TIME_S = 15
 
 
@@ -117,9 +118,8 @@ class Recorder:
         address = random.choice(self.gateways)["http_address"]
         connections = vars(self.connections)
         if address not in connections:
-            connections[address] = http.client.HTTPSConnection(
-                *parse_address(address), context=self.tls, timeout=8
-            )
+            host, port = parse_address(address)
+            connections[address] = http.client.HTTPSConnection(host, port, context=self.tls, timeout=8)
         try:
             url = f"/v1/{path}?{urlencode(parameters)}".rstrip("?")
             headers = {"Authorization": f"Bearer {self.token}"}
@@ -136,7 +136,7 @@ class Recorder:
         return status, answer
 
     def create_request(self, interface):
-        request = {"client_order_id": f"{interface}-{next(self.request_numbers)}"}
+        request: dict[str, Any] = {"client_order_id": f"{interface}-{next(self.request_numbers)}"}
         if self.accepted_orders and random.random() < 0.2:
             order = random.choice(self.accepted_orders[-100:])
             request |= {
@@ -201,7 +201,7 @@ class Recorder:
             time.sleep(0.05)
 
     def trade_over_cli(self):
-        requests = []
+        requests: list[dict[str, Any]] = []
         while self.trading or requests:
             requests = requests or [self.create_request("cli") for _ in range(60)]
             rows = [ORDER_COLUMNS] + [
@@ -274,7 +274,8 @@ class Recorder:
 
     def poll_fills(self, selection):
         """Ends with the last page of a pass that began after trading had ended."""
-        cursor, is_last_pass = {}, False
+        cursor: dict[str, str] = {}
+        is_last_pass = False
         while True:
             is_last_pass = is_last_pass or not self.reading
             status, page = self.call_http("fills", **selection, **cursor)
@@ -325,6 +326,7 @@ class Recorder:
         started = threading.Event()
 
         def record_rows():
+            assert process.stdout is not None
             for row in csv.DictReader(process.stdout):
                 self.write_event(kind, reader=reader, row=row)
                 started.set()
@@ -341,7 +343,11 @@ class Recorder:
             return exit_code == 0
 
         def query_final_order(order):
-            return any(self.query_order(order, is_final=True) or time.sleep(0.5) for _ in range(20))
+            for _ in range(20):
+                if self.query_order(order, is_final=True):
+                    return True
+                time.sleep(0.5)
+            return False
 
         exit_code, levels = self.run_command("book", *book_arguments)
         self.write_event("final_book", levels=levels)
