@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.replication.Replica;
+import com.rivanne.replication.WorkerTasks;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +21,13 @@ final class Workers {
 
   private final List<Executor> lookupWorkers = new ArrayList<>();
   private final Replica replica;
-  private final Executor loop;
+  private final WorkerTasks tasks;
   private int lookupWorkerIndex;
   private boolean applySuspended;
-  private boolean stopped;
 
   Workers(Replica replica, Executor loop) {
     this.replica = replica;
-    this.loop = loop;
+    tasks = new WorkerTasks(loop);
     writer = replica.getWriter();
     for (int index = 0; index < LOOKUP_WORKER_COUNT; index++) {
       lookupWorkers.add(replica.createWorker("history-lookup", WorkerKind.FOREGROUND));
@@ -54,29 +54,17 @@ final class Workers {
    * corrupt file, the replica is restored instead. Nothing runs on the loop after {@link #stop}.
    */
   void runTask(Executor worker, Runnable task, Runnable onDone) {
-    if (stopped) {
-      return;
-    }
-    worker.execute(
-        () -> {
-          task.run();
-          runOnLoop(onDone);
-        });
+    tasks.runTask(worker, task, onDone);
   }
 
   /**
    * Runs {@code onDone} on the loop once the readers and the writer have run their queued tasks.
    */
   void awaitQueuedTasks(Runnable onDone) {
-    Runnable next = onDone;
     List<Executor> awaited =
         new ArrayList<>(List.of(writer, queryWorker, reportWorker, operatorWorker));
     awaited.addAll(lookupWorkers);
-    for (Executor worker : awaited) {
-      Runnable continuation = next;
-      next = () -> runTask(worker, () -> {}, continuation);
-    }
-    next.run();
+    tasks.awaitWorkers(awaited.reversed(), onDone);
   }
 
   /** Notes that the state machine waits for a task. */
@@ -95,19 +83,10 @@ final class Workers {
   /** Suspends the state machine until the loop's next iteration. */
   void yieldApply() {
     suspendApply();
-    runOnLoop(this::resumeApply);
+    tasks.runOnLoop(this::resumeApply);
   }
 
   void stop() {
-    stopped = true;
-  }
-
-  private void runOnLoop(Runnable action) {
-    loop.execute(
-        () -> {
-          if (!stopped) {
-            action.run();
-          }
-        });
+    tasks.stop();
   }
 }

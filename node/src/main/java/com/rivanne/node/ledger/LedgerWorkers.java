@@ -2,12 +2,12 @@ package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.replication.Replica;
+import com.rivanne.replication.WorkerTasks;
 import com.rivanne.settlement.LedgerStore;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,16 +23,17 @@ final class LedgerWorkers implements LedgerStore.Workers {
   private static final long MAX_MERGE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
+  private final WorkerTasks tasks;
   private final Replica replica;
   private final Runnable onWriteFinished;
   private final Deque<Executor> netsReaders = new ArrayDeque<>();
   // Separate, so that statements never delay the nets that gateways wait for.
   private final Deque<Executor> balancesReaders = new ArrayDeque<>();
   private final Executor mergeWorker;
-  private boolean stopped;
 
   LedgerWorkers(EventLoop loop, Replica replica, Runnable onWriteFinished) {
     this.loop = loop;
+    tasks = new WorkerTasks(loop);
     this.replica = replica;
     this.onWriteFinished = onWriteFinished;
     for (int index = 0; index < NETS_READER_COUNT; index++) {
@@ -55,7 +56,7 @@ final class LedgerWorkers implements LedgerStore.Workers {
 
   @Override
   public void submitWrite(Runnable write, Runnable onWritten) {
-    runTask(
+    tasks.runTask(
         replica.getWriter(),
         write,
         () -> {
@@ -67,23 +68,25 @@ final class LedgerWorkers implements LedgerStore.Workers {
   @Override
   public void submitMergeStep(Runnable step, boolean backlogged, Runnable onDone) {
     long startTimeNs = loop.getTimeNs();
-    runTask(
+    tasks.runTask(
         mergeWorker,
         step,
         () -> {
           long delayNs = backlogged ? 0 : MERGE_DELAY_FACTOR * (loop.getTimeNs() - startTimeNs);
-          loop.schedule(Math.min(delayNs, MAX_MERGE_DELAY_NS), () -> runUnlessStopped(onDone));
+          loop.schedule(
+              Math.min(delayNs, MAX_MERGE_DELAY_NS), () -> tasks.runUnlessStopped(onDone));
         });
   }
 
   @Override
   public void awaitQueuedReads(Runnable onDone) {
-    awaitWorkers(Stream.concat(netsReaders.stream(), balancesReaders.stream()).toList(), onDone);
+    tasks.awaitWorkers(
+        Stream.concat(netsReaders.stream(), balancesReaders.stream()).toList(), onDone);
   }
 
   /** Suppresses all later callbacks. */
   void stop() {
-    stopped = true;
+    tasks.stop();
   }
 
   private void submitRead(
@@ -96,32 +99,7 @@ final class LedgerWorkers implements LedgerStore.Workers {
         .execute(
             () -> {
               LedgerMessage response = read.get();
-              loop.execute(() -> runUnlessStopped(() -> callback.accept(response)));
+              tasks.runOnLoop(() -> callback.accept(response));
             });
-  }
-
-  private void awaitWorkers(List<Executor> workers, Runnable onDone) {
-    if (workers.isEmpty()) {
-      onDone.run();
-    } else {
-      runTask(
-          workers.getFirst(),
-          () -> {},
-          () -> awaitWorkers(workers.subList(1, workers.size()), onDone));
-    }
-  }
-
-  private void runTask(Executor worker, Runnable task, Runnable onDone) {
-    worker.execute(
-        () -> {
-          task.run();
-          loop.execute(() -> runUnlessStopped(onDone));
-        });
-  }
-
-  private void runUnlessStopped(Runnable action) {
-    if (!stopped) {
-      action.run();
-    }
   }
 }
