@@ -40,7 +40,7 @@ final class LimitFirmCommand extends ControlCommand {
   @Option(
       names = "--max-order-rate",
       paramLabel = "N",
-      description = "New orders and replaces per second through one gateway.")
+      description = "New orders and replaces per second, over all gateways.")
   @Nullable String maxRate;
 
   @Override
