@@ -34,6 +34,7 @@ Start with the [baseline](baseline.md).
 - [The gap after a silent failure](failover-at-peak.md)
 - [The nodes' garbage collector](garbage-collector.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
+- [Overload, silent gateways and the gateway's handlers](gateway-overload.md)
 - [Gateway queues and leader tracking](gateway-queues.md)
 - [Report streams without gap or repeat](gateway-streams.md)
 - [History and duplicate detection](history.md)
