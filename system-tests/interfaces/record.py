@@ -6,6 +6,7 @@ import csv
 import http.client
 import itertools
 import json
+import os
 import random
 import ssl
 import subprocess
@@ -409,7 +410,7 @@ def join_threads(threads, timeout_s=120):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", help="the JSON lines file to create")
-    parser.add_argument("--cluster", type=Path, default=Path("rivanne-cluster"))
+    parser.add_argument("--cluster", type=Path, default=os.environ.get("RIVANNE_CLUSTER", "rivanne-cluster"))
     parser.add_argument("--rivanne", default="./rivanne", help="the launcher")
     parser.add_argument("--duration", type=int, default=60, help="seconds of trading")
     recorder = Recorder(parser.parse_args())
