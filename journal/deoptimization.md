@@ -39,7 +39,9 @@ other work, in ns per request:
 
 So about 15%, with a wide error. The matching loops of the cluster took 3% more in one pair of runs and 13% more in
 another. I took that price, because two bad seconds of 90 fail the p99.9 at any rate. With polling loops at 3M/s, which
-overloaded a hot shard in both runs, the median was 14 without traps (35 s) and 109 with them (12 s).
+overloaded a hot shard in both runs, the median was 14 without traps (35 s) and 109 with them (12 s). A later pair at
+2.5M/s, on an unfinished version of the polling loops, collapsed on both sides (median 74 without traps, 45 with them),
+with matching loops only 60% busy and log syncs of 16 and 5 on average. It decides nothing, and I did not find its cause.
 
 **AOT profiles** (JDK 25) keep the speculation, and learn its exceptions in a training run.
 

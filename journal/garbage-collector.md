@@ -76,7 +76,7 @@ copied all 300 MB of books and tables, and the second copied them again.
 | Adaptive young generation, pause goal of 10 ms | 5 to 12, every 2 to 3 s, because the young generation stays small |
 | **Adaptive, default goal** (3M/s for 35 s) | 6 to 10, every 5 to 7 s; 0.13% of the time |
 
-The goal of 2 ms is missed. A pause that copied only 29 MB took 5.3 ms, of which the copying was 1.1; the rest is waking
+In a later run that was overloaded, the same settings gave 5 to 25 ms. The goal of 2 ms is missed. A pause that copied only 29 MB took 5.3 ms, of which the copying was 1.1; the rest is waking
 workers and freeing 2,000 regions. ZGC was not tried again, because this kernel still gives it no huge pages.
 
 Three more settings came from the logs of a 16-shard cluster, and were not timed alone:
