@@ -43,7 +43,7 @@ public final class NodeProcesses {
    */
   public Process startNode(NodeConfig node, Deployment deployment) throws IOException {
     List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
-    boolean pinned = Machine.detectResources().shouldPinLoops(node, localNodes);
+    boolean pinned = Machine.detectResources().shouldPinLoops(localNodes);
     return startNode(node, deployment, List.of(), pinned ? List.of("--pin-loops") : List.of());
   }
 

@@ -1,99 +1,125 @@
 package com.rivanne.server;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import com.rivanne.storage.local.Libc;
 import com.rivanne.transport.EventLoop;
+import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.nio.channels.FileChannel;
-import java.nio.file.LinkOption;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each event loop a CPU of its own, because Linux lets busy loops wait for each other while
- * other CPUs idle; see journal/event-loop-pacing.md. Processes claim CPUs by locking bytes of one
- * file, so they need no plan, and a loop for which none is left stays unpinned.
- *
- * <p>A thread that a pinned loop starts inherits its CPU.
+ * Gives each event loop a CPU of its own, and keeps the process's other threads off the CPUs of all
+ * loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes a woken
+ * thread share one with a loop; see journal/polling.md. A loop for which no CPU is left counts as
+ * one of the other threads.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.
-  private static final int MIN_CPU_COUNT = 16;
-  private static final double CLAIMABLE_SHARE = 0.9;
-  private static final int MASK_WORD_COUNT = 128;
+  private static final int MIN_CPU_COUNT = 6;
+  // Threads start, and other processes claim CPUs, at any time.
+  private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+  private static final File THREADS_DIRECTORY = new File("/proc/self/task");
 
-  // Holds this process's locks until it ends.
-  private static @Nullable FileChannel claims;
+  private static boolean started;
 
-  private LoopPinning() {}
+  private final CpuClaims claims;
+  private final BitSet loopCpus;
+  private final Set<Integer> loopThreadIds = new HashSet<>();
+  private Map<Integer, String> namesByThreadId = Map.of();
+  private BitSet unclaimedCpus = new BitSet();
 
-  /** Has an effect only the first time in a process. */
-  public static synchronized void pinLoops(List<EventLoop> loops) {
-    if (claims != null || Runtime.getRuntime().availableProcessors() <= loops.size()) {
-      return;
-    }
-    long[] allowedMask = new long[MASK_WORD_COUNT];
-    callAffinityFunction("sched_getaffinity", allowedMask);
-    int[] cpus = BitSet.valueOf(allowedMask).stream().toArray();
-    if (cpus.length < MIN_CPU_COUNT) {
-      return;
-    }
-    try {
-      claimCpus(Arrays.copyOf(cpus, (int) Math.round(cpus.length * CLAIMABLE_SHARE)), loops);
-    } catch (IOException e) {
-      LoggerFactory.getLogger(LoopPinning.class).warn("Event loops stay unpinned", e);
+  private LoopPinning(CpuClaims claims, List<EventLoop> loops) throws IOException {
+    this.claims = claims;
+    loopCpus = claims.claimCpus(loops.size());
+    Iterator<EventLoop> unpinnedLoops = loops.iterator();
+    for (int cpu : loopCpus.stream().toArray()) {
+      EventLoop loop = unpinnedLoops.next();
+      loopThreadIds.add(CompletableFuture.supplyAsync(() -> pinLoop(loop, cpu), loop).join());
     }
   }
 
-  private static void claimCpus(int[] cpus, List<EventLoop> loops) throws IOException {
-    // Each systemd unit has its own /tmp, but the units share this directory.
-    String directory =
-        System.getenv().getOrDefault("RUNTIME_DIRECTORY", System.getProperty("java.io.tmpdir"));
-    String fileName = "rivanne-cpus-" + System.getProperty("user.name") + ".lock";
-    FileChannel file =
-        FileChannel.open(
-            Path.of(directory, fileName),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            LinkOption.NOFOLLOW_LINKS);
-    claims = file;
-    Iterator<EventLoop> unpinnedLoops = loops.iterator();
-    for (int cpu : cpus) {
-      if (unpinnedLoops.hasNext() && file.tryLock(cpu, 1, /* shared= */ false) != null) {
-        BitSet mask = new BitSet();
-        mask.set(cpu);
-        unpinnedLoops
-            .next()
-            .execute(() -> callAffinityFunction("sched_setaffinity", mask.toLongArray()));
+  /** Has an effect only the first time in a process. {@code loops} may be empty. */
+  public static synchronized void pinLoops(List<EventLoop> loops) {
+    BitSet allowedCpus = CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID);
+    // The processor count, unlike the affinity, reflects a container's CPU quota.
+    if (started
+        || allowedCpus.cardinality() < MIN_CPU_COUNT
+        || Runtime.getRuntime().availableProcessors() < 2 * loops.size()) {
+      return;
+    }
+    started = true;
+    Thread.ofPlatform().daemon().name("cpu-affinity").start(() -> runUpdates(allowedCpus, loops));
+  }
+
+  private static void runUpdates(BitSet allowedCpus, List<EventLoop> loops) {
+    try {
+      LoopPinning pinning = new LoopPinning(new CpuClaims(allowedCpus), loops);
+      while (true) {
+        pinning.confineOtherThreads();
+        LockSupport.parkNanos(UPDATE_INTERVAL.toNanos());
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(LoopPinning.class).warn("Cannot assign CPUs to threads", e);
+    }
+  }
+
+  /** Runs on {@code loop}, and returns the ID of its thread. */
+  private static int pinLoop(EventLoop loop, int cpu) {
+    BitSet cpus = new BitSet();
+    cpus.set(cpu);
+    CpuAffinity.setCpus(CpuAffinity.CURRENT_THREAD_ID, cpus);
+    loop.reserveCpu();
+    try {
+      return Integer.parseInt(Path.of("/proc/thread-self").toRealPath().toFile().getName());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void confineOtherThreads() throws IOException {
+    BitSet previousCpus = unclaimedCpus;
+    unclaimedCpus = claims.findUnclaimedCpus();
+    boolean changed = !unclaimedCpus.equals(previousCpus);
+    Map<Integer, String> names = new HashMap<>();
+    for (String entry : Objects.requireNonNull(THREADS_DIRECTORY.list())) {
+      int threadId = Integer.parseInt(entry);
+      String knownName = namesByThreadId.get(threadId);
+      String name = knownName != null ? knownName : readThreadName(entry);
+      names.put(threadId, name);
+      if ((changed || knownName == null) && !loopThreadIds.contains(threadId)) {
+        CpuAffinity.setCpus(threadId, selectCpus(name));
       }
     }
+    namesByThreadId = names;
   }
 
-  /** Applies to the calling thread. A call that the kernel refuses changes nothing. */
-  private static void callAffinityFunction(String name, long[] mask) {
-    MethodHandle function =
-        Libc.linkFunction(
-            name,
-            FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, ADDRESS),
-            Linker.Option.critical(/* allowHeapAccess= */ true));
-    MemorySegment segment = MemorySegment.ofArray(mask);
+  private BitSet selectCpus(String threadName) {
+    BitSet cpus = (BitSet) unclaimedCpus.clone();
+    if (threadName.startsWith("GC Thread") || threadName.startsWith("VM Thread")) {
+      // These run only while the loops are stopped.
+      cpus.or(loopCpus);
+    }
+    return cpus;
+  }
+
+  /** Returns an empty name for a thread that has ended. */
+  private static String readThreadName(String threadId) {
     try {
-      function.invokeExact(0, segment.byteSize(), segment);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call " + name, e);
+      return Files.readString(THREADS_DIRECTORY.toPath().resolve(threadId, "comm"));
+    } catch (IOException _) {
+      return "";
     }
   }
 }

@@ -82,7 +82,8 @@ public final class NodeServer {
       startRole(host, resolver, node);
       GracefulShutdown.listenForRequests(host);
       if (options.pinLoops()) {
-        LoopPinning.pinLoops(host.getEventLoops());
+        // A ledger's loop is mostly idle, and no order waits for it.
+        LoopPinning.pinLoops(node.role() == Role.LEDGER ? List.of() : host.getEventLoops());
       }
       waitForOwnerExit();
     }

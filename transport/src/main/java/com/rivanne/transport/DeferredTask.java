@@ -10,11 +10,7 @@ public final class DeferredTask {
 
   public DeferredTask(EventLoop loop, Runnable action) {
     this.loop = loop;
-    this.runner =
-        () -> {
-          requested = false;
-          action.run();
-        };
+    this.runner = new Runner(action);
   }
 
   /** Requests a run as {@link EventLoop#deferUntilWrite} does, unless one is requested already. */
@@ -29,6 +25,25 @@ public final class DeferredTask {
     if (!requested) {
       requested = true;
       loop.defer(runner);
+    }
+  }
+
+  /** What the loop runs. */
+  public final class Runner implements Runnable {
+    private final Runnable action;
+
+    private Runner(Runnable action) {
+      this.action = action;
+    }
+
+    public Runnable getAction() {
+      return action;
+    }
+
+    @Override
+    public void run() {
+      requested = false;
+      action.run();
     }
   }
 }

@@ -61,6 +61,13 @@ public interface EventLoop extends Executor {
    */
   Connection connect(Endpoint endpoint, ConnectionHandler handler);
 
+  /** States that this loop has a CPU to itself, on which it may poll instead of sleeping. */
+  default void reserveCpu() {}
+
+  default LoopStatistics getStatistics() {
+    return LoopStatistics.NONE;
+  }
+
   /** A scheduled task. */
   interface Timer {
     void cancel();

@@ -33,7 +33,7 @@ public record LoadRunner(
   // At low rates nearly every message takes a system call of its own.
   private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
-  private static final int CORES_PER_THREAD = 4;
+  private static final int CORES_PER_THREAD = 8;
   private static final int MAX_THREAD_COUNT = 256;
 
   /** Creates a runner for a temporary cluster. Its loops are unpinned, like those of the nodes. */

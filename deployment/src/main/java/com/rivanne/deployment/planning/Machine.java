@@ -48,9 +48,9 @@ public record Machine(int coreCount, long memoryBytes) {
   int getEventLoopCount(Role role, int roleNodeCount) {
     int roleCoreCount =
         switch (role) {
-          case MATCHING -> coreCount / 2;
+          case MATCHING -> coreCount * 9 / 16;
           // More than two gateways serve many connections, and so make many more socket writes.
-          case GATEWAY -> coreCount * 3 * Math.clamp(roleNodeCount, 2, 4) / 32;
+          case GATEWAY -> coreCount * Math.clamp(roleNodeCount, 2, 4) / 16;
           case LEDGER -> roleNodeCount;
         };
     return Math.clamp(roleCoreCount / roleNodeCount, 1, MAX_EVENT_LOOP_COUNT);
@@ -61,10 +61,8 @@ public record Machine(int coreCount, long memoryBytes) {
     return coreCount >= nodeCount ? ELECTION_TIMEOUT_MS : OVERSUBSCRIBED_ELECTION_TIMEOUT_MS;
   }
 
-  /** A ledger's loop is mostly idle, and no order waits for it. */
-  public boolean shouldPinLoops(NodeConfig node, List<NodeConfig> localNodes) {
-    return node.role() != Role.LEDGER
-        && localNodes.stream().mapToInt(NodeConfig::eventLoopCount).sum() <= coreCount;
+  public boolean shouldPinLoops(List<NodeConfig> localNodes) {
+    return localNodes.stream().mapToInt(NodeConfig::eventLoopCount).sum() <= coreCount;
   }
 
   public List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes, int shardCount) {

@@ -371,6 +371,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       ByteBuf received = (ByteBuf) message;
       try {
         if (state == State.OPEN) {
+          loop.beginStep(handler);
           receiveBytes(received);
         }
       } catch (MalformedDataException exception) {

@@ -5,6 +5,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameDecoder;
+import com.rivanne.transport.LoopStatistics;
 import com.rivanne.transport.PacedQueue;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link EventLoop} on one Netty thread, which sleeps in the kernel while it has no work. */
+/** An {@link EventLoop} on one Netty thread, which polls or sleeps while it has no work. */
 final class NettyEventLoop implements EventLoop {
   static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
   private static final int MIN_LOW_PRIORITY_FLUSHES_PER_MS = 4;
@@ -53,6 +54,11 @@ final class NettyEventLoop implements EventLoop {
   private final Queue<Runnable> nextIterationTasks = new ArrayDeque<>();
   private final IoEventLoop ioLoop;
   private final EncoderPool encoders = new EncoderPool();
+  private final PollingPolicy pollingPolicy = new PollingPolicy();
+  private final IterationProfiler profiler = new IterationProfiler(System.nanoTime());
+  private boolean polling;
+  // Keeps Netty from blocking in the next iteration.
+  private boolean workPending;
   private long lastFlushNs = System.nanoTime();
   private long lastWakeNs = lastFlushNs;
   private int readSocketCount;
@@ -73,6 +79,11 @@ final class NettyEventLoop implements EventLoop {
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
             finishIteration();
+          }
+
+          @Override
+          protected boolean hasTasks() {
+            return super.hasTasks() || (workPending && !isShuttingDown());
           }
         };
   }
@@ -141,6 +152,23 @@ final class NettyEventLoop implements EventLoop {
     return dialer.dial(this, endpoint, handler);
   }
 
+  @Override
+  public void reserveCpu() {
+    requireLoopThread();
+    pollingPolicy.reserveCpu(getTimeNs());
+  }
+
+  @Override
+  public LoopStatistics getStatistics() {
+    requireLoopThread();
+    return profiler.getStatistics();
+  }
+
+  /** Attributes the time from now on to {@code source}. */
+  void beginStep(Object source) {
+    profiler.beginStep(source, getTimeNs());
+  }
+
   IoEventLoop getIoLoop() {
     return ioLoop;
   }
@@ -152,6 +180,7 @@ final class NettyEventLoop implements EventLoop {
   /** Counts a socket that was read, and returns how many the previous iteration read. */
   int countReadSocket() {
     readSocketCount++;
+    pollingPolicy.countRead();
     return previousReadSocketCount;
   }
 
@@ -192,6 +221,7 @@ final class NettyEventLoop implements EventLoop {
 
   /** Runs application code, whose exceptions Netty would only log. */
   void runTask(Runnable task) {
+    beginStep(task);
     try {
       task.run();
     } catch (Throwable failure) {
@@ -213,10 +243,10 @@ final class NettyEventLoop implements EventLoop {
     for (int remaining = tasksAfterWrites.size(); remaining > 0; remaining--) {
       runTask(tasksAfterWrites.remove());
     }
-    if (hasUnfinishedWork() && nextIterationTasks.isEmpty()) {
-      // A queued task keeps the next iteration from blocking.
-      nextIterationTasks.add(() -> {});
-    }
+    long nowNs = getTimeNs();
+    profiler.endIteration(nowNs);
+    polling = pollingPolicy.shouldPoll(nowNs);
+    workPending = polling || hasUnfinishedWork();
     while (!nextIterationTasks.isEmpty() && !ioLoop.isShuttingDown()) {
       submitTask(nextIterationTasks.remove());
     }
@@ -240,6 +270,7 @@ final class NettyEventLoop implements EventLoop {
     lastFlushNs = nowNs;
     NettyConnection connection;
     while ((connection = unflushedConnections.pollConnection()) != null) {
+      beginStep(connection);
       try {
         connection.runScheduledFlush();
       } catch (Throwable failure) {
@@ -248,7 +279,7 @@ final class NettyEventLoop implements EventLoop {
       // A failed write closes its connection, which defers the onClose call.
       runDeferredTasks();
     }
-    if (!unflushedConnections.isEmpty() && nextIterationTasks.isEmpty()) {
+    if (!polling && !unflushedConnections.isEmpty() && nextIterationTasks.isEmpty()) {
       waitForTokens();
     }
   }
