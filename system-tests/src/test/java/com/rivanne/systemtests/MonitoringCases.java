@@ -55,6 +55,7 @@ abstract class MonitoringCases {
                 .as(name)
                 .isEqualTo(earlierCount + 2));
     assertThat(sumSamples("matching-1", formatHopCountName("log_sync"))).isPositive();
+    assertThat(sumSamples("matching-1", "rivanne_loop_busy_seconds_total")).isPositive();
     int fillCount = cluster.commands.readFills().size();
     Polling.waitForValue(
         "every fill is counted",

@@ -2,8 +2,11 @@ package com.rivanne.cluster.status;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
+import com.rivanne.transport.LoopStatistics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,6 +26,7 @@ public final class Activity {
   private final long[] refusalCountsByCode = new long[REASON_CODE_COUNT];
   private final DurationHistogram latency = new DurationHistogram();
   private final DurationHistogram[] hops = new DurationHistogram[Hop.values().length];
+  private final List<LoopStatistics> loops = new ArrayList<>();
   private long sessionCount;
 
   public Activity(int shardCount) {
@@ -38,6 +42,7 @@ public final class Activity {
     activity.latency.readFrom(reader);
     Arrays.stream(activity.hops).forEach(hop -> hop.readFrom(reader));
     activity.sessionCount = reader.readVarLong();
+    activity.loops.addAll(ListCodec.readList(reader, Activity::readLoop));
     return activity;
   }
 
@@ -47,6 +52,7 @@ public final class Activity {
     latency.writeTo(writer);
     Arrays.stream(hops).forEach(hop -> hop.writeTo(writer));
     writer.writeVarLong(sessionCount);
+    ListCodec.writeList(writer, loops, Activity::writeLoop);
   }
 
   /** Counts a batch that {@code shard} has answered, at the latency of its oldest request. */
@@ -69,6 +75,15 @@ public final class Activity {
   public void recordReplica(int shard, long fillCount, long lagEpochs) {
     lagEpochsByShard[shard] = Math.max(lagEpochsByShard[shard], lagEpochs);
     fillCountsByShard[shard] = Math.max(fillCountsByShard[shard], fillCount);
+  }
+
+  /** Call in the order of the node's event loops. {@link #addActivity} does not copy these. */
+  public void addLoop(LoopStatistics statistics) {
+    loops.add(statistics);
+  }
+
+  public List<LoopStatistics> getLoops() {
+    return List.copyOf(loops);
   }
 
   public void addSessions(int count) {
@@ -139,6 +154,16 @@ public final class Activity {
 
   public long getSessionCount() {
     return sessionCount;
+  }
+
+  private static LoopStatistics readLoop(ByteReader reader) {
+    return new LoopStatistics(reader.readVarLong(), reader.readVarLong(), reader.readString());
+  }
+
+  private static void writeLoop(LoopStatistics loop, ByteWriter writer) {
+    writer.writeVarLong(loop.busyNs());
+    writer.writeVarLong(loop.longestIterationNs());
+    writer.writeString(loop.longestIterationCause());
   }
 
   private List<long[]> listArrays() {

@@ -92,6 +92,10 @@ public final class StatusService {
     }
 
     private void visitLoop(int loopIndex, StatusRequest request, Connection connection) {
+      // A moving replica causes a second visit.
+      if (activity.getLoops().size() == loopIndex) {
+        activity.addLoop(loops.get(loopIndex).getStatistics());
+      }
       StatusSource source = sources[loopIndex];
       if (source == null) {
         started = false;

@@ -32,14 +32,15 @@ final class MetricSet {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
-  void addGauge(String name, String help, Labels labels, long value) {
+  void addGauge(String name, String help, Labels labels, double value) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
-            GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                .labels(labels)
-                .value((double) value)
-                .build());
+            GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
+  }
+
+  void addGauge(String name, String help, Labels labels, long value) {
+    addGauge(name, help, labels, (double) value);
   }
 
   void addFlag(String name, String help, Labels labels, boolean value) {
@@ -47,14 +48,15 @@ final class MetricSet {
   }
 
   /** The exposition appends {@code _total} to {@code name}. */
-  void addCounter(String name, String help, Labels labels, long value) {
+  void addCounter(String name, String help, Labels labels, double value) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
-            CounterSnapshot.CounterDataPointSnapshot.builder()
-                .labels(labels)
-                .value((double) value)
-                .build());
+            CounterSnapshot.CounterDataPointSnapshot.builder().labels(labels).value(value).build());
+  }
+
+  void addCounter(String name, String help, Labels labels, long value) {
+    addCounter(name, help, labels, (double) value);
   }
 
   void addHistogram(String name, String help, Labels labels, DurationHistogram durations) {

@@ -9,6 +9,7 @@ import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.Hop;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.operator.status.NodeReport;
+import com.rivanne.transport.LoopStatistics;
 import com.rivanne.transport.netty.NodeCredential;
 import com.rivanne.web.server.WebResponse;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 
 /** Defines a node's metrics, as docs/monitoring.md lists them. None names a firm. Thread-safe. */
 final class NodeMetrics {
+  private static final double NANOSECONDS_PER_SECOND = 1e9;
 
   private final Supplier<NodeCredential> certificate;
   private final Path dataDirectory;
@@ -73,6 +75,7 @@ final class NodeMetrics {
         fix.get().addTo(metrics);
       }
       addHops(metrics, node.role(), status.activity());
+      addLoops(metrics, status.activity().getLoops());
     }
     return metrics.toResponse(JvmRegistry.INSTANCE.scrape());
   }
@@ -126,6 +129,23 @@ final class NodeMetrics {
           "Fills since the shard was created.",
           shard,
           activity.getFillCount(replica.groupId()));
+    }
+  }
+
+  private static void addLoops(MetricSet metrics, List<LoopStatistics> loops) {
+    for (int index = 0; index < loops.size(); index++) {
+      LoopStatistics loop = loops.get(index);
+      Labels labels = Labels.of("loop", Integer.toString(index));
+      metrics.addCounter(
+          "loop_busy_seconds",
+          "Time in iterations that had work.",
+          labels,
+          loop.busyNs() / NANOSECONDS_PER_SECOND);
+      metrics.addGauge(
+          "loop_longest_iteration_seconds",
+          "The longest recent iteration, and the class that took most of it.",
+          labels.add("cause", loop.longestIterationCause()),
+          loop.longestIterationNs() / NANOSECONDS_PER_SECOND);
     }
   }
 
