@@ -9,37 +9,39 @@
   <description>Matching and settlement backend of an exchange</description>
 
   <modules>
-    <module>codec</module>
-    <module>transport</module>
-    <module>protocol</module>
-    <module>client</module>
-    <module>cluster</module>
-    <module>raft</module>
-    <module>storage</module>
-    <module>testkit</module>
-    <module>replication</module>
-    <module>replication-testkit</module>
-    <module>history</module>
-    <module>settlement</module>
-    <module>matching</module>
-    <module>gateway</module>
-    <module>fix</module>
-    <module>node</module>
-    <module>operator</module>
-    <module>archive</module>
-    <module>web</module>
-    <module>load</module>
-    <module>verification</module>
-    <module>console</module>
-    <module>deployment</module>
-    <module>server</module>
-    <module>orchestration</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>fuzz-tests</module>
-    <module>system-tests</module>
-    <module>benchmarks</module>
-    <module>peer-benchmarks</module>
+    <module>common/codec</module>
+    <module>common/transport</module>
+    <module>common/protocol</module>
+    <module>common/client</module>
+
+    <module>consensus/raft</module>
+    <module>consensus/storage</module>
+    <module>consensus/replication</module>
+
+    <module>exchange/cluster</module>
+    <module>exchange/matching</module>
+    <module>exchange/history</module>
+    <module>exchange/settlement</module>
+    <module>exchange/gateway</module>
+    <module>exchange/node</module>
+    <module>exchange/fix</module>
+    <module>exchange/web</module>
+    <module>exchange/server</module>
+
+    <module>tools/operator</module>
+    <module>tools/archive</module>
+    <module>tools/deployment</module>
+    <module>tools/load</module>
+    <module>tools/cli</module>
+
+    <module>testing/testkit</module>
+    <module>testing/replication-testkit</module>
+    <module>testing/simulation</module>
+    <module>testing/fault-testing</module>
+    <module>testing/fuzz-tests</module>
+    <module>testing/system-tests</module>
+    <module>testing/benchmarks</module>
+    <module>testing/peer-benchmarks</module>
   </modules>
 
   <properties>
@@ -223,12 +225,7 @@
       </dependency>
       <dependency>
         <groupId>com.rivanne</groupId>
-        <artifactId>rivanne-verification</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>com.rivanne</groupId>
-        <artifactId>rivanne-console</artifactId>
+        <artifactId>rivanne-fault-testing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -239,11 +236,6 @@
       <dependency>
         <groupId>com.rivanne</groupId>
         <artifactId>rivanne-server</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>com.rivanne</groupId>
-        <artifactId>rivanne-orchestration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -418,7 +410,7 @@
             <artifactId>maven-checkstyle-plugin</artifactId>
             <version>3.6.0</version>
             <configuration>
-              <configLocation>${maven.multiModuleProjectDirectory}/config/checkstyle.xml</configLocation>
+              <configLocation>${maven.multiModuleProjectDirectory}/.mvn/checkstyle.xml</configLocation>
               <sourceDirectories>
                 <directory>${project.build.sourceDirectory}</directory>
                 <directory>${project.build.testSourceDirectory}</directory>

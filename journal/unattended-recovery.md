@@ -6,10 +6,10 @@ Of three replicas, A is down and B restarts. B's disk may be an old copy, and C 
 A and B committed. So the group waits for A, for an empty replacement of A, or for `trust`. After
 10 s the whole venue is busy. Is there an automatic way out that risks nothing?
 
-Two were modelled, in `models/proposals/`. Neither was built. This prints the counterexamples:
+Two were modelled, in `testing/models/proposals/`. Neither was built. This prints the counterexamples:
 
 ```sh
-models/check --full --trace proposals/
+testing/models/check --full --trace proposals/
 ```
 
 ## Option 1: gateways and the ledger as witnesses
