@@ -2,7 +2,6 @@ package com.rivanne.replication;
 
 import com.rivanne.cluster.backup.BackupRequest;
 import com.rivanne.cluster.backup.BackupResponse;
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -35,8 +34,7 @@ final class BackupPin {
   private @Nullable Pinned pinned;
   private long lastRequestTimeNs;
 
-  private record Pinned(
-      SettlementPosition position, byte[] snapshot, Map<String, StorageFile> files) {}
+  private record Pinned(byte[] position, byte[] snapshot, Map<String, StorageFile> files) {}
 
   BackupPin(LoopBinding binding, SnapshotStore store) {
     this.binding = binding;
@@ -73,14 +71,14 @@ final class BackupPin {
     }
   }
 
-  /** Captures the state, if the entry at ({@code index}, {@code term}) has sealed the epoch. */
+  /** Captures the state, if the entry at ({@code index}, {@code term}) has reached the cut. */
   void onEntryApplied(StateMachine machine, ReplicaHandle replica, long index, long term) {
     BackupRequest request = pinRequest;
     if (request == null || !capturePending) {
       return;
     }
-    SettlementPosition position = machine.getSettlementPosition();
-    if (position.sealedEpoch() >= request.position()) {
+    if (machine.getCutNumber() >= request.position()) {
+      byte[] position = machine.encodePosition();
       capturePending = false;
       CapturedSnapshot captured = machine.captureSnapshot();
       replica
@@ -104,7 +102,7 @@ final class BackupPin {
     }
   }
 
-  private Pinned openFiles(SettlementPosition position, Snapshot snapshot) {
+  private Pinned openFiles(byte[] position, Snapshot snapshot) {
     Map<String, StorageFile> files = new TreeMap<>();
     snapshot
         .files()
@@ -135,9 +133,8 @@ final class BackupPin {
 
   private static BackupResponse describePin(Pinned pin) {
     ByteWriter result = new ByteWriter();
-    result.writeVarLong(pin.position().settledEpoch());
-    result.writeVarLong(pin.position().sealedEpoch());
     result.writeVarInt(pin.snapshot().length);
+    result.writeBytes(pin.position());
     return new BackupResponse(BackupResponse.Status.DONE, result.toByteArray());
   }
 

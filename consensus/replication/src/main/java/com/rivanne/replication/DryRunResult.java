@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.raft.RaftReplica;
 import java.util.NavigableMap;
 
@@ -8,8 +7,8 @@ import java.util.NavigableMap;
 record DryRunResult(
     long lastTerm,
     long lastIndex,
-    SettlementPosition position,
-    NavigableMap<Long, Long> firstIndexByFillCount) {
+    byte[] position,
+    NavigableMap<Long, Long> firstIndexByOutputCount) {
   /**
    * Reads the result from {@code driver}, which must have applied the whole log of {@code raft}.
    */
@@ -17,17 +16,19 @@ record DryRunResult(
     return new DryRunResult(
         raft.getEntryTerm(raft.getLastIndex()),
         raft.getLastIndex(),
-        driver.getMachine().getSettlementPosition(),
-        driver.getFirstIndexByFillCount());
+        driver.getMachine().encodePosition(),
+        driver.getFirstIndexByOutputCount());
   }
 
   boolean matchesLog(RaftReplica raft) {
     return lastIndex == raft.getLastIndex() && lastTerm == raft.getEntryTerm(lastIndex);
   }
 
-  /** Returns the first index with at least {@code fillCount} fills, or else {@code lastIndex}. */
-  long findIndexOfFill(long fillCount) {
-    var entry = firstIndexByFillCount.ceilingEntry(fillCount);
+  /**
+   * Returns the first index with at least {@code outputCount} outputs, or else {@code lastIndex}.
+   */
+  long findIndexOfOutput(long outputCount) {
+    var entry = firstIndexByOutputCount.ceilingEntry(outputCount);
     return entry == null ? lastIndex : entry.getValue();
   }
 }

@@ -24,14 +24,12 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private static final int STAGGER_TICKS = 3;
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
-  // A byte of the ledger costs about an eighth of a shard's, and no order waits on its loop. With a
-  // shard's budget, long iterations limit settlement; see journal/ledger-scaling.md.
-  private static final int LEDGER_BUDGET_FACTOR = 8;
   private static final long MAX_CAUGHT_UP_BACKLOG_BYTES = 4L << 20;
   // Bounds what a follower must apply before it can serve as the leader.
   private static final long MAX_BACKLOG_BYTES = 2L * MAX_IN_FLIGHT_BYTES;
 
   private final LoopBinding binding;
+  private final GroupPolicy policy;
   private final int groupId;
   private final RaftEffects effects;
   private final RaftReplica raft;
@@ -71,7 +69,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
-    leadership = new LeadershipPolicy(raft, groupId, context.getElectionTimeoutNs());
+    policy = context.factory().getGroupPolicy();
+    leadership = new LeadershipPolicy(raft, groupId, policy, context.getElectionTimeoutNs());
   }
 
   int getGroupId() {
@@ -280,10 +279,9 @@ final class HostedReplica implements ApplyScheduler.Applier {
     return lifecycle.getDriver() == null || workerStalled ? 0 : getBacklogBytes();
   }
 
-  /** The ledger's followers serve nets, so clients wait for them as for a leader. */
   @Override
   public Priority getApplyPriority() {
-    if (!raft.isLeader() && groupId != ClusterConfig.LEDGER_GROUP_ID) {
+    if (!raft.isLeader() && !policy.followersServeClients()) {
       return Priority.FOLLOWER;
     }
     return isNewLeader() ? Priority.NEW_LEADER : Priority.LEADER;
@@ -302,7 +300,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
 
   @Override
   public long applyEntries(long maxBytes) {
-    int factor = groupId == ClusterConfig.LEDGER_GROUP_ID ? LEDGER_BUDGET_FACTOR : 1;
+    int factor = policy.applyBudgetFactor();
     long appliedBytes = lifecycle.driveMachine(factor * maxBytes);
     return Math.ceilDiv(appliedBytes, factor);
   }

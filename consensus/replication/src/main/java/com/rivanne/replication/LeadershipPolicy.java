@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
@@ -33,10 +32,6 @@ final class LeadershipPolicy {
   private static final int PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS = 4;
   private static final int COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS = 2;
   private static final int MIN_COMMIT_TIMEOUT_MS = 1000;
-  // Exceeds the skew with which replicas notice that one gateway has failed.
-  private static final int SHARD_CONNECTIVITY_DELAY_MS = 400;
-  // Also exceeds the skew of reconnects. Trading continues for 10 s without settlement.
-  private static final int LEDGER_CONNECTIVITY_DELAY_MS = 2000;
 
   /**
    * The state of the local replica at one check.
@@ -66,7 +61,7 @@ final class LeadershipPolicy {
   // Set from a resignation until entries commit again. Its longer log would win the election.
   private boolean resigned;
 
-  LeadershipPolicy(RaftReplica raft, int groupId, long electionTimeoutNs) {
+  LeadershipPolicy(RaftReplica raft, int groupId, GroupPolicy policy, long electionTimeoutNs) {
     this.raft = raft;
     this.groupId = groupId;
     long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
@@ -75,11 +70,7 @@ final class LeadershipPolicy {
         new SustainedCondition(
             Math.max(
                 MIN_COMMIT_TIMEOUT_MS, COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS * electionTimeoutMs));
-    betterConnectedSuccessor =
-        new SustainedCondition(
-            groupId == ClusterConfig.LEDGER_GROUP_ID
-                ? LEDGER_CONNECTIVITY_DELAY_MS
-                : SHARD_CONNECTIVITY_DELAY_MS);
+    betterConnectedSuccessor = new SustainedCondition(policy.connectivityDelayMs());
     preferredSuccessor =
         new SustainedCondition(PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS * electionTimeoutMs);
   }

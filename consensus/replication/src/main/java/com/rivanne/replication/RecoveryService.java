@@ -4,7 +4,6 @@ import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.recovery.RecoveryRequest;
 import com.rivanne.cluster.recovery.RecoveryResponse;
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.transport.Connection;
@@ -22,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecoveryService implements ConnectionHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
+  private static final byte[] NO_POSITION = {};
 
   private final EventLoop loop;
   private final NodeReplicas replicas;
@@ -57,7 +57,7 @@ final class RecoveryService implements ConnectionHandler {
   /** Runs on the event loop that owns {@code replica}. */
   private static RecoveryResponse answerRequest(RecoveryRequest request, HostedReplica replica) {
     RaftReplica raft = replica.getRaft();
-    SettlementPosition position = runStep(request, raft, replica.getLifecycle());
+    byte[] position = runStep(request, raft, replica.getLifecycle());
     replica.requestFlush();
     return new RecoveryResponse(
         position != null,
@@ -65,25 +65,25 @@ final class RecoveryService implements ConnectionHandler {
         raft.getEntryTerm(raft.getLastIndex()),
         raft.getLastIndex(),
         replica.getKnownCommitIndex(),
-        Objects.requireNonNullElse(position, SettlementPosition.NONE));
+        Objects.requireNonNullElse(position, NO_POSITION));
   }
 
   /** Returns null unless the step is done. */
-  private static @Nullable SettlementPosition runStep(
+  private static byte @Nullable [] runStep(
       RecoveryRequest request, RaftReplica raft, StateMachineLifecycle lifecycle) {
     StateMachineDriver driver = lifecycle.getDriver();
     boolean leaderless = raft.getLeaderId() == RaftReplica.NO_LEADER;
     return switch (request.step()) {
-      case DESCRIBE_LOG -> SettlementPosition.NONE;
+      case DESCRIBE_LOG -> NO_POSITION;
       case READ_POSITION ->
           driver != null && driver.getHandle().isLeader()
-              ? driver.getMachine().getSettlementPosition()
+              ? driver.getMachine().encodePosition()
               : null;
       case RESIGN -> runIf(raft.isLeader(), raft::stepDown);
       case DRY_RUN -> leaderless ? lifecycle.pollDryRun() : null;
       case FENCE ->
           leaderless && !lifecycle.isInDryRun() && raft.fenceTerms(request.getFenceTerm())
-              ? SettlementPosition.NONE
+              ? NO_POSITION
               : null;
       case FORCE_LEADERSHIP -> {
         if (!leaderless
@@ -99,17 +99,17 @@ final class RecoveryService implements ConnectionHandler {
           yield null;
         }
         forceLeadership(request, raft, lifecycle, driver.getMachine());
-        yield SettlementPosition.NONE;
+        yield NO_POSITION;
       }
     };
   }
 
-  private static @Nullable SettlementPosition runIf(boolean allowed, Runnable step) {
+  private static byte @Nullable [] runIf(boolean allowed, Runnable step) {
     if (!allowed) {
       return null;
     }
     step.run();
-    return SettlementPosition.NONE;
+    return NO_POSITION;
   }
 
   private static void forceLeadership(
@@ -118,10 +118,10 @@ final class RecoveryService implements ConnectionHandler {
       StateMachineLifecycle lifecycle,
       StateMachine machine) {
     // The lost replicas may have committed other entries after this index, and so have used the
-    // order IDs and report sequences that the local ones would get.
+    // identifiers that the local ones would get.
     long keptIndex =
         Math.clamp(
-            Math.max(request.keptIndex(), lifecycle.findIndexOfFill(request.settledFillCount())),
+            Math.max(request.keptIndex(), lifecycle.findIndexOfOutput(request.keptOutputCount())),
             raft.getCommitIndex(),
             raft.getLastIndex());
     LOGGER.warn(
@@ -131,7 +131,7 @@ final class RecoveryService implements ConnectionHandler {
     raft.forceLeadership(keptIndex);
     // These precede the first heartbeat, so no follower becomes trusted without them.
     machine
-        .createDataLossEntries(request.settledEpoch(), request.round())
+        .createDataLossEntries(request.finalCutNumber(), request.round())
         .forEach(raft::proposeEntry);
   }
 }

@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ClusterVersions;
 import java.util.List;
 
@@ -16,7 +15,7 @@ public interface StateMachine {
 
   /**
    * Replaces {@link #onStart} for an instance that applies uncommitted entries and is then
-   * discarded. It must reveal its state only through {@link #getSettlementPosition}.
+   * discarded. It must reveal its state only through {@link #encodePosition}.
    */
   default void onDryRunStart() {}
 
@@ -64,18 +63,36 @@ public interface StateMachine {
     return false;
   }
 
-  /** Returns the applied position, by which an operator checks that a forced recovery is safe. */
-  default SettlementPosition getSettlementPosition() {
-    return SettlementPosition.NONE;
-  }
-
-  /** Returns the number of applied fills, by which a forced recovery finds the settled entries. */
-  default long getFillCount() {
+  /**
+   * Returns the number of the latest cut, a point that all groups reach in their logs. A backup
+   * captures each group at the entry that reaches the cut which the operator names.
+   */
+  default long getCutNumber() {
     return 0;
   }
 
-  /** Returns the entries that must follow a log from which committed entries may be missing. */
-  default List<byte[]> createDataLossEntries(long settledEpoch, long recoveryRound) {
+  /**
+   * Encodes how far the state has come, for the operator to check a backup or a forced recovery.
+   * Replication forwards the bytes unread.
+   */
+  default byte[] encodePosition() {
+    return new byte[0];
+  }
+
+  /**
+   * Returns the number of outputs so far that another group consumes. A forced recovery keeps the
+   * log through the entry that produced the last consumed one.
+   */
+  default long getOutputCount() {
+    return 0;
+  }
+
+  /**
+   * Returns the entries that must follow a log from which committed entries may be missing.
+   *
+   * @param finalCutNumber the last cut whose outputs have all been consumed
+   */
+  default List<byte[]> createDataLossEntries(long finalCutNumber, long recoveryRound) {
     return List.of();
   }
 

@@ -14,7 +14,7 @@ final class StateMachineDriver {
   private final RaftReplica raft;
   private final boolean dryRun;
   private final BackupPin backupPin;
-  private final NavigableMap<Long, Long> firstIndexByFillCount = new TreeMap<>();
+  private final NavigableMap<Long, Long> firstIndexByOutputCount = new TreeMap<>();
   private final DigestComparator digests = new DigestComparator();
   private long appliedIndex;
   private boolean entryPartlyApplied;
@@ -36,12 +36,12 @@ final class StateMachineDriver {
     this.raft = raft;
     this.appliedIndex = appliedIndex;
     handle.setClusterVersion(machine.getClusterVersion());
-    recordFillCount();
+    recordOutputCount();
   }
 
   /** Returns the index at which a dry run first reached each fill count. */
-  NavigableMap<Long, Long> getFirstIndexByFillCount() {
-    return firstIndexByFillCount;
+  NavigableMap<Long, Long> getFirstIndexByOutputCount() {
+    return firstIndexByOutputCount;
   }
 
   StateMachine getMachine() {
@@ -111,16 +111,16 @@ final class StateMachineDriver {
       if (machine.getClusterVersion() >= ClusterVersions.V2) {
         digests.recordDigest(appliedIndex, entry.term(), machine.getStateDigest());
       }
-      recordFillCount();
+      recordOutputCount();
       appliedBytes += entry.payload().length;
       handle.getReads().serveReads(appliedIndex);
     }
     return appliedBytes;
   }
 
-  private void recordFillCount() {
+  private void recordOutputCount() {
     if (dryRun) {
-      firstIndexByFillCount.putIfAbsent(machine.getFillCount(), appliedIndex);
+      firstIndexByOutputCount.putIfAbsent(machine.getOutputCount(), appliedIndex);
     }
   }
 

@@ -16,6 +16,10 @@ public interface StateMachineFactory {
    */
   StateMachine restoreMachine(Replica replica, Directory retainedFiles, @Nullable ByteReader state);
 
+  default GroupPolicy getGroupPolicy() {
+    return GroupPolicy.DEFAULT;
+  }
+
   /**
    * Disconnects a running {@code machine} from this event loop, on which it is called. If the
    * replica leads, all its proposals are applied.

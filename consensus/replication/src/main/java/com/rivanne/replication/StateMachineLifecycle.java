@@ -1,7 +1,6 @@
 package com.rivanne.replication;
 
 import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.raft.Trust;
@@ -169,13 +168,13 @@ final class StateMachineLifecycle {
   }
 
   /** Returns the position after the whole log, or null until a dry run has computed it. */
-  @Nullable SettlementPosition pollDryRun() {
+  byte @Nullable [] pollDryRun() {
     if (dryRunResult != null && dryRunResult.matchesLog(raft)) {
       return dryRunResult.position();
     }
     if (state instanceof Preserving && lossAtStart == StorageLoss.SNAPSHOT) {
       // The replica has no state to continue from.
-      return SettlementPosition.NONE;
+      return new byte[0];
     }
     if (state instanceof Running || state instanceof Saving || state instanceof Preserving) {
       restartMachine(Reason.DRY_RUN);
@@ -190,9 +189,9 @@ final class StateMachineLifecycle {
     }
   }
 
-  /** Calls {@link DryRunResult#findIndexOfFill} on the result of the finished dry run. */
-  long findIndexOfFill(long fillCount) {
-    return Objects.requireNonNull(dryRunResult).findIndexOfFill(fillCount);
+  /** Calls {@link DryRunResult#findIndexOfOutput} on the result of the finished dry run. */
+  long findIndexOfOutput(long outputCount) {
+    return Objects.requireNonNull(dryRunResult).findIndexOfOutput(outputCount);
   }
 
   /** Calls {@link StateMachineDriver#deliverEvents} if a state machine runs. */

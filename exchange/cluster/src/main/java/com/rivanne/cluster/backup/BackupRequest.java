@@ -23,7 +23,7 @@ public record BackupRequest(
     PROBE,
     /**
      * Has the replica keep a snapshot of the first state that has sealed the epoch. Pending until
-     * then; the result is the state's settled and sealed epoch and the snapshot's length.
+     * then; the result is the snapshot's length and the state's encoded position.
      */
     PIN,
     READ_SNAPSHOT,

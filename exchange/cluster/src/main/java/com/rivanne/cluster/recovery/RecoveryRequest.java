@@ -10,9 +10,10 @@ import com.rivanne.codec.FormatVersions;
  * @param round for the last two steps, a number above that of every earlier recovery of the group
  * @param lastLogTerm for {@link Step#FORCE_LEADERSHIP}, the end of the log that was examined, with
  *     {@code lastLogIndex}
- * @param settledEpoch for {@link Step#FORCE_LEADERSHIP}, the settled epoch of the plan
+ * @param finalCutNumber for {@link Step#FORCE_LEADERSHIP}, the settled epoch of the plan
  * @param keptIndex for {@link Step#FORCE_LEADERSHIP}, an index through which the log is kept
- * @param settledFillCount for {@link Step#FORCE_LEADERSHIP}, how many fills must be kept too
+ * @param keptOutputCount for {@link Step#FORCE_LEADERSHIP}, how many outputs must be kept too,
+ *     which are a shard's settled fills
  */
 public record RecoveryRequest(
     Step step,
@@ -20,9 +21,9 @@ public record RecoveryRequest(
     long round,
     long lastLogTerm,
     long lastLogIndex,
-    long settledEpoch,
+    long finalCutNumber,
     long keptIndex,
-    long settledFillCount) {
+    long keptOutputCount) {
   private static final int VERSION = 3;
   // More elections than the lost replicas can have held without the others noticing.
   private static final long TERMS_PER_ROUND = 1_000_000;
@@ -84,8 +85,8 @@ public record RecoveryRequest(
     writer.writeVarLong(round);
     writer.writeVarLong(lastLogTerm);
     writer.writeVarLong(lastLogIndex);
-    writer.writeVarLong(settledEpoch);
+    writer.writeVarLong(finalCutNumber);
     writer.writeVarLong(keptIndex);
-    writer.writeVarLong(settledFillCount);
+    writer.writeVarLong(keptOutputCount);
   }
 }

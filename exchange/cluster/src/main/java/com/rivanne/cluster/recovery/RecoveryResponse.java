@@ -9,7 +9,7 @@ import com.rivanne.codec.ByteWriter;
  * @param done false if the step is unfinished, or the replica's role does not allow it
  * @param commitIndex the last index that the replica knows, or knew before a restart, to be
  *     committed
- * @param position {@link SettlementPosition#NONE} unless the step reads a position
+ * @param encodedPosition empty unless the step reads a position
  */
 public record RecoveryResponse(
     boolean done,
@@ -17,7 +17,7 @@ public record RecoveryResponse(
     long lastLogTerm,
     long lastLogIndex,
     long commitIndex,
-    SettlementPosition position) {
+    byte[] encodedPosition) {
   public static RecoveryResponse readFrom(ByteReader reader) {
     return new RecoveryResponse(
         reader.readBoolean(),
@@ -25,7 +25,11 @@ public record RecoveryResponse(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        SettlementPosition.readFrom(reader));
+        reader.readBytes(reader.getRemaining()));
+  }
+
+  public SettlementPosition decodePosition() {
+    return SettlementPosition.decode(encodedPosition);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -34,6 +38,6 @@ public record RecoveryResponse(
     writer.writeVarLong(lastLogTerm);
     writer.writeVarLong(lastLogIndex);
     writer.writeVarLong(commitIndex);
-    position.writeTo(writer);
+    writer.writeBytes(encodedPosition);
   }
 }

@@ -47,14 +47,21 @@ public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Total
     return result;
   }
 
-  static SettlementPosition readFrom(ByteReader reader) {
+  /** Decodes the output of {@link #encode}. An empty array is {@link #NONE}. */
+  public static SettlementPosition decode(byte[] encoded) {
+    if (encoded.length == 0) {
+      return NONE;
+    }
+    ByteReader reader = new ByteReader(encoded);
     return new SettlementPosition(
         reader.readVarLong(), reader.readVarLong(), ListCodec.readList(reader, Totals::readFrom));
   }
 
-  void writeTo(ByteWriter writer) {
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter();
     writer.writeVarLong(settledEpoch);
     writer.writeVarLong(sealedEpoch);
     ListCodec.writeList(writer, totals, Totals::writeTo);
+    return writer.toByteArray();
   }
 }

@@ -103,14 +103,14 @@ final class LedgerLeader implements SettlementLink.Listener {
     if (stopped) {
       return;
     }
-    // Numbering pauses at the cap. Running on through an outage would refill the shards' windows
-    // with empty epochs as fast as settlement drains them.
+    // The cut stays within the shards' window. If it kept rising during an outage, the shards would
+    // afterwards seal empty epochs as fast as the ledger settles, and would go on refusing orders.
     cutEpoch = Math.min(getNextCutEpoch(), ledger.getSettledEpoch() + ShardEpochs.MAX_LAG_EPOCHS);
     for (SettlementLink link : links.getAllLinks()) {
       sendCut(link);
     }
     advanceTask.requestRun();
-    // Deadlines keep the timer's lateness from adding up. Missed cuts are not made up.
+    // An absolute deadline keeps timer delays from accumulating. Periods that passed are skipped.
     long nowNs = loop.getTimeNs();
     long missedCutCount = Math.max(0, nowNs - nextCutAtNs) / ShardEpochs.EPOCH_DURATION_NS;
     nextCutAtNs += (missedCutCount + 1) * ShardEpochs.EPOCH_DURATION_NS;

@@ -5,6 +5,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.replication.StateMachineFactory;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a ledger node does besides replication. Construct it on its event loop. */
 public final class LedgerRole implements StateMachineFactory {
+  // A byte of the ledger's log costs about an eighth of a shard's, and no order waits on its loop;
+  // see journal/ledger-scaling.md. Followers serve nets. The connectivity delay also covers the
+  // skew of reconnects, and is affordable because trading continues for 10 s without settlement.
+  private static final GroupPolicy GROUP_POLICY = new GroupPolicy(8, true, 2000);
+
   private final LedgerContext context;
   private final NetsService netsService;
 
@@ -47,6 +53,11 @@ public final class LedgerRole implements StateMachineFactory {
   /** Returns the last epoch that this replica has applied, or 0 while it is being restored. */
   public long getSettledEpoch() {
     return netsService.getSettledEpoch();
+  }
+
+  @Override
+  public GroupPolicy getGroupPolicy() {
+    return GROUP_POLICY;
   }
 
   @Override

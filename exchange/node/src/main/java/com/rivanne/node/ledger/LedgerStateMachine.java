@@ -6,7 +6,6 @@ import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
@@ -187,8 +186,13 @@ final class LedgerStateMachine implements StateMachine {
   }
 
   @Override
-  public SettlementPosition getSettlementPosition() {
-    return ledger.getPosition();
+  public long getCutNumber() {
+    return ledger.getSettledEpoch();
+  }
+
+  @Override
+  public byte[] encodePosition() {
+    return ledger.getPosition().encode();
   }
 
   @Override

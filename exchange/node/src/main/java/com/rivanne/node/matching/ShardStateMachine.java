@@ -1,7 +1,6 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.day.DaySchedule;
-import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
@@ -127,14 +126,20 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public SettlementPosition getSettlementPosition() {
-    return getEpochs()
-        .getHistoryFrom(getEpochs().getSettledEpoch())
-        .toPosition(replica.getGroupId());
+  public long getCutNumber() {
+    return getEpochs().getOpenEpoch() - 1;
   }
 
   @Override
-  public long getFillCount() {
+  public byte[] encodePosition() {
+    return getEpochs()
+        .getHistoryFrom(getEpochs().getSettledEpoch())
+        .toPosition(replica.getGroupId())
+        .encode();
+  }
+
+  @Override
+  public long getOutputCount() {
     return getEpochs().getFillCount();
   }
 

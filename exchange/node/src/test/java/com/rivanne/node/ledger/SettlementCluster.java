@@ -12,17 +12,21 @@ import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.node.ledger.FillingShard.Fill;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.replication.DataDirectory;
+import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.RecoveredNode;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.ReplicaHost;
 import com.rivanne.replication.ReplicationConfig;
+import com.rivanne.replication.StateMachine;
 import com.rivanne.replication.StateMachineFactory;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.storage.Directory;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -223,9 +227,17 @@ final class SettlementCluster {
   private StateMachineFactory createRole(int nodeId) {
     StateMachineFactory role =
         LEDGER_NODES.contains(nodeId) ? createLedgerRole(nodeId) : createShardRole(nodeId);
-    return (replica, files, state) -> {
-      replicas[nodeId] = replica;
-      return role.restoreMachine(replica, files, state);
+    return new StateMachineFactory() {
+      @Override
+      public StateMachine restoreMachine(Replica replica, Directory files, ByteReader state) {
+        replicas[nodeId] = replica;
+        return role.restoreMachine(replica, files, state);
+      }
+
+      @Override
+      public GroupPolicy getGroupPolicy() {
+        return role.getGroupPolicy();
+      }
     };
   }
 

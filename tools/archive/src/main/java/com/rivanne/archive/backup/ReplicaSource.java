@@ -5,6 +5,7 @@ import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.backup.BackupRequest;
 import com.rivanne.cluster.backup.BackupRequest.Step;
 import com.rivanne.cluster.backup.BackupResponse;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
@@ -63,8 +64,10 @@ record ReplicaSource(
             response -> {
               if (response.status() == BackupResponse.Status.DONE) {
                 ByteReader result = new ByteReader(response.result());
+                int snapshotBytes = result.readVarInt();
+                var position = SettlementPosition.decode(result.readBytes(result.getRemaining()));
                 return CompletableFuture.completedFuture(
-                    new Pin(this, result.readVarLong(), result.readVarLong(), result.readVarInt()));
+                    new Pin(this, position.settledEpoch(), position.sealedEpoch(), snapshotBytes));
               }
               if (remainingPollCount <= 0) {
                 throw createFailure("has not reached epoch " + epoch);

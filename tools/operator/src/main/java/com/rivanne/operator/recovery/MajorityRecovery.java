@@ -80,7 +80,11 @@ public final class MajorityRecovery {
               survivor.state().lastLogIndex(),
               plan.settledEpoch(),
               survivor.keptIndex(),
-              survivor.state().position().getTotals(groupId, plan.settledEpoch()).fillCount()));
+              survivor
+                  .state()
+                  .decodePosition()
+                  .getTotals(groupId, plan.settledEpoch())
+                  .fillCount()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
@@ -101,7 +105,7 @@ public final class MajorityRecovery {
     SettlementPosition ledger =
         client
             .runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1)
-            .position();
+            .decodePosition();
     List<Survivor> survivors = lostShards.stream().map(this::selectSurvivor).toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
@@ -110,7 +114,7 @@ public final class MajorityRecovery {
   private static Optional<String> checkShard(Survivor survivor, SettlementPosition ledger) {
     int shard = survivor.groupId();
     long epoch = ledger.settledEpoch();
-    SettlementPosition position = survivor.state().position();
+    SettlementPosition position = survivor.state().decodePosition();
     if (position.sealedEpoch() < epoch) {
       return Optional.of(
           "the best copy of shard %d, on %s, ends after epoch %d, but epoch %d is settled"
@@ -140,14 +144,14 @@ public final class MajorityRecovery {
       } else {
         var response =
             client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
-        discardedEpoch = Math.max(discardedEpoch, response.position().settledEpoch());
+        discardedEpoch = Math.max(discardedEpoch, response.decodePosition().settledEpoch());
       }
     }
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
     Survivor survivor = selectSurvivor(status.getLedger());
-    long epoch = survivor.state().position().settledEpoch();
+    long epoch = survivor.state().decodePosition().settledEpoch();
     if (epoch < discardedEpoch) {
       refusals.add(
           "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"
