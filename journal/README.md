@@ -81,6 +81,19 @@ Start with the [baseline](baseline.md).
 - [From one million requests a second toward three](three-million.md)
 - [Closing and archiving a trading day](trading-day.md)
 - [Client order IDs across trading days](ids-across-days.md)
+- [Five directories and a shorter manual](repository-layout.md)
 - [Transport and its simulator](transport.md)
 - [Recovery while a replica is down](unattended-recovery.md)
 - [The shared write-ahead log](write-ahead-log.md)
+
+## Past runs
+
+Measurements of commits up to release 0.1.0, with the worse runs.
+
+- [Bursts, costs and reads on one machine](runs/performance.md)
+- [Scaling on separate machines](runs/scaling.md)
+- [Comparison with Raft libraries](runs/peers.md)
+- [The one-hour soak](runs/soak.md)
+- [Component benchmarks](runs/component-benchmarks.md)
+- [Fault tests and simulation](runs/fault-tests.md)
+- [Costs of operations](runs/operations.md)

@@ -47,4 +47,4 @@ changes of the first table, which were not timed by themselves.
 | Cache without it | Not measured | 1.49 to 1.80 |
 
 The serial collector, a larger initial heap, no bytecode verification and no replay of training profiles each changed
-the time by less than the noise of 0.1 s. [Performance](../docs/performance.md) has the times on an idle machine.
+the time by less than the noise of 0.1 s. [Performance](runs/performance.md) has the times on an idle machine.

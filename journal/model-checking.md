@@ -4,7 +4,7 @@
 
 The recovery protocol is our own, and random schedules found only 7 of its 16 removed guards
 (`disk-loss-recovery.md`). Passing seeds therefore said little about it. The aim was an exhaustive
-search of the protocol as implemented, for three and five replicas. `docs/model-checking.md` has the
+search of the protocol as implemented, for three and five replicas. `testing/models/README.md` has the
 results.
 
 Spin found no counterexample against recovery or settlement, so no Java code changed.

@@ -1,6 +1,6 @@
 # The one-hour soak
 
-[docs/soak.md](../docs/soak.md) has the method and the figures of the second run.
+[Soak](runs/soak.md) has the method and the figures of the second run.
 
 ## The second run
 

@@ -1,6 +1,6 @@
 /*
  * One Raft group of the raft module, whose replicas restart on intact, old or empty disks.
- * docs/model-checking.md maps the steps to classes and justifies the abstractions.
+ * testing/models/README.md maps the steps to classes and justifies the abstractions.
  *
  * Messages are not queued. A request stays deliverable for as long as its receiver would accept
  * it, an answer is recorded when it is given, and its use is a later step. That covers loss,

@@ -1,5 +1,5 @@
 /*
- * Sealing and closing of epochs, between two shards and the ledger. docs/model-checking.md maps
+ * Sealing and closing of epochs, between two shards and the ledger. testing/models/README.md maps
  * the steps to classes and justifies the abstractions.
  *
  * Each Raft group is what recovery.pml shows it to be: one committed log, whose uncommitted tail a

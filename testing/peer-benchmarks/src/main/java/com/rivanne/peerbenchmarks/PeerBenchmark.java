@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The benchmark's entry point and client process. See docs/peers.md. */
+/** The benchmark's entry point and client process. See docs/performance.md. */
 @Command(
     name = "measure-peer",
     mixinStandardHelpOptions = true,

@@ -22,7 +22,7 @@ public final class ClusterFileWriter {
   private static String formatFile(Deployment deployment) {
     ClusterConfig config = deployment.config();
     return """
-      # A Rivanne cluster; see docs/configuration.md. Every machine needs a copy of this file.
+      # A Rivanne cluster; see docs/deployment.md. Every machine needs a copy of this file.
       version = %s
       cluster_id = "%s"
 

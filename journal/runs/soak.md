@@ -1,5 +1,7 @@
 # Soak
 
+These runs were made before release 0.1.0 (`6b81d4e`), and describe that code. [Performance](../../docs/performance.md) has the current figures.
+
 One hour of the `open` flow at 150,000 requests/s on average: 48 times 65 s at 100,000/s and 10 s at
 475,000/s. Leaders change every minute, in a cycle of four:
 
@@ -36,7 +38,7 @@ All 539,992,345 requests were verified across 60 faults, and **no attempt was re
 - **Latency.** A second's p99 exceeded 500 ms only during the 15 pauses of `matching-1`, which cost an election
   timeout.
 - **Memory.** From minute 5, the live heap grows by 2.0 to 2.1 B per request on each matching node (least squares).
-  The [duplicate filters](history.md#duplicate-detection) take 15 bits per ID. Ledger nodes stay under 180 MiB and
+  The [duplicate filters](../../docs/history.md#duplicate-detection) take 15 bits per ID. Ledger nodes stay under 180 MiB and
   gateways under 30 MiB.
 - **Rejoin.** The emptied node was `up` after 122 s under load, with about 15 GiB to copy.
 - **Collections.** The longest pause of a matching node under load was 239 ms, during that rejoin.
@@ -56,25 +58,3 @@ Times of commands on the final history include the start of their JVM:
 | `fills --instrument RV0001` | 60,580 | 3.5 |
 | `fills --firm 1` | 12,289 | 13.6 |
 | `audit` | | 116.2 |
-
-## Running it
-
-Set up [separate machines](deployment.md) with synchronized clocks, the default
-node names and 20 GiB of free disk space each, but start no node. Set `RIVANNE_CLUSTER` on each.
-
-```sh
-# On each node's machine, with one START_TIME (seconds since 1970) for all:
-scripts/soak/run-node NODE START_TIME 60 54 >NODE.csv
-
-# On the load's machine, at START_TIME:
-./rivanne order submit --firm 1 --client-order-id OLDEST --instrument RV0001 \
-  --side buy --quantity 1 --price 100
-./rivanne load scripts/soak/workload.toml --threads 2 --connections 16 --send-interval 2000 \
-  2>progress.log
-scripts/soak/time-reads
-
-# With Matplotlib:
-(echo second,node,measure,value; cat {matching,ledger,gateway}-*.csv) >docs/data/soak.csv
-scripts/plot soak docs/data/soak.csv docs/data/soak.svg
-scripts/plot timeline progress.log docs/data/soak-timeline.svg
-```

@@ -1,5 +1,7 @@
 # Scaling on separate machines
 
+These runs were made before release 0.1.0 (`6b81d4e`), and describe that code. [Performance](../../docs/performance.md) has the current figures.
+
 With 24 matching nodes and 40,000 TLS connections, Rivanne holds 10,000,000 requests/s for 90 s, verified, if
 the flow has moderate skew. Under `open`, one instrument and one firm take so much that it stops at
 4,000,000/s. These runs measure throughput: **none meets the latency limits of the
@@ -17,11 +19,11 @@ the flow has moderate skew. Under `open`, one instrument and one firm take so mu
 The machines are virtual, with AMD EPYC cores on shared hosts. Steal time averaged 0.1 to 0.3 core for
 each, and speed varies between machines. Their traffic goes through tunnels in user space, which take
 about one core of each machine and drop packets at high rates. The idle round trip is about 2 ms.
-Every process therefore [limits its writes](deployment.md#networks-that-limit-packets), so a quiet
+Every process therefore [limits its writes](../../docs/deployment.md#networks-that-limit-packets), so a quiet
 connection waits up to about 100 ms for its turn in each direction. That is most of the median latency.
 
-Clusters come from [`deploy`](deployment.md), with 64 shards, fsync and TLS. The
-[load](load.md#several-hosts) runs for 10 s at a tenth of the rate before the burst of 90 s. *Moderate skew* is
+Clusters come from [`deploy`](../../docs/deployment.md), with 64 shards, fsync and TLS. The
+[load](../../docs/load.md#several-hosts) runs for 10 s at a tenth of the rate before the burst of 90 s. *Moderate skew* is
 `open` with `flow.firm_skew = 0.7` and `flow.instrument_skew = 0.5`. Rates are not exact maxima. Each row is one
 run with a new seed. [Performance](performance.md#separate-machines) has the scaling curves.
 
@@ -71,11 +73,11 @@ bundles, and give the script the directory that `deploy` wrote.
 
 At `b816ea7` with a fetch window of 6M fills, five ledger nodes of 4 cores settled 9.5M to 10.4M mock fills/s in three runs, or about 60 MB/s of rows. Mock fills
 net less than real ones: 10M requests/s of moderate skew make 35 MB/s. The leader's netting thread and its traffic
-to four followers bind together. [Committing only digests](../journal/ledger-scaling.md) gains 11%.
+to four followers bind together. [Committing only digests](../ledger-scaling.md) gains 11%.
 
 ## Faults at the peak
 
-One run of commit `88ac89b` at 3,000,000/s on 24 matching nodes, beside [`record`](fault-testing.md#any-cluster-any-faults).
+One run of commit `88ac89b` at 3,000,000/s on 24 matching nodes, beside [`record`](../../docs/testing.md#any-cluster-any-faults).
 Shard 0 had three nodes to itself. Before the faults, the median of the shards' p99 was 524 ms.
 
 | Fault | Orders | Median of the shards' p99 | Highest lag | Lag normal again |
@@ -115,7 +117,7 @@ socket writes here, which nearly saturate the loops of the gateways and of the l
 
 | Layout | Load | Result |
 |---|---|---|
-| Each of the 197 replicas on a 1-core machine, `--max-write-rate 1500` | 300,000/s for 30 s | Up in 25 s. Ack p50 32 ms. Verified and audited. Settlement stalled three times in this run of `88ac89b`, by a [defect since fixed](../journal/ledger-scaling.md); only its ledger was run again. |
+| Each of the 197 replicas on a 1-core machine, `--max-write-rate 1500` | 300,000/s for 30 s | Up in 25 s. Ack p50 32 ms. Verified and audited. Settlement stalled three times in this run of `88ac89b`, by a [defect since fixed](../ledger-scaling.md); only its ledger was run again. |
 | `up --matching-nodes 192` on 24 cores of one shared machine* | 50,000/s for 15 s | Up in 105 s, with 41 GiB of memory and 11 GB of disk. Ack p50 477 ms. Verified and audited. |
 
 \* Before commit `cc4f3c1`. With 24 or more local matching nodes and no core to spare, `up` starts them
@@ -128,5 +130,5 @@ with a small heap and without the optimizing compiler.
   several connections.
 - When a gateway's sessions move at 10M/s, scans of history took 0.4 cores of a matching node in the next ten seconds.
 - The load acts for all firms with one credential. A firm's own credential has
-  [smaller windows](limits.md#fairness-between-credentials).
+  [smaller windows](../../docs/limits.md#fairness-between-credentials).
 - Every gateway loop has a connection to every matching loop, so batches shrink as either multiplies.

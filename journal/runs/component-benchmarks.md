@@ -1,5 +1,7 @@
 # Component benchmarks
 
+These runs were made before release 0.1.0 (`6b81d4e`), and describe that code. [Performance](../../docs/performance.md) has the current figures.
+
 The `benchmarks` module measures three components on one thread with JMH. The script builds it and
 passes its arguments to JMH:
 
@@ -9,7 +11,7 @@ scripts/benchmark-components Shard -p traffic=OPEN -p meanRequestsPerEntry=5,100
 
 ## Method
 
-Requests come from the [load generator](load.md), with a new seed in each run. They are recorded
+Requests come from the [load generator](../../docs/load.md), with a new seed in each run. They are recorded
 outside the timed section, against shards whose answers the generator verifies. A run is one JVM
 (G1, transparent huge pages, compact object headers). It fills the books, warms up on 2M requests
 and measures the next 2M.
@@ -54,17 +56,16 @@ The budget of 400 ns is not met.
 The peer is `OrderBookDirectImpl` of exchange-core 0.5.3, called directly, with the pool sizes of
 its own engine and consecutive order IDs. Both books get the commands that both have: a replace
 becomes a cancel and a new order, and market and fill-or-kill orders become immediate-or-cancel. A
-run fails unless both produce the same fills. Rivanne takes up to 96 commands at a time, as in a shard.
-Figures are wall time at commit `b20ca57a`, with 14 benchmarks at once on two vCPUs each.
+run fails unless both produce the same fills. Rivanne takes 32 commands at a time, as in a shard.
 
-| Traffic | Instruments | Resting orders | Rivanne | exchange-core | Ratio of means |
+| Traffic | Instruments | Resting orders | Rivanne, thread | exchange-core, thread | Ratio of means |
 |---|---|---|---|---|---|
-| `QUOTING` | 1 | 830 | 110, 108, 111 | 162, 153, 174 | 1.5 |
-| `OPEN` | 1 | 420 | 92, 94, 101 | 224, 204, 261 | 2.4 |
-| `QUOTING` | 2,400 | 2M | 290, 242, 203 | 1006, 907, 686 | 3.5 |
-| `OPEN` | 2,400 | 1M | 290, 265, 280 | 1134, 1067, 849 | 3.7 |
+| `QUOTING` | 1 | 830 | 147, 148, 166 | 162, 181, 148 | 1.1 |
+| `OPEN` | 1 | 420 | 146, 147, 150 | 213, 190, 193 | 1.3 |
+| `QUOTING` | 2,400 | 2M | 330, 434, 443 | 1087, 863, 1202 | 2.6 |
+| `OPEN` | 2,400 | 1M | 317, 406, 454 | 1172, 1119, 1503 | 3.2 |
 
-The target of twice the peer's speed is missed only by `QUOTING` on one instrument.
+The target of twice the peer's speed is met with 2,400 instruments and not with one.
 
 ## Duplicate index against RocksDB
 
@@ -77,36 +78,24 @@ if its first or last requests are not found afterwards.
 
 | Traffic | Store | Thread | Process |
 |---|---|---|---|
-| `OPEN` | [History](history.md) | 172, 213, 200 | 270, 335, 285 |
+| `OPEN` | [History](../../docs/history.md) | 172, 213, 200 | 270, 335, 285 |
 | `OPEN` | RocksDB | 4980, 5242, 4946 | 5270, 5455, 5085 |
 | `RANDOM_IDS` | History | 339, 331, 359 | 495, 495, 595 |
 | `RANDOM_IDS` | RocksDB | 6871, 5135, 5343 | 7625, 5845, 5965 |
 
 A run stores about 4M requests, so it does not show the merges and filters of a whole burst.
 
-## Load generator and client
-
-`LoadCostBenchmark` prints their CPU time per request on one thread, without sockets and TLS. It records the answers
-of an in-memory venue to a sixth of a workload, and replays them in each round.
-
-```sh
-scripts/benchmark-components -l    # builds the class path
-"$(scripts/find-jdk)/bin/java" -XX:+UseParallelGC -Xms3g -XX:+UseTransparentHugePages \
-  -cp 'testing/benchmarks/target/classes:testing/benchmarks/target/lib/*' com.rivanne.benchmarks.load.LoadCostBenchmark open 8
-```
-
 ## Mass cancel
 
 `scripts/benchmark-components MassCancel`
 
-One firm's mass cancel on one shard, including the scan for its orders. The shard decides nothing else
-meanwhile, but yields its event loop after each step. Figures are milliseconds in three iterations: wall
-time in total, and thread CPU time for a step. They are from commit `b20ca57a`, with `-wi 2` and 13 other
-benchmarks running. The second row runs with little warm-up.
+One firm's mass cancel on one shard, including the scan that builds the index by firm. The shard decides
+nothing else meanwhile, but yields its event loop after each step. Figures are milliseconds of thread CPU
+time in three iterations, at commit `ae14948` on an overloaded machine.
 
 | Resting orders | Cancelled | Total | Longest step |
 |---|---|---|---|
-| 30,000 | 30 | 0.8, 0.9, 0.8 | 0.6, 0.5, 0.6 |
-| 30,000 | 30,000 | 51, 32, 29 | 7.7, 6.8, 6.6 |
-| 1,000,000 | 1,000 | 8.9, 10.8, 9.6 | 2.9, 2.8, 2.3 |
-| 1,000,000 | 1,000,000 | 386, 402, 344 | 1.4, 3.3, 1.5 |
+| 30,000 | 30 | 2.3, 3.0, 2.7 | 1.1, 1.5, 0.9 |
+| 30,000 | 30,000 | 41, 26, 37 | 1.3, 0.9, 1.2 |
+| 1,000,000 | 1,000 | 97, 92, 75 | 3.6, 10.4, 3.0 |
+| 1,000,000 | 1,000,000 | 1739, 1767, 1607 | 4.6, 3.6, 3.5 |
