@@ -20,7 +20,8 @@ import java.util.TreeMap;
 
 /**
  * Measures real ledger nodes against mocks of this machine's matching nodes. Takes a cluster
- * directory, the fills per second of all shards, and a duration in seconds. See docs/performance.md.
+ * directory, the fills per second of all shards, and a duration in seconds. See
+ * docs/performance.md.
  */
 public final class LedgerBenchmark {
   private static final int EPOCHS_PER_SECOND = 10;
