@@ -87,8 +87,7 @@ final class BackOffice {
   void checkResults(TradingCalendar calendar) {
     List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
     DayChecker.checkExpiry(reference.reports(), closeEpochs);
-    DayChecker.checkResultDays(
-        run.history().getTradingDays().getResults(), reference.reports(), closeEpochs);
+    DayChecker.checkResultDays(run.history(), reference.reports(), closeEpochs);
     statements.forEach(
         statement -> DayChecker.checkStatement(statement, reference.nets(), source::getAssetName));
     disk.losePower();

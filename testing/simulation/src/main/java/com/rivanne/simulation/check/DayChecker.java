@@ -4,6 +4,8 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Reason;
+import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Net;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Request;
@@ -53,7 +55,8 @@ public final class DayChecker {
 
   /** Checks each result's day, and that no refusal hides a result which is not archived. */
   public static void checkResultDays(
-      List<DatedResult> results, List<Report> reports, List<Long> closeEpochs) {
+      History history, List<Report> reports, List<Long> closeEpochs) {
+    List<DatedResult> results = history.getTradingDays().getResults();
     NavigableSet<Long> closes = new TreeSet<>(closeEpochs);
     Map<Request.Key, Report> confirmations = new ReportIndex(reports).getConfirmations();
     for (DatedResult result : results) {
@@ -67,14 +70,28 @@ public final class DayChecker {
             checkRule(result.day() == day, "a result has the day that recorded it", result, report);
         case TRADING_DAY_ARCHIVED, TRADING_DAY_REQUIRED ->
             checkRule(
-                // A refusal hides nothing if only a later attempt executes the request.
-                day <= result.archivableDay() || report.epoch() > result.highestOpenEpoch(),
+                // A refusal hides nothing if another attempt executes the request afterwards.
+                day <= result.archivableDay()
+                    || (report.epoch() > result.highestOpenEpoch()
+                        && hasUnrefusedAttempt(history, result.request())),
                 "a retry gets the first result until the day that recorded it is archived",
                 result,
                 report);
         default -> {}
       }
     }
+  }
+
+  private static boolean hasUnrefusedAttempt(History history, Request request) {
+    long attemptCount =
+        history.getSubmissions(request.key()).stream()
+            .filter(submission -> submission.request().equals(request))
+            .count();
+    long refusalCount =
+        history.getTradingDays().getResults().stream()
+            .filter(result -> result.request().equals(request) && result.reason() != Reason.NONE)
+            .count();
+    return attemptCount > refusalCount;
   }
 
   public static void checkStatement(

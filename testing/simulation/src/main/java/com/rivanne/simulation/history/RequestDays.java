@@ -13,6 +13,7 @@ public final class RequestDays {
    * A final result with its day.
    *
    * @param archivableDay the last day that can have been archived when the result arrived
+   * @param highestOpenEpoch an upper bound on the epoch of every event before the result
    */
   public record DatedResult(
       Request request, Reason reason, int day, int archivableDay, long highestOpenEpoch) {}
