@@ -12,6 +12,9 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import quickfix.Application;
 import quickfix.ApplicationAdapter;
 import quickfix.DefaultMessageFactory;
+import quickfix.FieldNotFound;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
 import quickfix.Session;
@@ -30,6 +34,7 @@ import quickfix.SocketInitiator;
 import quickfix.field.ExecID;
 import quickfix.field.LastQty;
 import quickfix.field.MsgType;
+import quickfix.field.TransactTime;
 
 /**
  * Two FIX engines and {@code book}, over TLS on a cluster from {@code up}, with a gateway killed.
@@ -58,14 +63,19 @@ class FixTest extends UpFixture {
             "ACME",
             "RIVANNE-DROPCOPY",
             copy -> copiedIds.add(copy.valueOf(ExecID.FIELD).toString()))) {
+      Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
       session.send(createOrder());
       Polling.waitUntil("the order is accepted", () -> !reports.isEmpty());
+      assertThat(parseTransactTime(reports.getFirst())).isBetween(start, Instant.now());
       stopGateway("gateway-1", ProcessHandle::destroyForcibly);
       commands
           .runInProcess(
               "order submit --firm 2 --client-order-id s --instrument RV0001 --side sell --price 9 --quantity 40")
           .assertSuccess();
       Polling.waitUntil("the fill arrives", () -> reports.getLast().isSetField(LastQty.FIELD));
+      Instant fillTime = Instant.parse(commands.readFills().getFirst().getText("time"));
+      assertThat(parseTransactTime(reports.getLast()))
+          .isEqualTo(fillTime.truncatedTo(ChronoUnit.MILLIS));
       while (copiedIds.size() < 2) {
         dropCopy.receiveMessages();
       }
@@ -89,6 +99,11 @@ class FixTest extends UpFixture {
                 .map(report -> report.getOptionalString(ExecID.FIELD).orElseThrow())
                 .distinct())
         .containsExactlyElementsOf(copiedIds);
+  }
+
+  private static Instant parseTransactTime(Message report) throws FieldNotFound {
+    assertThat(report.getString(TransactTime.FIELD)).matches("\\d{8}-[\\d:]{8}\\.\\d{3}");
+    return report.getUtcTimeStamp(TransactTime.FIELD).toInstant(ZoneOffset.UTC);
   }
 
   private static void receiveUntilClosed(PhiladelphiaClient client) throws IOException {

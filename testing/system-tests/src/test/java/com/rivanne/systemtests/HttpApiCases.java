@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,8 +35,11 @@ abstract class HttpApiCases {
     ApiClient seller = cluster.connectFirm(1);
     ApiClient buyer = cluster.connectFirm(2);
     String sellOrder = formatOrder("secret id", "RV0001", "sell", "10.25", 100);
+    Instant start = Instant.now().truncatedTo(ChronoUnit.MICROS);
     JsonNode result = seller.sendPost("/v1/orders", sellOrder).assertStatus(200);
+    Instant afterSell = Instant.now().truncatedTo(ChronoUnit.MICROS);
     buyer.sendPost("/v1/orders", formatOrder("b", "RV0001", "buy", "10.30", 60)).assertStatus(200);
+    Instant afterBuy = Instant.now();
 
     JsonNode day = seller.sendGet("/v1/trading-day").assertStatus(200).get("trading_day");
     String retry = sellOrder.replace("}", ",'trading_day':" + day + "}");
@@ -47,11 +52,13 @@ abstract class HttpApiCases {
         seller.sendGet("/v1/orders/live?instrument=RV0001").assertStatus(200).get("orders");
     assertThat(listRows(live, "client_order_id", "side", "price", "remaining_quantity"))
         .containsExactly("secret id sell 10.2500 40");
+    assertThat(parseTime(live.get(0))).isBetween(start, afterSell);
     assertThat(seller.sendGet("/v1/instruments").body().at("/instruments/0/state").textValue())
         .isEqualTo("trading");
     JsonNode fills = buyer.sendGet("/v1/fills").assertStatus(200).get("fills");
     assertThat(listRows(fills, "instrument", "client_order_id", "side", "price", "quantity"))
         .containsExactly("RV0001 b buy 10.2500 60");
+    assertThat(parseTime(fills.get(0))).isBetween(afterSell, afterBuy);
     JsonNode statement =
         Polling.waitForValue(
                 "the fill settles",
@@ -215,6 +222,12 @@ abstract class HttpApiCases {
 
   private static ApiClient.Reply readNextPage(ApiClient api, JsonNode page) {
     return api.sendGet("/v1/fills?cursor=" + page.get("next_cursor").asText());
+  }
+
+  private static Instant parseTime(JsonNode row) {
+    String time = row.get("time").textValue();
+    assertThat(time).matches(".*T[\\d:]{8}\\.\\d{6}Z");
+    return Instant.parse(time);
   }
 
   private static List<String> listRows(JsonNode array, String... keys) {
