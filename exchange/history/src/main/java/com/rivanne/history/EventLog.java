@@ -4,7 +4,6 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,16 +18,11 @@ import java.util.function.Consumer;
 final class EventLog {
   static final String NAME = "events";
 
-  // In units of HistoryConfig.blocksPerWrite.
-  private static final int MAX_UNPACKED_WRITES = 8;
-  private static final int MAX_SPARE_WRITES = 4;
-
   private final HistoryConfig config;
   private final Workers workers;
   private final BlockLog blockLog;
   // The complete blocks just before the open one, including every block that is not written yet.
-  private final List<CompleteBlock> cachedBlocks = new ArrayList<>();
-  private final ArrayDeque<EventRows> spareRows = new ArrayDeque<>();
+  private final List<byte[]> cachedBlocks = new ArrayList<>();
   private BlockEncoder encoder = new VarintBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
@@ -111,15 +105,7 @@ final class EventLog {
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount) {
-    // Rows take ten times the memory of a payload, so the loop packs for a writer that is behind.
-    if (encoder instanceof EventRows rows
-        && openBlockNumber - writtenBlockCount
-            < (long) MAX_UNPACKED_WRITES * config.blocksPerWrite()) {
-      cachedBlocks.add(new CompleteBlock(rows));
-      encoder = spareRows.isEmpty() ? new EventRows() : spareRows.pop();
-    } else {
-      cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
-    }
+    cachedBlocks.add(encoder.copyBlock());
     openBlockNumber++;
     startBlock(firstSequence, fillCount);
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
@@ -134,24 +120,21 @@ final class EventLog {
     if (firstBlock == endBlock) {
       return;
     }
-    List<CompleteBlock> blocks =
-        List.copyOf(
-            cachedBlocks.subList(
-                (int) (firstBlock - getFirstCachedBlockNumber()), cachedBlocks.size()));
+    List<byte[]> payloads = getCachedBlocks(firstBlock, endBlock);
     submittedBlockCount = endBlock;
     boolean startsFile = firstBlock == fileStartBlockNumber;
     workers.runTask(
         workers.writer,
         () -> {
-          for (int index = 0; index < blocks.size(); index++) {
+          for (int index = 0; index < payloads.size(); index++) {
             if (index == 0 && startsFile) {
-              blockLog.appendBlockToNewFile(firstBlock, blocks.getFirst().getPayload());
+              blockLog.appendBlockToNewFile(firstBlock, payloads.getFirst());
             } else {
-              blockLog.appendBlock(firstBlock + index, blocks.get(index).getPayload());
+              blockLog.appendBlock(firstBlock + index, payloads.get(index));
             }
           }
         },
-        () -> onBlocksWritten(blocks, endBlock));
+        () -> onBlocksWritten(endBlock));
   }
 
   /** Captures up to {@code maxBlockCount} blocks from {@code firstBlock}, which must exist. */
@@ -207,18 +190,12 @@ final class EventLog {
       payloads.add(
           block == openBlockNumber
               ? encoder.copyBlock()
-              : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())).getPayload());
+              : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())));
     }
     return payloads;
   }
 
-  private void onBlocksWritten(List<CompleteBlock> blocks, long endBlock) {
-    for (CompleteBlock block : blocks) {
-      EventRows rows = block.releaseRows();
-      if (rows != null && spareRows.size() < MAX_SPARE_WRITES * config.blocksPerWrite()) {
-        spareRows.push(rows);
-      }
-    }
+  private void onBlocksWritten(long endBlock) {
     writtenBlockCount = endBlock;
     int retainedCount = Math.max(config.cachedBlockCount(), (int) (openBlockNumber - endBlock));
     cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount)).clear();

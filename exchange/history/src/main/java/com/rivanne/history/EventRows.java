@@ -63,7 +63,7 @@ final class EventRows implements BlockEncoder {
   @Override
   public byte[] copyBlock() {
     if (packedBlock == null || packedLength != length) {
-      packedBlock = packRows();
+      packedBlock = BlockPacker.packBlock(this, firstSequence, earlierFillCount);
       packedLength = length;
     }
     return packedBlock;
@@ -78,11 +78,6 @@ final class EventRows implements BlockEncoder {
       }
     }
     return false;
-  }
-
-  /** Changes nothing, so several threads may call it once the block is complete. */
-  byte[] packRows() {
-    return BlockPacker.packBlock(this, firstSequence, earlierFillCount);
   }
 
   @Override
