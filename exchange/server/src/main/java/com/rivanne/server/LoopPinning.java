@@ -20,10 +20,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each event loop a CPU of its own, and keeps the process's other threads off the CPUs of all
- * loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes a woken
- * thread share one with a loop; see journal/polling.md. A loop for which no CPU is left counts as
- * one of the other threads.
+ * Gives each event loop a CPU of its own, and keeps most other threads of the process off the CPUs
+ * of all loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes
+ * a woken thread share one with a loop; see journal/polling.md. A loop for which no CPU is left
+ * counts as one of the other threads.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.
@@ -106,6 +106,10 @@ public final class LoopPinning {
   }
 
   private BitSet selectCpus(String threadName) {
+    // When the compiler or the lookups have a backlog, the loops are slow until it is gone.
+    if (threadName.contains("CompilerThre") || threadName.startsWith("foreground")) {
+      return claims.getAllowedCpus();
+    }
     BitSet cpus = (BitSet) unclaimedCpus.clone();
     if (threadName.startsWith("GC Thread") || threadName.startsWith("VM Thread")) {
       // These run only while the loops are stopped.

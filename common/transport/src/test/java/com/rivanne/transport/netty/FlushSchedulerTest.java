@@ -14,29 +14,24 @@ class FlushSchedulerTest {
   private final FlushScheduler<String> scheduler = new FlushScheduler<>();
 
   @Test
-  void shouldWriteABurstOfNodesAndAFewClientsInOneIteration() {
-    addConnections(PeerKind.NODE, BURST_WRITE_COUNT);
+  void shouldWriteAllNodesAndAFewClientsAtOnce() {
+    addConnections(PeerKind.NODE, 100);
     addConnections(PeerKind.CLIENT, BURST_WRITE_COUNT);
 
-    assertThat(runIteration(0))
-        .hasSize(BURST_WRITE_COUNT + FlushScheduler.MIN_CLIENT_WRITES_PER_ITERATION);
-    assertThat(runIteration(0)).allMatch(name -> name.startsWith("CLIENT"));
+    assertThat(runIteration(0)).hasSize(100 + BURST_WRITE_COUNT);
     assertThat(scheduler.isEmpty()).isTrue();
   }
 
   @Test
-  void shouldPaceBothKindsInTurnAfterABurst() {
+  void shouldPaceBothKindsInTurnWhileClientsWait() {
     addConnections(PeerKind.CLIENT, BURST_WRITE_COUNT);
-    addConnections(PeerKind.NODE, BURST_WRITE_COUNT);
-    runIteration(0);
     runIteration(0);
     addConnections(PeerKind.CLIENT, 10);
     addConnections(PeerKind.NODE, 10);
 
     assertThat(runIteration(WRITE_INTERVAL_NS / 2)).isEmpty();
-    assertThat(runIteration(2 * WRITE_INTERVAL_NS))
-        .containsExactly("NODE0", "NODE1", "CLIENT0", "CLIENT1");
-    assertThat(runIteration(WRITE_INTERVAL_NS)).containsExactly("NODE2", "CLIENT2");
+    assertThat(runIteration(2 * WRITE_INTERVAL_NS)).containsExactly("NODE0", "CLIENT0", "CLIENT1");
+    assertThat(runIteration(2 * WRITE_INTERVAL_NS)).containsExactly("NODE1", "CLIENT2", "CLIENT3");
   }
 
   @Test
