@@ -157,7 +157,7 @@ public final class DataDirectory {
         groupId,
         snapshots,
         state,
-        WalCodec.readCommitIndex(recoveredWal, groupId),
+        recoveredWal.getGroup(groupId).getCommitIndex(),
         loss,
         WalCodec.readHardState(recoveredWal, groupId, configuredNodeIds).damaged());
   }

@@ -75,7 +75,7 @@ final class LoopDisk {
 
   /** Adds {@code commitIndex} to the next submission, without causing one. */
   void appendCommitIndex(int groupId, long commitIndex) {
-    WalCodec.appendCommitIndex(appender, groupId, commitIndex);
+    appender.appendCommitIndex(groupId, commitIndex);
   }
 
   /** Discards a group's entries in favor of a durable snapshot. */
@@ -86,7 +86,8 @@ final class LoopDisk {
 
   /** Lets the log recycle the entries that a durable snapshot covers. */
   void releaseEntries(int groupId, long throughIndex, Runnable onReleased) {
-    WalCodec.appendReleasedIndex(appender, groupId, throughIndex);
+    // Reveals the loss of the snapshot, whichever entries remain.
+    appender.appendSnapshotIndex(groupId, throughIndex);
     appender.releaseEntries(groupId, throughIndex);
     completions.add(onReleased);
   }

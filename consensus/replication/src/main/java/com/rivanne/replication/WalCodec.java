@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.Entry;
@@ -10,7 +9,6 @@ import com.rivanne.raft.StoredState;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.wal.RecoveredGroup;
 import com.rivanne.storage.wal.RecoveredWal;
-import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WalEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +24,6 @@ final class WalCodec {
     ByteWriter writer = new ByteWriter();
     hardState.writeTo(writer);
     return writer.toByteArray();
-  }
-
-  /** Records that a snapshot exists, so that its loss is noticed whichever entries remain. */
-  static void appendReleasedIndex(WalAppender appender, int groupId, long index) {
-    appendIndex(appender, getReleasedIndexKey(groupId), index);
-  }
-
-  /**
-   * Records that the entries through {@code index}, which must be appended already, are committed.
-   */
-  static void appendCommitIndex(WalAppender appender, int groupId, long index) {
-    appendIndex(appender, getCommitIndexKey(groupId), index);
-  }
-
-  static long readCommitIndex(RecoveredWal wal, int groupId) {
-    return readIndex(wal, getCommitIndexKey(groupId));
   }
 
   static HardState readHardState(RecoveredWal wal, int groupId, List<Integer> configuredNodeIds) {
@@ -71,28 +53,7 @@ final class WalCodec {
   /** Returns whether the log relies on a later snapshot than the one at {@code snapshotIndex}. */
   static boolean isSnapshotLost(RecoveredWal wal, int groupId, long snapshotIndex) {
     return wal.getGroup(groupId).getResetIndex() > snapshotIndex
-        || readIndex(wal, getReleasedIndexKey(groupId)) > snapshotIndex;
-  }
-
-  private static void appendIndex(WalAppender appender, int key, long index) {
-    ByteWriter writer = new ByteWriter(Long.BYTES);
-    writer.writeVarLong(index);
-    appender.appendHardState(key, writer.toByteArray());
-  }
-
-  private static long readIndex(RecoveredWal wal, int key) {
-    byte[] encoded = wal.getGroup(key).getHardState();
-    return encoded == null ? 0 : new ByteReader(encoded).readVarLong();
-  }
-
-  /** The index is stored as the hard state of a negative group ID, which the log never recycles. */
-  private static int getReleasedIndexKey(int groupId) {
-    return -1 - groupId;
-  }
-
-  /** These keys lie below those of {@link #getReleasedIndexKey}. */
-  private static int getCommitIndexKey(int groupId) {
-    return getReleasedIndexKey(ClusterConfig.LEDGER_GROUP_ID) - 1 - groupId;
+        || wal.getGroup(groupId).getSnapshotIndex() > snapshotIndex;
   }
 
   private static Entry decodeEntry(WalEntry entry) {

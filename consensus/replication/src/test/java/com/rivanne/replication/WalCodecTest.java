@@ -25,7 +25,7 @@ class WalCodecTest {
           GROUP_ID, WalCodec.encodeHardState(HardState.forNewGroup(List.of(0))));
       appender.appendEntry(GROUP_ID, 1, 1, new byte[1]);
       appender.appendEntry(GROUP_ID, 2, 1, new byte[1]);
-      WalCodec.appendReleasedIndex(appender, GROUP_ID, 1);
+      appender.appendSnapshotIndex(GROUP_ID, 1);
       appender.releaseEntries(GROUP_ID, 1);
       appender.submitRecords(() -> {});
     }
@@ -37,6 +37,38 @@ class WalCodecTest {
 
     assertThat(state.hardState().damaged()).isTrue();
     assertThat(state.entries()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepIndexesOfBothVersionsWhenSegmentsAreRecycled() {
+    int lastGroupId = 1024;
+    try (WriteAheadLog log = openLog().log()) {
+      WalAppender appender = log.createAppender(Runnable::run);
+      // The records of version 1: both indexes of the first and of the last group.
+      appender.appendHardState(-1, new byte[] {11});
+      appender.appendHardState(-1025, new byte[] {12});
+      appender.appendHardState(-1026, new byte[] {13});
+      appender.appendHardState(-2050, new byte[] {14});
+      appender.submitRecords(() -> {});
+    }
+    try (WriteAheadLog log = openLog().log()) {
+      WalAppender appender = log.createAppender(Runnable::run);
+      appender.appendCommitIndex(GROUP_ID, 15);
+      for (int index = 1; index <= 20; index++) {
+        appender.appendEntry(1, index, 1, new byte[20 << 10]);
+        appender.releaseEntries(1, index);
+        appender.submitRecords(() -> {});
+      }
+    }
+    RecoveredWal wal = openLog();
+    wal.log().close();
+
+    assertThat(wal.getGroup(1).getEntries()).hasSizeLessThan(20);
+    assertThat(wal.groups()).containsOnlyKeys(GROUP_ID, 1, lastGroupId);
+    assertThat(wal.getGroup(GROUP_ID).getSnapshotIndex()).isEqualTo(11);
+    assertThat(wal.getGroup(GROUP_ID).getCommitIndex()).isEqualTo(15);
+    assertThat(wal.getGroup(lastGroupId).getSnapshotIndex()).isEqualTo(12);
+    assertThat(wal.getGroup(lastGroupId).getCommitIndex()).isEqualTo(14);
   }
 
   private RecoveredWal openLog() {

@@ -18,7 +18,7 @@ record BatchHeader(
     long sequence, long firstLiveSequence, Segment nextSegment, int bodyLength, int bodyChecksum) {
   static final int BYTES = 48;
   private static final int MAGIC = 0x4C57_5652; // "RVWL"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Returns the header at {@code position}, or null if there is no valid one. */
   static @Nullable BatchHeader readFrom(StorageFile file, long position) {
@@ -29,7 +29,11 @@ record BatchHeader(
     if (reader.readInt() != MAGIC || !Checksums.endsWithChecksum(reader.getArray(), 0, BYTES)) {
       return null;
     }
-    FileFormat.verifyVersion(file.getName(), reader.readInt(), VERSION);
+    int version = reader.readInt();
+    // Version 1 differs only in records that WalRecord converts.
+    if (version != 1) {
+      FileFormat.verifyVersion(file.getName(), version, VERSION);
+    }
     return new BatchHeader(
         reader.readLong(),
         reader.readLong(),

@@ -108,7 +108,7 @@ final class BatchWriter implements AutoCloseable {
     batch.reserveBytes(BatchHeader.BYTES);
     if (tail.position() == 0) {
       liveSegments.addSegment(tail.segment(), tail.sequence());
-      liveSegments.getHardStates().forEach(hardState -> hardState.writeTo(batch));
+      liveSegments.getRetainedRecords().forEach(record -> record.writeTo(batch));
     }
   }
 

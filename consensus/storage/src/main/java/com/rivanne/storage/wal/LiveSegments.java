@@ -3,12 +3,13 @@ package com.rivanne.storage.wal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -21,7 +22,8 @@ final class LiveSegments {
 
   private final long budgetBytes;
   private final Deque<LiveSegment> segments = new ArrayDeque<>();
-  private final SortedMap<Integer, WalRecord> hardStateByGroup = new TreeMap<>();
+  private final SortedSet<WalRecord> retainedRecords =
+      new TreeSet<>(Comparator.comparingInt(WalRecord::groupId).thenComparing(WalRecord::type));
   private final Long2LongHashMap lastIndexByGroup = new Long2LongHashMap(NO_INDEX);
   private long totalBytes;
   private boolean hasPinChanges;
@@ -44,9 +46,9 @@ final class LiveSegments {
     return segments.getFirst().firstSequence();
   }
 
-  /** Returns each group's last hard state. Every segment starts with a copy of them. */
-  Collection<WalRecord> getHardStates() {
-    return hardStateByGroup.values();
+  /** Returns each group's last hard state and indexes. Every segment starts with a copy of them. */
+  Collection<WalRecord> getRetainedRecords() {
+    return retainedRecords;
   }
 
   List<Integer> getPinningGroups() {
@@ -69,7 +71,11 @@ final class LiveSegments {
         }
         pinNewestSegment(groupId, record.index());
       }
-      case HARD_STATE -> hardStateByGroup.put(groupId, record);
+      case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX -> {
+        // Replaces the record of the same group and type.
+        retainedRecords.remove(record);
+        retainedRecords.add(record);
+      }
       case RESET -> {
         releasePins(groupId, Long.MAX_VALUE);
         pinNewestSegment(groupId, record.index());

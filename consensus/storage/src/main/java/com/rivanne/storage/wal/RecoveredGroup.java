@@ -10,6 +10,8 @@ public final class RecoveredGroup {
   private final List<WalEntry> entries = new ArrayList<>();
   private byte @Nullable [] hardState;
   private long resetIndex;
+  private long snapshotIndex;
+  private long commitIndex;
 
   RecoveredGroup() {}
 
@@ -28,10 +30,22 @@ public final class RecoveredGroup {
     return resetIndex;
   }
 
+  /** Returns the last recorded snapshot index, or 0. */
+  public long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  /** Returns the last recorded commit index, or 0. */
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
   void applyRecord(WalRecord record) {
     switch (record.type()) {
       case ENTRY -> appendEntry(new WalEntry(record.index(), record.term(), record.payload()));
       case HARD_STATE -> hardState = record.payload();
+      case SNAPSHOT_INDEX -> snapshotIndex = record.index();
+      case COMMIT_INDEX -> commitIndex = record.index();
       case RESET -> {
         entries.clear();
         resetIndex = record.index();

@@ -36,6 +36,19 @@ public final class WalAppender {
     appendRecord(new WalRecord(WalRecord.Type.HARD_STATE, groupId, 0, 0, hardState));
   }
 
+  /** Replaces the index of the group's durable snapshot, which is retained like the hard state. */
+  public void appendSnapshotIndex(int groupId, long index) {
+    appendRecord(new WalRecord(WalRecord.Type.SNAPSHOT_INDEX, groupId, index, 0, NO_PAYLOAD));
+  }
+
+  /**
+   * Replaces the group's commit index, which is retained like the hard state. The entries through
+   * {@code index} must be appended already.
+   */
+  public void appendCommitIndex(int groupId, long index) {
+    appendRecord(new WalRecord(WalRecord.Type.COMMIT_INDEX, groupId, index, 0, NO_PAYLOAD));
+  }
+
   /** Discards all of the group's entries in favor of the snapshot at {@code index}. */
   public void appendReset(int groupId, long index) {
     appendRecord(new WalRecord(WalRecord.Type.RESET, groupId, index, 0, NO_PAYLOAD));

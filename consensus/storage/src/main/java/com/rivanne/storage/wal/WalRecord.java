@@ -6,22 +6,41 @@ import com.rivanne.codec.ByteWriter;
 /** One record of a batch. Fields that its type does not use are zero or empty. */
 record WalRecord(Type type, int groupId, long index, long term, byte[] payload) {
   private static final Type[] TYPES = Type.values();
+  private static final int VERSION_1_GROUP_COUNT = 1025;
 
   /** The ordinal is the code on disk. */
   enum Type {
     ENTRY,
     HARD_STATE,
     RESET,
-    RELEASE
+    RELEASE,
+    SNAPSHOT_INDEX,
+    COMMIT_INDEX
   }
 
   static WalRecord readFrom(ByteReader reader) {
+    var record =
+        new WalRecord(
+            reader.readEnum(TYPES),
+            (int) reader.readSignedVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readByteArray());
+    return record.groupId < 0 ? record.convertVersion1Index() : record;
+  }
+
+  /**
+   * Version 1 stored indexes as the hard states of negative group IDs: counting down from -1, first
+   * the snapshot index of each possible group, and then the commit index of each.
+   */
+  private WalRecord convertVersion1Index() {
+    int slot = -1 - groupId;
     return new WalRecord(
-        reader.readEnum(TYPES),
-        (int) reader.readSignedVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readByteArray());
+        slot < VERSION_1_GROUP_COUNT ? Type.SNAPSHOT_INDEX : Type.COMMIT_INDEX,
+        slot % VERSION_1_GROUP_COUNT,
+        new ByteReader(payload).readVarLong(),
+        0,
+        new byte[0]);
   }
 
   void writeTo(ByteWriter writer) {
