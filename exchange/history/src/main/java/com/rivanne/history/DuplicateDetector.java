@@ -16,7 +16,7 @@ import com.rivanne.protocol.OrderRequest;
  */
 final class DuplicateDetector {
   // Caching this many IDs costs less than the search that a late cancel would otherwise need.
-  private static final int CACHED_IDS_PER_LATE_CANCEL = 256;
+  private static final int CACHED_IDS_PER_LATE_CANCEL = 2048;
   private static final int MAX_ENDED_ID_CREDIT = 1 << 18;
 
   private final int shard;

@@ -3,12 +3,12 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +108,9 @@ final class EventRecorder {
     if (event.consumesOriginalId()) {
       duplicates.addUsedUpId(request);
     }
+    if (request.getAction() == Action.NEW) {
+      addEndedId(request.getClientOrderId());
+    }
     publishEvent();
   }
 
@@ -186,8 +189,8 @@ final class EventRecorder {
       event.setCancelCause(cause);
       publishEvent();
     }
-    if (event.remainingQuantity == 0 && event.request.getTimeInForce() == TimeInForce.DAY) {
-      // Its sender expected it to rest, and may cancel it.
+    if (cause != CancelCause.NONE || event.remainingQuantity == 0) {
+      // Clients also cancel orders that could never rest.
       addEndedId(event.request.getClientOrderId());
     }
     orderInProgress = false;

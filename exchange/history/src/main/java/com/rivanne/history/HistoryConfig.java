@@ -27,7 +27,7 @@ public record HistoryConfig(
       new HistoryConfig(
           new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0),
           8,
-          32,
+          64,
           4096,
           8,
           256,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class IdSearches {
   // Other retries wait on the loop, where a block cached meanwhile can answer them.
   // Results return once in a loop iteration, so this also bounds the searches of an iteration.
-  private static final int MAX_WORKER_TASKS = 32;
+  private static final int MAX_WORKER_TASKS = 128;
 
   private final Workers workers;
   private final EventLog log;

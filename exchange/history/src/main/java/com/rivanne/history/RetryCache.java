@@ -29,7 +29,7 @@ public final class RetryCache {
   // An isolated retry would not repay the decoding of its whole block.
   private static final int MISSES_BEFORE_LOAD = 2;
   // The late cancels of a longer backlog miss, and load their blocks as a storm of retries does.
-  private static final int CACHED_REQUESTS_PER_ENDED_ID = 16;
+  private static final int CACHED_REQUESTS_PER_ENDED_ID = 4;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
 

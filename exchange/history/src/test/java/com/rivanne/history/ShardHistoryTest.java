@@ -11,6 +11,8 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TimeInForce;
 import com.rivanne.storage.CorruptDataException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,6 +90,21 @@ class ShardHistoryTest {
     assertThat(findOriginal(3)).isEqualTo(Lookup.PENDING);
     replica.losePower();
     assertThat(findOriginal(2)).isEqualTo(Lookup.ABSENT);
+  }
+
+  @Test
+  void shouldAnswerLateCancelsOfOrdersThatNeverRestedWithoutASearch() {
+    acceptOrders(replica, 1, 500);
+    assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
+
+    replica.history.beginOrder(createOrder(501).setTimeInForce(TimeInForce.IOC));
+    replica.history.finishOrder(false);
+    replica.history.appendRejected(createOrder(502), Reason.BOOK_FULL);
+    acceptOrders(replica, 503, 1000);
+
+    assertThat(findOriginal(501)).isEqualTo(Lookup.FOUND);
+    assertThat(findOriginal(502)).isEqualTo(Lookup.FOUND);
+    assertThat(findOriginal(503)).isEqualTo(Lookup.PENDING);
   }
 
   @Test

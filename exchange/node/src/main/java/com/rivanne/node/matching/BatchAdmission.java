@@ -17,7 +17,7 @@ import java.util.ArrayDeque;
  */
 final class BatchAdmission {
   // Bounds the time for which a storm of retries keeps the loop from its other work.
-  private static final int MAX_REQUESTS_PER_TURN = 512;
+  private static final int MAX_REQUESTS_PER_TURN = 4096;
 
   private final EventLoop loop;
   private final Listener listener;

@@ -11,9 +11,16 @@ import java.util.Arrays;
  * shard's event loop.
  */
 final class HeldBatches {
+  // A scan further ahead would be outdated at admission: orders end meanwhile, and caches evict.
+  // Each search that it missed would then hold the channel for an iteration of its own.
+  private static final int MAX_PREFETCH_DISTANCE = 4096;
+
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   // The records of the newest batches, whose searches are not queued yet.
-  private final ArrayDeque<ByteReader> unscannedRecords = new ArrayDeque<>();
+  private final ArrayDeque<UnscannedBatch> unscannedBatches = new ArrayDeque<>();
+  private long addedRequestCount;
+
+  private record UnscannedBatch(ByteReader records, long firstRequestIndex) {}
 
   /** The part of a batch that is not in an entry yet. Reusable. */
   static final class Batch {
@@ -22,6 +29,8 @@ final class HeldBatches {
     long fillEpoch;
     long arrivalTimeNs;
     int requestCount;
+    // Counts all requests that the channel has ever held.
+    private long endRequestIndex;
   }
 
   boolean isEmpty() {
@@ -34,8 +43,8 @@ final class HeldBatches {
 
   void removeFirst() {
     batches.removeFirst();
-    if (unscannedRecords.size() > batches.size()) {
-      unscannedRecords.removeFirst();
+    if (unscannedBatches.size() > batches.size()) {
+      unscannedBatches.removeFirst();
     }
   }
 
@@ -51,28 +60,35 @@ final class HeldBatches {
     copy.fillEpoch = source.fillEpoch;
     copy.arrivalTimeNs = source.arrivalTimeNs;
     copy.requestCount = source.requestCount;
+    ByteReader scanReader = new ByteReader(bytes);
+    scanReader.setPosition(offset);
+    unscannedBatches.add(new UnscannedBatch(scanReader, addedRequestCount));
+    addedRequestCount += source.requestCount;
+    copy.endRequestIndex = addedRequestCount;
     batches.add(copy);
-    unscannedRecords.add(new ByteReader(bytes));
-    unscannedRecords.getLast().setPosition(offset);
   }
 
-  /** Queues the searches of further batches, as far as {@code builder} has room for them. */
+  /** Queues the searches of the next batches, as far as {@code builder} has room for them. */
   void prefetchBatches(EntryBuilder builder) {
-    while (!unscannedRecords.isEmpty()) {
-      ByteReader records = unscannedRecords.getFirst();
-      if (unscannedRecords.size() == batches.size()) {
+    while (!unscannedBatches.isEmpty()) {
+      UnscannedBatch batch = unscannedBatches.getFirst();
+      if (batch.firstRequestIndex() - getFirst().endRequestIndex >= MAX_PREFETCH_DISTANCE) {
+        return;
+      }
+      ByteReader records = batch.records();
+      if (unscannedBatches.size() == batches.size()) {
         // Nothing would release the searches of records that are in an entry already.
         records.setPosition(Math.max(records.getPosition(), getFirst().records.getPosition()));
       }
       if (!builder.prefetchRecords(records)) {
         return;
       }
-      unscannedRecords.removeFirst();
+      unscannedBatches.removeFirst();
     }
   }
 
   void clear() {
     batches.clear();
-    unscannedRecords.clear();
+    unscannedBatches.clear();
   }
 }
