@@ -132,7 +132,9 @@ public final class ClusterStarter {
                   readLogExcerpt(logFile, started.logOffset())));
     }
     long logOffset = logFile.toFile().length();
-    startedNodes.put(node, new StartedNode(launcher.launchNode(node), logOffset));
+    Process process = launcher.launchNode(node);
+    // A launcher may return a process that crashed earlier, whose output precedes logOffset.
+    startedNodes.put(node, new StartedNode(process, process.isAlive() ? logOffset : 0));
   }
 
   private static String readLogExcerpt(Path logFile, long minOffset) throws IOException {
