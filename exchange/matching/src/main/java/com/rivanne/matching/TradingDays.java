@@ -46,23 +46,27 @@ public final class TradingDays {
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    boolean undated = request.getDaySource() == DaySource.UNKNOWN;
+    // The day of an undated request is only its session's, which may be outdated.
+    if (firstRetainedDay == 0 || (undated && isFirstResult(lookup))) {
+      return Reason.NONE;
+    }
     if (request.getTradingDay() < firstRetainedDay) {
       // A use that was first sent on a later day belongs to another request.
       boolean decidedLate =
           lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
       return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
     }
-    if (firstRetainedDay == 0 || request.getDaySource() != DaySource.UNKNOWN) {
-      return Reason.NONE;
-    }
-    // These two rejections show another request under the ID, and nothing about this one.
-    boolean decided =
-        lookup == Lookup.FOUND
-            && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
-            && history.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL;
-    return !decided && history.getDays().mightHaveArchivedId(request)
+    return undated && history.getDays().mightHaveArchivedId(request)
         ? Reason.TRADING_DAY_REQUIRED
         : Reason.NONE;
+  }
+
+  private boolean isFirstResult(Lookup lookup) {
+    // These two rejections show another request under the ID, and nothing about this one.
+    return lookup == Lookup.FOUND
+        && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
+        && history.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL;
   }
 
   /** Returns whether a request of {@code day} could outlive the archiving of its own result. */

@@ -101,6 +101,19 @@ class TradingDaysTest {
   }
 
   @Test
+  void shouldGiveUndatedRepeatFromOutdatedSessionTheFirstResult() {
+    closeDay();
+    Answer first = submitUndated(createOrder("1"));
+    archiveThrough(1);
+
+    assertAccepted(first, 2);
+    assertThat(submitRequest(createOrder("1").setTradingDay(1, DaySource.UNKNOWN)))
+        .isEqualTo(first);
+    assertThat(submitRequest(createOrder("2").setTradingDay(1, DaySource.UNKNOWN)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+  }
+
+  @Test
   void shouldNotApplyYesterdaysCancelToTodaysOrder() {
     long expiredId = submitNamed(createOrder("1"), 1).value();
     closeDay();
@@ -180,7 +193,9 @@ class TradingDaysTest {
 
       Answer answer = submitRequest(createOrder(Integer.toString(id)).setTradingDay(day, source));
 
-      if (day <= archivedDay && (selected == null || selected.sendDay() > day)) {
+      boolean repeatsUse =
+          selected != null && (selected.sendDay() <= day || source == DaySource.UNKNOWN);
+      if (day <= archivedDay && !repeatsUse) {
         assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
       } else if (selected != null) {
         assertThat(answer).isEqualTo(selected.answer());
