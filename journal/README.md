@@ -39,6 +39,7 @@ Start with the [baseline](baseline.md).
 - [Report streams without gap or repeat](gateway-streams.md)
 - [History and duplicate detection](history.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
+- [Why a shard with a backlog did not catch up](backlog-recovery.md)
 - [The HTTP API](http-api.md)
 - [The ledger's layout, and statements](ledger-layout.md)
 - [Where scaling stops](ledger-scaling.md)

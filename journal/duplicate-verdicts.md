@@ -100,8 +100,7 @@ storm in flight, where the leader cannot resolve them.
 ## Open
 
 - About half of a search is decoding the block up to the request.
-- In about one simulation of 1,000, a repeat without a day gets `trading_day_archived` from a session whose day is
-  outdated, although a later day has its result. `TradingDaysTest` requires that answer, and the simulator forbids it.
+- [A later entry](backlog-recovery.md) has the cause of the searches in `hot-cancels`.
 - The ended-ID cache, the retry cache and the latest uses all remain. Exact answers to late cancels need the first,
   and retries that follow their originals at once the last.
 - A firm that restarts its IDs each day is indexed until it passes its highest ID of earlier days.

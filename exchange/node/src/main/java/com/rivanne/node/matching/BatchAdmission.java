@@ -66,7 +66,7 @@ final class BatchAdmission {
       heldChannels.add(channel);
     }
     held.addCopy(batch, firstOffset);
-    held.prefetchBatches(builder);
+    held.prefetchBatches(builder::prefetchRecords);
   }
 
   /** Drops the held batches of a channel whose link has closed. Its gateway sends them again. */
@@ -136,7 +136,7 @@ final class BatchAdmission {
       }
       requestCount += held.getFirst().requestCount;
       if (!admitBatch(channel, held.getFirst())) {
-        held.prefetchBatches(builder);
+        held.prefetchBatches(builder::prefetchRecords);
         return;
       }
     }

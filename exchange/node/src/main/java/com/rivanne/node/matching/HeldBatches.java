@@ -1,9 +1,9 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.codec.ByteReader;
-import com.rivanne.matching.EntryBuilder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
  * The batches of one {@link GatewayChannel} that cannot enter the log yet, because a request of the
@@ -68,8 +68,8 @@ final class HeldBatches {
     batches.add(copy);
   }
 
-  /** Queues the searches of the next batches, as far as {@code builder} has room for them. */
-  void prefetchBatches(EntryBuilder builder) {
+  /** Queues the searches of the next batches, until {@code prefetcher} returns false. */
+  void prefetchBatches(Predicate<ByteReader> prefetcher) {
     while (!unscannedBatches.isEmpty()) {
       UnscannedBatch batch = unscannedBatches.getFirst();
       if (batch.firstRequestIndex() - getFirst().endRequestIndex >= MAX_PREFETCH_DISTANCE) {
@@ -80,7 +80,7 @@ final class HeldBatches {
         // Nothing would release the searches of records that are in an entry already.
         records.setPosition(Math.max(records.getPosition(), getFirst().records.getPosition()));
       }
-      if (!builder.prefetchRecords(records)) {
+      if (!prefetcher.test(records)) {
         return;
       }
       unscannedBatches.removeFirst();
