@@ -72,3 +72,5 @@ One simulation in 1,000 failed because a repeat without a day got `trading_day_a
 its result. Such a request carries its session's day only as a lower bound, and the manual promises it the first result.
 The answer must not depend on which session sends it. So the simulator was right, and the shard and the model in
 `TradingDaysTest` were wrong. Without a retained result, the request is still refused.
+
+The reported seed, 272 at `d0459129`, passed with and without the fix when run alone, so only the unit tests cover it.
