@@ -56,6 +56,7 @@ final class StateMachineLifecycle {
   private boolean filesPreserved;
   private long snapshotIndex;
   private long snapshotTimeNs;
+  private int savedStateBytes;
   private long downloadRequestTimeNs;
   private @Nullable DryRunResult dryRunResult;
 
@@ -137,6 +138,11 @@ final class StateMachineLifecycle {
     return getTimeNs() - snapshotTimeNs;
   }
 
+  /** Returns the state length of the last snapshot that this process saved, or 0. */
+  int getSavedStateBytes() {
+    return savedStateBytes;
+  }
+
   /** Starts to save a snapshot, and returns false if that is not possible now. */
   boolean saveSnapshot() {
     if (!(state instanceof Running(StateMachineDriver driver)) || !driver.isAtEntryBoundary()) {
@@ -150,8 +156,8 @@ final class StateMachineLifecycle {
     ReplicaHandle handle = driver.getHandle();
     Runnable write =
         () -> {
-          handle.getSnapshotWriter().writeSnapshot(index, term, captured);
-          binding.execute(() -> onSnapshotSaved(driver, index));
+          int stateBytes = handle.getSnapshotWriter().writeSnapshot(index, term, captured);
+          binding.execute(() -> onSnapshotSaved(driver, index, stateBytes));
         };
     handle.getWriter().execute(write);
     return true;
@@ -262,7 +268,8 @@ final class StateMachineLifecycle {
   }
 
   /** The state machine of {@code driver} may have stopped since it captured the snapshot. */
-  private void onSnapshotSaved(StateMachineDriver driver, long index) {
+  private void onSnapshotSaved(StateMachineDriver driver, long index, int stateBytes) {
+    savedStateBytes = stateBytes;
     logRetention.compactLog(snapshotIndex, index);
     releaseLog(
         index,

@@ -37,7 +37,7 @@ final class BatchWriter implements AutoCloseable {
             ? recoveredTail
             : new LogTail(pool.takeSegment(), 0, LogTail.FIRST_SEQUENCE);
     this.file = files.openForWriting(tail.segment());
-    pool.replenishSpares();
+    pool.replenishSpares(0);
   }
 
   int getBatchBytes() {
@@ -83,7 +83,7 @@ final class BatchWriter implements AutoCloseable {
     if (tail.position() == 0) {
       file.close();
       file = files.openForWriting(tail.segment());
-      pool.replenishSpares();
+      pool.replenishSpares(liveSegments.estimateGrowthBytes());
     }
   }
 

@@ -19,8 +19,11 @@ import org.agrona.collections.Long2LongHashMap;
 final class LiveSegments {
   private static final long NO_INDEX = -1;
   private static final int LOW_SPACE_BUDGET_DIVISOR = 16;
+  private static final int MAX_IDLE_SEGMENT_COUNT = 2;
+  private static final int GROUPS_PER_SEGMENT = 2;
 
   private final long budgetBytes;
+  private final long segmentBytes;
   private final Deque<LiveSegment> segments = new ArrayDeque<>();
   private final SortedSet<WalRecord> retainedRecords =
       new TreeSet<>(Comparator.comparingInt(WalRecord::groupId).thenComparing(WalRecord::type));
@@ -30,8 +33,9 @@ final class LiveSegments {
   private volatile boolean spaceLow;
   private volatile List<Integer> pinningGroups = List.of();
 
-  LiveSegments(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  LiveSegments(WalConfig config) {
+    this.budgetBytes = config.budgetBytes();
+    this.segmentBytes = config.segmentBytes();
   }
 
   void setSpaceLow(boolean spaceLow) {
@@ -40,6 +44,19 @@ final class LiveSegments {
 
   long getTotalBytes() {
     return totalBytes;
+  }
+
+  /**
+   * Returns the expected growth of a log that has traffic. Its groups snapshot in turn, so it grows
+   * with their number, up to the budget. Pre-writing that space only as the log reaches it would
+   * double the writes of the first burst.
+   */
+  long estimateGrowthBytes() {
+    if (segments.size() <= MAX_IDLE_SEGMENT_COUNT) {
+      return 0;
+    }
+    long expectedBytes = lastIndexByGroup.size() / GROUPS_PER_SEGMENT * segmentBytes;
+    return Math.max(0, Math.min(expectedBytes, getBudgetBytes()) - totalBytes);
   }
 
   long getFirstSequence() {

@@ -25,6 +25,7 @@ final class SegmentPool {
   private final Executor background;
   private final Queue<Segment> spares;
   private final AtomicBoolean isReplenishing = new AtomicBoolean();
+  private volatile long targetSpareCount;
 
   SegmentPool(SegmentFiles files, WalConfig config, Executor background, List<Segment> spares) {
     this.files = files;
@@ -54,15 +55,17 @@ final class SegmentPool {
     }
   }
 
-  void replenishSpares() {
-    if (spares.size() < MIN_SPARE_COUNT && isReplenishing.compareAndSet(false, true)) {
+  /** Pre-writes the minimum of spares, and further ones for {@code growthBytes}. */
+  void replenishSpares(long growthBytes) {
+    targetSpareCount = MIN_SPARE_COUNT + growthBytes / segmentBytes;
+    if (spares.size() < targetSpareCount && isReplenishing.compareAndSet(false, true)) {
       background.execute(this::prewriteSpares);
     }
   }
 
   private void prewriteSpares() {
     try {
-      while (spares.size() < MIN_SPARE_COUNT) {
+      while (spares.size() < targetSpareCount) {
         spares.add(files.createPrewrittenSegment(segmentBytes));
       }
     } catch (StorageException e) {

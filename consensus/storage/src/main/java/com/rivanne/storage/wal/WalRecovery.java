@@ -24,7 +24,7 @@ final class WalRecovery {
 
   private WalRecovery(SegmentFiles files, WalConfig config) {
     this.files = files;
-    this.liveSegments = new LiveSegments(config.budgetBytes());
+    this.liveSegments = new LiveSegments(config);
     this.spareSegments = files.listSegments();
   }
 

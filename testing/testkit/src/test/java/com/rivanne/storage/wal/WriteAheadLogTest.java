@@ -48,6 +48,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldPrewriteTheBudgetOnlyOnceManyGroupsHaveTraffic() {
+    restartWithConfig(new WalConfig(4096, 16 * 4096));
+    for (int groupId = 1; groupId <= 64; groupId++) {
+      appender.appendEntry(groupId, 1, 1, new byte[1]);
+    }
+    commitRecords();
+    assertThat(disk.getRoot().listFiles()).hasSizeLessThanOrEqualTo(4);
+
+    commitEntries(1, 2, 3 * 4096 / disk.getRoot().getBlockBytes());
+
+    assertThat(disk.getRoot().listFiles()).hasSizeBetween(16, 20);
+    assertThat(wal.log().getPinningGroups()).isEmpty();
+  }
+
+  @Test
   void shouldReplaceTheSuffixFromAnOverwrittenIndex() {
     commitEntries(1, 1, 9);
     appender.appendEntry(1, 3, 2, PAYLOAD);
