@@ -6,8 +6,8 @@ import com.rivanne.storage.wal.WalConfig;
 /**
  * The sizes and limits of a node's replication. They may differ between nodes and starts.
  *
- * @param snapshotLogBytes total log bytes of one event loop's groups above which one of them takes
- *     a snapshot, which bounds the replay after a restart
+ * @param snapshotLogBytes total log bytes of one event loop's groups above which the group with the
+ *     most takes a snapshot, which bounds the replay after a restart
  * @param transferChunkBytes the size of one read of a snapshot download
  * @param minFreeDiskBytes free space below which a node refuses orders and gives up leadership
  * @param trustRestartedDisk whether to assume at every start that an intact disk is current. With

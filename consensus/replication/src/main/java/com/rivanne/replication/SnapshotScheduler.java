@@ -19,8 +19,6 @@ final class SnapshotScheduler {
   private static final int MAX_CONCURRENT_SAVES = 2;
   private static final int MAX_CONCURRENT_DOWNLOADS = 4;
   private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(10);
-  // The cost of the syncs of a snapshot, as an equivalent length.
-  private static final long SNAPSHOT_OVERHEAD_BYTES = 256 << 10;
   private static final int LOW_RATE_DIVISOR = 4;
   private static final int MAX_REPLAY_DIVISOR = 2;
   private static final long MIN_SKIPPED_BYTES = 4 * ApplyScheduler.BATCH_BYTES;
@@ -86,22 +84,7 @@ final class SnapshotScheduler {
     long minAgeNs = firstSaveDue || totalBytes > snapshotLogBytes ? 0 : OLD_SNAPSHOT_AGE_NS;
     return replicas.stream()
         .filter(replica -> replica.getLifecycle().getSnapshotAgeNs() >= minAgeNs)
-        .max(
-            Comparator.comparingDouble(
-                replica ->
-                    computePriority(
-                        logBytes.applyAsLong(replica),
-                        replica.getLifecycle().getSnapshotAgeNs(),
-                        replica.getLifecycle().getSavedStateBytes())));
-  }
-
-  /**
-   * For a bounded sum of logs, the fewest bytes are written if each replica's snapshot interval is
-   * proportional to the square root of its snapshot's size divided by its log's rate. That makes
-   * this value equal for all replicas at their snapshots.
-   */
-  static double computePriority(long logBytes, long snapshotAgeNs, int stateBytes) {
-    return logBytes * (snapshotAgeNs + 1.0) / (stateBytes + SNAPSHOT_OVERHEAD_BYTES);
+        .max(Comparator.comparingLong(logBytes));
   }
 
   private void startDownloads() {

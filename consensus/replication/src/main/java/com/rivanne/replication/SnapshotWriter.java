@@ -27,16 +27,10 @@ final class SnapshotWriter {
     return new Snapshot(index, term, state.toByteArray(), store.createManifest(files.retained()));
   }
 
-  /**
-   * Stores a snapshot durably, and then deletes the files that only earlier snapshots list.
-   *
-   * @return the length of its state
-   */
-  int writeSnapshot(long index, long term, CapturedSnapshot captured) {
-    Snapshot snapshot = encodeSnapshot(index, term, captured);
-    store.saveSnapshot(snapshot);
+  /** Stores a snapshot durably, and then deletes the files that only earlier snapshots list. */
+  void writeSnapshot(long index, long term, CapturedSnapshot captured) {
+    store.saveSnapshot(encodeSnapshot(index, term, captured));
     obsoleteFileNames.forEach(store.getFilesDirectory()::deleteFile);
     obsoleteFileNames.clear();
-    return snapshot.state().length;
   }
 }

@@ -56,7 +56,6 @@ final class StateMachineLifecycle {
   private boolean filesPreserved;
   private long snapshotIndex;
   private long snapshotTimeNs;
-  private int savedStateBytes;
   private long downloadRequestTimeNs;
   private @Nullable DryRunResult dryRunResult;
 
@@ -138,11 +137,6 @@ final class StateMachineLifecycle {
     return getTimeNs() - snapshotTimeNs;
   }
 
-  /** Returns the state length of the last snapshot that this process saved, or 0. */
-  int getSavedStateBytes() {
-    return savedStateBytes;
-  }
-
   /** Starts to save a snapshot, and returns false if that is not possible now. */
   boolean saveSnapshot() {
     if (!(state instanceof Running(StateMachineDriver driver)) || !driver.isAtEntryBoundary()) {
@@ -156,8 +150,8 @@ final class StateMachineLifecycle {
     ReplicaHandle handle = driver.getHandle();
     Runnable write =
         () -> {
-          int stateBytes = handle.getSnapshotWriter().writeSnapshot(index, term, captured);
-          binding.execute(() -> onSnapshotSaved(driver, index, stateBytes));
+          handle.getSnapshotWriter().writeSnapshot(index, term, captured);
+          binding.execute(() -> onSnapshotSaved(driver, index));
         };
     handle.getWriter().execute(write);
     return true;
@@ -268,8 +262,7 @@ final class StateMachineLifecycle {
   }
 
   /** The state machine of {@code driver} may have stopped since it captured the snapshot. */
-  private void onSnapshotSaved(StateMachineDriver driver, long index, int stateBytes) {
-    savedStateBytes = stateBytes;
+  private void onSnapshotSaved(StateMachineDriver driver, long index) {
     logRetention.compactLog(snapshotIndex, index);
     releaseLog(
         index,

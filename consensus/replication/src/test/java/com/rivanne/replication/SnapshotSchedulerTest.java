@@ -23,17 +23,6 @@ class SnapshotSchedulerTest {
     assertThat(commitAndReadSnapshot(8)).isEqualTo(firstSnapshot);
   }
 
-  @Test
-  void shouldPreferASmallOldSnapshotToALargeRecentOneWithALongerLog() {
-    double smallOldPriority = SnapshotScheduler.computePriority(4 << 20, 8_000_000_000L, 1 << 19);
-    double largePriority = SnapshotScheduler.computePriority(16 << 20, 2_000_000_000L, 5 << 20);
-
-    assertThat(smallOldPriority).isGreaterThan(largePriority);
-    assertThat(SnapshotScheduler.computePriority(0, Long.MAX_VALUE, 0))
-        .as("a replica without a log")
-        .isLessThan(SnapshotScheduler.computePriority(1, 0, Integer.MAX_VALUE));
-  }
-
   private byte[] commitAndReadSnapshot(int entryCount) {
     cluster.commitEntries(entryCount, VALUES_PER_ENTRY);
     cluster.runUntilStable();
