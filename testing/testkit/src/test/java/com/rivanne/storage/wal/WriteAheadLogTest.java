@@ -54,11 +54,12 @@ class WriteAheadLogTest {
       appender.appendEntry(groupId, 1, 1, new byte[1]);
     }
     commitRecords();
-    assertThat(disk.getRoot().listFiles()).hasSizeLessThanOrEqualTo(4);
+    assertThat(countStoredBytes()).isLessThanOrEqualTo(4 * 4096);
 
     commitEntries(1, 2, 3 * 4096 / disk.getRoot().getBlockBytes());
 
-    assertThat(disk.getRoot().listFiles()).hasSizeBetween(16, 20);
+    // The budget, the two spares, and the segment that the last roll took.
+    assertThat(countStoredBytes()).isBetween(16 * 4096, 19 * 4096);
     assertThat(wal.log().getPinningGroups()).isEmpty();
   }
 
@@ -324,6 +325,12 @@ class WriteAheadLogTest {
       appender.appendEntry(groupId, index, 1, PAYLOAD);
       commitRecords();
     }
+  }
+
+  private int countStoredBytes() {
+    return disk.captureImage().contentsByPath().values().stream()
+        .mapToInt(contents -> contents.length)
+        .sum();
   }
 
   private void commitRecords() {
