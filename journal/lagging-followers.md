@@ -45,3 +45,5 @@ download. One common value was not tried.
 
 - The length of an iteration. The 1 ms follows from 20 KiB at 40 µs for each KiB, and an entry of 32 KiB is still applied whole.
 - `fault-test --seed 304 --kinds kill_all --load-rate 300000` on 8 cores, whose failure was the reason for the credit.
+  On 32 cores, which other work kept at a load average of up to 148, it passed with 20 faults and no violation. An earlier run
+  was stopped from outside during its 15th fault, before its checks. The slowest recoveries of the two runs took 36 s and 39 s.
