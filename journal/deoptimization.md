@@ -76,3 +76,20 @@ A branch whose class is not initialized, or whose lambda is not linked, remains 
 
 Twenty loops read up to 80 MiB/s from the disk that syncs the log. A loop that appends more than 512 KiB/s now scrubs
 at a sixteenth of the rate. Stopping altogether would leave a venue that is always busy unscrubbed. Not measured alone.
+
+## Reversed in part: limits of 1
+
+With [polling loops](polling.md), whose busy time can be read, the price of no traps was larger than the benchmark said.
+One run each, on an idle machine of 128 GiB, with 18 matching loops unless stated:
+
+| Trap limits | Loops busy at 2.4M/s | 3M/s for 18 to 20 s | 1.2M/s on 15 loops: p99 of the first seconds; p99.9 |
+|---|---|---|---|
+| Default | 43 to 68% | Held: p99 114 ms, busiest loop 72% | 42, 169, 505, 73; 305 ms |
+| **1** | Not run | Held: p99 96 ms, busiest loop 80% | 31, 26, 22, 16; 34 ms |
+| 0 | 62 to 82% | Failed: 2.1M refused, busiest loop 99% | 18, 28, 17, 10; 29 ms |
+
+Limits of 1 are the only setting that carried 3M/s and also kept the step of a moderate burst short. The default's run at
+1.2M/s still had its compiler threads confined, which overstates its step. `-XX:-UseInterpreter` should stop only the pruning of
+untaken branches; its one run that finished had 200 s of steal time and says nothing.
+
+A warm-up on private state with default limits would give both, as it does for [the load](load-cost.md). It is not built for nodes.

@@ -66,3 +66,9 @@ The same runs, in bytes for each request over all nodes:
 So 133 B fell to about 105, not to 80. Matching nodes write about 30 B more than they keep, which is snapshots, index merges and
 pages that a sync writes twice; these were not separated. The snapshot schedule, the ledger's format and the pacing of
 background writes are unchanged.
+
+## Reversed: the loop packs
+
+Once the loops polled, all workers shared six CPUs. With packing on the writer, background threads took 1.4 cores at 1.2M/s
+and 2.1 at 2.4M/s, log syncs took 5 ms on average, and 2.4M/s collapsed. With packing on the loop they took 0.6 and 0.8
+cores, and 18 loops were half busy. Each figure is one run. `f20ee213` removes the writer's variant; see [polling](polling.md).

@@ -19,14 +19,20 @@ final class LoopPlanner {
   private static final double MIN_MOVE_GAP = 0.03;
   // A shard this many times heavier than the mean loop gets a loop to itself, whatever the gain.
   private static final double HOT_SHARD_FACTOR = 1.1;
+  private static final int REPLICA_COUNT = 3;
 
   private final List<ShardLoad> shards;
   private final long[] loopWeights;
+  private final long evenLeaderWeight;
 
   private LoopPlanner(NodeLoad node) {
     shards = new ArrayList<>(node.shards());
     loopWeights = new long[node.loopCount()];
-    shards.forEach(shard -> loopWeights[shard.loopIndex()] += shard.weight());
+    evenLeaderWeight =
+        shards.stream().mapToLong(ShardLoad::getLeaderWeight).sum()
+            / node.loopCount()
+            / REPLICA_COUNT;
+    shards.forEach(shard -> loopWeights[shard.loopIndex()] += getWeight(shard));
   }
 
   /** Returns the shards of {@code node}, each with the loop on which it should run. */
@@ -54,26 +60,35 @@ final class LoopPlanner {
     ToLongFunction<ShardLoad> gap = shard -> getLoopWeight(shard) - loopWeights[lightestLoop];
     Optional<ShardLoad> best =
         shards.stream()
-            .filter(shard -> shard.weight() > 0 && shard.weight() < gap.applyAsLong(shard))
+            .filter(shard -> getWeight(shard) > 0 && getWeight(shard) < gap.applyAsLong(shard))
             .filter(shard -> gap.applyAsLong(shard) > MIN_MOVE_GAP * getLoopWeight(shard))
             .min(
                 Comparator.comparingLong(gap)
                     .reversed()
                     .thenComparingLong(
-                        shard -> Math.abs(2 * shard.weight() - gap.applyAsLong(shard))));
+                        shard -> Math.abs(2 * getWeight(shard) - gap.applyAsLong(shard))));
     best.ifPresent(shard -> moveShard(shard, lightestLoop));
     return best.isPresent();
   }
 
   private void moveShard(ShardLoad shard, int loopIndex) {
-    loopWeights[shard.loopIndex()] -= shard.weight();
-    loopWeights[loopIndex] += shard.weight();
+    loopWeights[shard.loopIndex()] -= getWeight(shard);
+    loopWeights[loopIndex] += getWeight(shard);
     shards.set(shards.indexOf(shard), shard.withLoopIndex(loopIndex));
   }
 
   private boolean isHotAndSharingLoop(ShardLoad shard) {
-    return shard.weight() > HOT_SHARD_FACTOR * Arrays.stream(loopWeights).average().orElseThrow()
-        && shard.weight() < getLoopWeight(shard);
+    return getWeight(shard) > HOT_SHARD_FACTOR * Arrays.stream(loopWeights).average().orElseThrow()
+        && getWeight(shard) < getLoopWeight(shard);
+  }
+
+  /**
+   * The replicas' nodes share the leadership of a loop's small shards evenly, but one of them leads
+   * all of a large shard. Its excess counts here, scaled because weights leave the even share out.
+   */
+  private long getWeight(ShardLoad shard) {
+    long excessWeight = Math.max(0, shard.getLeaderWeight() - evenLeaderWeight);
+    return shard.weight() + excessWeight * REPLICA_COUNT / (REPLICA_COUNT + 1);
   }
 
   private long getLoopWeight(ShardLoad shard) {

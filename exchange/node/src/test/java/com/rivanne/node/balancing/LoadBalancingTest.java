@@ -38,6 +38,18 @@ class LoadBalancingTest {
   }
 
   @Test
+  void shouldLeaveCapacityForTheLeaderOfALargeShard() {
+    runWindows(50);
+
+    double loopRate =
+        IntStream.range(0, SHARD_COUNT)
+            .filter(shard -> loopIndexes[shard] == loopIndexes[0])
+            .mapToDouble(shard -> rates[shard])
+            .sum();
+    assertThat(loopRate / Arrays.stream(rates).sum()).isLessThan(0.9 / LOOP_COUNT);
+  }
+
+  @Test
   void shouldGiveANewlyHotShardItsOwnLoopWithinASecond() {
     runWindows(50);
     rates[63] = Arrays.stream(rates).sum() / 2;
