@@ -11,7 +11,7 @@ passing burst near 1.5M/s at once. They did not, and most of this entry is about
 `open` on idle 32-vCPU machines, for 12 to 42 s. Many settings changed every 3 s within one run, so that they shared its
 machine; the others have one run each. The state machine was being rewritten meanwhile, so compare only within a row or
 table. "18/4/4" counts the matching, gateway and load loops of the whole machine. Times are p50/p99 in ms. The switches and
-drivers are in commit `TRIALS`. A third of the runs had 70 to 450 s of steal time, and are marked or left out.
+drivers are in commit `f38523da`. A third of the runs had 70 to 450 s of steal time, and are marked or left out.
 
 ## Polling by itself gains little
 
