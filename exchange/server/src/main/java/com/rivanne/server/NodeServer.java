@@ -27,7 +27,6 @@ import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +44,8 @@ public final class NodeServer {
    *
    * @param ownerProcessId the process whose exit ends the node
    * @param pinLoops whether to apply {@link LoopPinning}
-   * @param maxWriteRate the limit on socket writes per second
    */
-  public record Options(
-      @Nullable Long ownerProcessId, boolean pinLoops, OptionalInt maxWriteRate) {}
+  public record Options(@Nullable Long ownerProcessId, boolean pinLoops) {}
 
   public NodeServer(ClusterDirectory directory, String nodeName, Options options) {
     this.directory = directory;
@@ -75,7 +72,6 @@ public final class NodeServer {
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));
         var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {
-      options.maxWriteRate().ifPresent(host::limitWriteRate);
       NodeEvent.NODE_STARTED.logEvent("address", host.getNodeAddress(), "pid", host.getProcessId());
       ReplacementService.startListening(host, directory);
       watchClusterFile(resolver, node);

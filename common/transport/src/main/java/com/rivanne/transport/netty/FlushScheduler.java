@@ -10,27 +10,34 @@ import org.jspecify.annotations.Nullable;
  * <p>A write and its read take about 15 µs. Writing every connection between clients and gateways
  * would make an iteration last milliseconds, and a loop with spare time would saturate its peer
  * with tiny writes. These connections therefore take turns, at the rate of a token bucket. See
- * journal/polling.md.
+ * journal/polling.md. Between hosts, {@link WriteIntervalController} lengthens the interval, and
+ * links to nodes then take turns at the same rate.
  */
 final class FlushScheduler<T> {
+  /** The shortest interval, which is right where only CPU time limits writes. */
   static final long WRITE_INTERVAL_NS = 35_000;
+
   static final int BURST_WRITE_COUNT = 16;
 
   /** With many connections waiting, the rate rises so that all are written within this time. */
   static final long MAX_ROUND_NS = 8_000_000;
 
+  /** A longer interval lengthens a round, but heartbeats must arrive within an election timeout. */
+  static final long MAX_NODE_ROUND_NS = 16_000_000;
+
   private final Queue<T> nodeConnections = new ArrayDeque<>();
   private final Queue<T> clientConnections = new ArrayDeque<>();
   private double clientTokens = BURST_WRITE_COUNT;
   private double nodeTokens;
-  private @Nullable WriteLimit limit;
+  private long writeIntervalNs = WRITE_INTERVAL_NS;
 
-  void setLimit(WriteLimit writeLimit) {
-    limit = writeLimit;
+  void setWriteIntervalNs(long intervalNs) {
+    writeIntervalNs = intervalNs;
   }
 
-  boolean hasLimit() {
-    return limit != null;
+  /** Returns whether the network, and not CPU time, sets the rate. */
+  boolean isThrottled() {
+    return writeIntervalNs > WRITE_INTERVAL_NS;
   }
 
   void addConnection(T connection, PeerKind peerKind) {
@@ -43,26 +50,24 @@ final class FlushScheduler<T> {
 
   /** Adds the tokens for the {@code elapsedNs} since the previous call. */
   void addTokens(long elapsedNs) {
-    double writesPerNs =
-        Math.max(1.0 / WRITE_INTERVAL_NS, (double) clientConnections.size() / MAX_ROUND_NS);
-    double tokens = writesPerNs * (double) elapsedNs;
-    clientTokens = limitTokens(clientTokens + tokens, clientConnections);
-    nodeTokens = limitTokens(nodeTokens + tokens / 2, nodeConnections);
-    if (limit != null) {
-      limit.addTokens(elapsedNs, nodeConnections.size());
-    }
+    long roundNs = MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS;
+    double newClientTokens = computeTokens(clientConnections, roundNs, elapsedNs);
+    double newNodeTokens =
+        isThrottled()
+            ? computeTokens(nodeConnections, Math.min(roundNs, MAX_NODE_ROUND_NS), elapsedNs)
+            : newClientTokens / 2;
+    clientTokens = limitTokens(clientTokens + newClientTokens, clientConnections);
+    nodeTokens = limitTokens(nodeTokens + newNodeTokens, nodeConnections);
   }
 
-  /** Returns the next connection to write, or null. Nodes need tokens only while clients wait. */
+  /** Returns the next connection to write, or null. Unthrottled, nodes need tokens only while clients wait. */
   @Nullable T pollConnection() {
-    boolean clientsWait = clientConnections.size() > clientTokens;
-    if (!nodeConnections.isEmpty()
-        && (nodeTokens >= 1 || !clientsWait)
-        && tryAcquireWrite(PeerKind.NODE)) {
+    boolean nodesNeedTokens = isThrottled() || clientConnections.size() > clientTokens;
+    if (!nodeConnections.isEmpty() && (nodeTokens >= 1 || !nodesNeedTokens)) {
       nodeTokens = Math.max(0, nodeTokens - 1);
       return nodeConnections.remove();
     }
-    if (clientConnections.isEmpty() || clientTokens < 1 || !tryAcquireWrite(PeerKind.CLIENT)) {
+    if (clientConnections.isEmpty() || clientTokens < 1) {
       return null;
     }
     clientTokens--;
@@ -71,12 +76,13 @@ final class FlushScheduler<T> {
 
   /** Returns the shortest time from one iteration to the next, which is 0 unless writes wait. */
   long getMinIterationNs() {
-    int waitingCount = clientConnections.size() + (limit == null ? 0 : nodeConnections.size());
-    return Math.min(waitingCount, BURST_WRITE_COUNT / 4) * WRITE_INTERVAL_NS;
+    int waitingCount = clientConnections.size() + (isThrottled() ? nodeConnections.size() : 0);
+    return Math.min(waitingCount * writeIntervalNs, BURST_WRITE_COUNT / 4 * WRITE_INTERVAL_NS);
   }
 
-  private boolean tryAcquireWrite(PeerKind peerKind) {
-    return limit == null || limit.tryAcquire(peerKind);
+  private double computeTokens(Queue<T> connections, long roundNs, long elapsedNs) {
+    double writesPerNs = Math.max(1.0 / writeIntervalNs, (double) connections.size() / roundNs);
+    return writesPerNs * (double) elapsedNs;
   }
 
   private double limitTokens(double tokens, Queue<T> connections) {

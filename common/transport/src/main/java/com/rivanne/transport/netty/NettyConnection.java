@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection implements Connection, BufferBudget.Holder {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
-  // Writes of this size are few, so they need no turn. Under a write limit, a turn can take 100 ms
+  // Writes of this size are few, so they need no turn. On a throttled loop, a turn can take 100 ms
   // to come, in which a busy session's output would fill.
   private static final int EARLY_FLUSH_BYTES = 16 << 10;
 
@@ -51,6 +51,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private final FrameDecoder ownDecoder;
   private boolean hasIncompleteFrame;
   private @Nullable SSLEngine tlsEngine;
+  private @Nullable PathSampler pathSampler;
   private ConnectionHandler handler = (connection, frame) -> {};
   private State state = State.CONNECTING;
   // Not null while another thread may own the channel.
@@ -165,6 +166,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (state == State.CONNECTING) {
       state = State.OPEN;
       tlsEngine = channel.pipeline().get(SslHandler.class).engine();
+      pathSampler = PathSampler.create(channel, peerKind, loop.getTimeNs());
       channel.pipeline().addLast(new ChannelEvents());
       setReadingEnabled(readingEnabled);
       scheduleFlush();
@@ -211,6 +213,12 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     flushFrames();
   }
 
+  void samplePath(WriteIntervalController controller, long nowNs) {
+    if (pathSampler != null && state == State.OPEN) {
+      pathSampler.sampleIfDue(controller, nowNs);
+    }
+  }
+
   private void markClosed(String reason) {
     state = State.CLOSED;
     loop.getClientBuffers().removeHolder(this);
@@ -225,7 +233,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (state == State.CLOSED) {
       encoder.clear();
     } else if (encoder.getLength() >= EARLY_FLUSH_BYTES
-        && (peerKind == PeerKind.CLIENT || loop.hasWriteLimit())) {
+        && (peerKind == PeerKind.CLIENT || loop.isThrottled())) {
       earlyFlush.requestRun();
     }
   }

@@ -56,6 +56,7 @@ final class NettyEventLoop implements EventLoop {
   private final EncoderPool encoders = new EncoderPool();
   private final PollingPolicy pollingPolicy = new PollingPolicy();
   private final IterationProfiler profiler = new IterationProfiler(System.nanoTime());
+  private final WriteIntervalController writeIntervalController;
   private boolean polling;
   // Keeps Netty from blocking in the next iteration.
   private boolean workPending;
@@ -64,7 +65,9 @@ final class NettyEventLoop implements EventLoop {
   private int readSocketCount;
   private int previousReadSocketCount;
 
-  NettyEventLoop(String threadName, Dialer dialer, Consumer<Throwable> failureHandler) {
+  NettyEventLoop(
+      String threadName, int loopCount, Dialer dialer, Consumer<Throwable> failureHandler) {
+    writeIntervalController = new WriteIntervalController(loopCount, lastFlushNs);
     this.dialer = dialer;
     this.failureHandler = failureHandler;
     ThreadFactory threadFactory =
@@ -199,12 +202,8 @@ final class NettyEventLoop implements EventLoop {
     return decoder;
   }
 
-  void limitWriteRate(double writesPerSecond) {
-    execute(() -> unflushedConnections.setLimit(new WriteLimit(writesPerSecond)));
-  }
-
-  boolean hasWriteLimit() {
-    return unflushedConnections.hasLimit();
+  boolean isThrottled() {
+    return unflushedConnections.isThrottled();
   }
 
   void requestFlush(NettyConnection connection, PeerKind peerKind) {
@@ -266,6 +265,7 @@ final class NettyEventLoop implements EventLoop {
 
   private void flushConnections() {
     long nowNs = getTimeNs();
+    unflushedConnections.setWriteIntervalNs(writeIntervalController.updateIntervalNs(nowNs));
     unflushedConnections.addTokens(nowNs - lastFlushNs);
     lastFlushNs = nowNs;
     NettyConnection connection;
@@ -273,6 +273,8 @@ final class NettyEventLoop implements EventLoop {
       beginStep(connection);
       try {
         connection.runScheduledFlush();
+        writeIntervalController.countWrite();
+        connection.samplePath(writeIntervalController, nowNs);
       } catch (Throwable failure) {
         reportFailure(failure);
       }

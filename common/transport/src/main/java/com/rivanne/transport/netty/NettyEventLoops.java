@@ -32,7 +32,9 @@ public final class NettyEventLoops implements AutoCloseable {
     this.dialer = dialer;
     loops =
         IntStream.range(0, loopCount)
-            .mapToObj(index -> new NettyEventLoop(threadName + "-" + index, dialer, failureHandler))
+            .mapToObj(
+                index ->
+                    new NettyEventLoop(threadName + "-" + index, loopCount, dialer, failureHandler))
             .toList();
   }
 
@@ -93,11 +95,6 @@ public final class NettyEventLoops implements AutoCloseable {
         };
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
     return new ServerBootstrap().group(group).channelFactory(channelFactory);
-  }
-
-  /** Limits the small socket writes of all loops together, which then send more in each. */
-  public void limitWriteRate(int writesPerSecond) {
-    loops.forEach(loop -> loop.limitWriteRate((double) writesPerSecond / loops.size()));
   }
 
   NettyEventLoop getLoop(int loopIndex) {

@@ -82,11 +82,6 @@ public final class NettyHost implements Host, AutoCloseable {
     }
   }
 
-  /** See {@link NettyEventLoops#limitWriteRate}. */
-  public void limitWriteRate(int writesPerSecond) {
-    loops.limitWriteRate(writesPerSecond);
-  }
-
   public InetSocketAddress getNodeAddress() {
     return nodeAddress;
   }

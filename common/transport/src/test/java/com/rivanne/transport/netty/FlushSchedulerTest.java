@@ -43,23 +43,22 @@ class FlushSchedulerTest {
   }
 
   @Test
-  void shouldShareAWriteLimitAndReassignUnusedCapacity() {
-    scheduler.setLimit(new WriteLimit(9000));
-    addConnections(PeerKind.CLIENT, 5000);
-    addConnections(PeerKind.NODE, 299);
+  void shouldWriteClientsAtALongerInterval() {
+    scheduler.setWriteIntervalNs(500_000);
+    addConnections(PeerKind.CLIENT, 300);
 
-    List<String> firstWrites = runForMs(100);
-    assertThat(firstWrites).hasSizeBetween(898, 900);
-    assertThat(firstWrites).filteredOn(name -> name.startsWith("NODE")).hasSize(299);
-    assertThat(runForMs(100)).hasSizeBetween(860, 900).allMatch(name -> name.startsWith("CLIENT"));
+    assertThat(runForMs(100)).hasSizeBetween(BURST_WRITE_COUNT + 199, BURST_WRITE_COUNT + 200);
   }
 
   @Test
-  void shouldWriteNodesAtTheLimitWhenIterationsAreLong() {
-    scheduler.setLimit(new WriteLimit(1500));
+  void shouldWriteEveryNodeWithinItsRoundAtAnyInterval() {
+    scheduler.setWriteIntervalNs(10_000_000);
+    addConnections(PeerKind.CLIENT, 5000);
     addConnections(PeerKind.NODE, 200);
 
-    assertThat(runIteration(50_000_000)).hasSizeBetween(69, 75);
+    assertThat(runIteration(FlushScheduler.MAX_NODE_ROUND_NS))
+        .filteredOn(name -> name.startsWith("NODE"))
+        .hasSize(200);
   }
 
   private List<String> runForMs(int durationMs) {

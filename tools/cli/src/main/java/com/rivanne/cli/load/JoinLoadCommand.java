@@ -2,13 +2,11 @@ package com.rivanne.cli.load;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.SecondsConverter;
-import com.rivanne.cli.common.WriteRateOption;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,13 +31,9 @@ public final class JoinLoadCommand extends ClusterCommand {
       description = "How long to wait for the coordinator to listen (default: 60).")
   Duration timeout = Duration.ofMinutes(1);
 
-  @Mixin WriteRateOption writeRate = new WriteRateOption();
-
   @Override
   public Integer call() throws IOException {
-    LoadRunner runner =
-        LoadRunner.createForOperator(
-            getClusterDirectory(), threadCount, writeRate.getMaxWriteRate());
+    LoadRunner runner = LoadRunner.createForOperator(getClusterDirectory(), threadCount);
     CoordinatorAddress address = CoordinatorAddress.parse(coordinator, getClusterDirectory());
     getErr().println("Joining " + coordinator + " with --threads " + threadCount);
     if (!runner.joinRun(address, timeout)) {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SecondsConverter;
-import com.rivanne.cli.common.WriteRateOption;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.JsonOutput;
@@ -115,8 +114,6 @@ public final class LoadCommand extends ClusterCommand {
 
   @Mixin FormatOption format = new FormatOption(OutputFormat.JSON);
 
-  @Mixin WriteRateOption writeRate = new WriteRateOption();
-
   @Override
   public Integer call() throws IOException {
     Workload workload;
@@ -130,8 +127,7 @@ public final class LoadCommand extends ClusterCommand {
       throw new InputException(String.valueOf(exception.getMessage()), exception);
     }
     int loopCount = threadCount == null ? chooseThreadCount(workload) : threadCount;
-    LoadRunner runner =
-        LoadRunner.createForOperator(getClusterDirectory(), loopCount, writeRate.getMaxWriteRate());
+    LoadRunner runner = LoadRunner.createForOperator(getClusterDirectory(), loopCount);
     getErr()
         .println("Running " + workloadName + " with --seed " + seed + " --threads " + loopCount);
     LoadWarmUp.warmUp(

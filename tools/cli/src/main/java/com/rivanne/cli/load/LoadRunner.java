@@ -20,7 +20,6 @@ import com.rivanne.transport.netty.NettyEventLoops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -28,8 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a workload over real connections, on threads of its own. */
-public record LoadRunner(
-    ClientCredential credential, int threadCount, OptionalInt maxWriteRate, boolean pinsLoops) {
+public record LoadRunner(ClientCredential credential, int threadCount, boolean pinsLoops) {
   // At low rates nearly every message takes a system call of its own.
   private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
@@ -38,16 +36,15 @@ public record LoadRunner(
 
   /** Creates a runner for a temporary cluster. Its loops are unpinned, like those of the nodes. */
   public LoadRunner(ClientCredential credential, int threadCount) {
-    this(credential, threadCount, OptionalInt.empty(), /* pinsLoops= */ false);
+    this(credential, threadCount, /* pinsLoops= */ false);
   }
 
-  static LoadRunner createForOperator(
-      ClusterDirectory directory, int threadCount, OptionalInt maxWriteRate) throws IOException {
+  static LoadRunner createForOperator(ClusterDirectory directory, int threadCount)
+      throws IOException {
     InputException.checkRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
     return new LoadRunner(
         ClientCredential.load(directory.requireCluster().getOperatorCredentialFile()),
         threadCount,
-        maxWriteRate,
         /* pinsLoops= */ true);
   }
 
@@ -118,7 +115,6 @@ public record LoadRunner(
     try (NettyEventLoops loops =
         NettyEventLoops.createForClient(
             "load", threadCount, credential.authority(), loopFailure::completeExceptionally)) {
-      maxWriteRate.ifPresent(loops::limitWriteRate);
       if (pinsLoops) {
         LoopPinning.pinLoops(loops.getEventLoops());
       }

@@ -1,13 +1,11 @@
 package com.rivanne.cli.local;
 
 import com.rivanne.cli.common.ClusterCommand;
-import com.rivanne.cli.common.WriteRateOption;
 import com.rivanne.console.ExitCode;
 import com.rivanne.server.NodeServer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,11 +26,9 @@ public final class NodeCommand extends ClusterCommand {
       description = "Give each event loop a CPU of its own, on a machine with 16 or more.")
   boolean pinLoops;
 
-  @Mixin WriteRateOption writeRate = new WriteRateOption();
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var options = new NodeServer.Options(ownerProcessId, pinLoops, writeRate.getMaxWriteRate());
+    var options = new NodeServer.Options(ownerProcessId, pinLoops);
     new NodeServer(getClusterDirectory(), nodeName, options).runNode();
     return ExitCode.SUCCESS;
   }
