@@ -17,7 +17,7 @@ final class WriteIntervalController {
   static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** For each kind of connection, over all loops of the process. */
-  static final int WRITES_PER_ROUND_TRIP = 64;
+  static final int WRITES_PER_ROUND_TRIP = 32;
 
   /** A longer round trip indicates distance, and not a slower packet path. */
   static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(3);
