@@ -60,7 +60,10 @@ final class FlushScheduler<T> {
     nodeTokens = limitTokens(nodeTokens + newNodeTokens, nodeConnections);
   }
 
-  /** Returns the next connection to write, or null. Unthrottled, nodes need tokens only while clients wait. */
+  /**
+   * Returns the next connection to write, or null. Unthrottled, nodes need tokens only while
+   * clients wait.
+   */
   @Nullable T pollConnection() {
     boolean nodesNeedTokens = isThrottled() || clientConnections.size() > clientTokens;
     if (!nodeConnections.isEmpty() && (nodeTokens >= 1 || !nodesNeedTokens)) {

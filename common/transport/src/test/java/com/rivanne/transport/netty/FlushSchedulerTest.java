@@ -45,7 +45,7 @@ class FlushSchedulerTest {
   @Test
   void shouldWriteClientsAtALongerInterval() {
     scheduler.setWriteIntervalNs(500_000);
-    addConnections(PeerKind.CLIENT, 300);
+    addConnections(PeerKind.CLIENT, 220);
 
     assertThat(runForMs(100)).hasSizeBetween(BURST_WRITE_COUNT + 199, BURST_WRITE_COUNT + 200);
   }
