@@ -63,7 +63,7 @@ Start with the [baseline](baseline.md).
 - [Price bands](price-bands.md)
 - [The event log](event-log.md)
 - [Recovery on a saturated machine](overload-recovery.md)
-- [A limit on socket writes](packet-limits.md)
+- [The rate of socket writes](packet-limits.md)
 - [Partitions that leave a connected majority](partitions.md)
 - [Running the peers under our method](peer-benchmarks.md)
 - [Shape of the Raft core](raft-core.md)

@@ -1,4 +1,4 @@
-# A limit on socket writes
+# The rate of socket writes
 
 ## Problem
 
@@ -31,7 +31,7 @@ gain of the early write alone is not measured.
 Nagle's algorithm would adapt to the path by itself. It was not tried: it does nothing for 40,000
 connections that each have one small segment in flight.
 
-The limit is off by default. It costs about 100 ms with 1,000 busy connections on a loop, and a network
+The limit was an option, off by default, until feedback replaced it (below). It cost about 100 ms with 1,000 busy connections on a loop, and a network
 that does not drop packets gains nothing from it.
 
 ## Long iterations
@@ -40,7 +40,7 @@ A bucket held 4 ms of tokens, so a loop whose iterations take 30 ms would make a
 heartbeat would wait behind every other link. Nodes now keep a token for each waiting connection. I took this for the
 cause of the [ledger's stalls](ledger-scaling.md); it was not, and its gain alone did not show in those runs.
 
-## Adapting by itself: not built
+## Why feedback was first rejected
 
 | Signal | Why not |
 |---|---|
@@ -48,5 +48,57 @@ cause of the [ledger's stalls](ledger-scaling.md); it was not, and its gain alon
 | The host's or the sockets' retransmissions | They also count a dead peer and a firm's bad line. One client could then impose 100 ms on all others. |
 | The round trip between nodes | It rises with a busy peer, where a limit only adds delay. |
 
-None tells a packet limit from other causes, and a wrong reaction costs ten times the latency target. The rate stays
-an option that describes the network. These are arguments, not measurements.
+None tells a packet limit from other causes, and a wrong reaction costs ten times the latency target. These were
+arguments, not measurements.
+
+## Feedback
+
+An option is no fix: with defaults, `normal` at 300,000/s had a p99 of 1.1 s on 11 machines, and 10.6 s on the set
+below. `WriteIntervalController` answers each objection:
+
+- **A firm's bad line.** A gateway never samples its clients' sockets. Its links to nodes cross the same packet limit.
+- **A dead peer.** Retransmissions count by host, and need two hosts and a third of those sampled.
+- **A busy peer.** The kernel's smoothed round trip includes delayed acknowledgements, and so the peer's own write
+  interval. Used directly, two paced processes could slow each other. Netty does not expose
+  `tcpi_min_rtt`, so the controller keeps each host's minimum and takes the median of hosts. That minimum still
+  varied by a factor of 4 on the load machine from run to run.
+- **Loopback.** Peers on the same host are not sampled, so the [policy there](polling.md) is unchanged.
+
+Loss alone is too late a signal, because a lost small packet costs a 200 ms timeout. So the round trip sets a base
+interval that should lose nothing, and loss only lengthens it. The price is that the rate never probes above the base.
+
+Three matching, two gateway and one load machine of 8 cores and five ledger machines of 2, joined by tunnels with a
+round trip of 2 ms; speeds vary, and steal time reached 21% on a matching machine and 37% on the load machine. `normal`,
+256 connections. First the base alone, without backoff, changed every 8 s in two runs; typical seconds, in ms:
+
+| Writes in a round trip | A gateway's segments out | p50, p99 with 1 load thread | With 4 |
+|---|---|---|---|
+| Unpaced | 141,000/s, 1,018 retransmitted | 40, 110, rising to 145, 1,100 | |
+| 128 | 148,000/s | 35, 65 | |
+| 64 | 119,000 to 129,000/s | 35, 62 (backoff on) | 45, 160 |
+| 32 | 96,000/s | 34, 68 | 40, 87 |
+| 16 | 73,000 to 79,000/s | 30, 65 | 57, 100 |
+| 8 | 48,000/s | | 93, 162 |
+
+Loss began near 140,000 segments a second. I chose 32, which was good with both thread counts and leaves a third of
+that rate spare. Then whole runs of 20 s with default settings:
+
+| Build | p50 | p99 | Refused | Unknown | Settlement p99 |
+|---|---|---|---|---|---|
+| `6b81d4e` | 295 | 10,617 | 83,289 | 821,681 | 9,830 |
+| This code, held at the loopback interval (25 µs then) | 289 | 7,274 | 141,029 | 632,472 | 7,176 |
+| Feedback, three runs in sequence | 34, 42, 44 | 82, 125, 130 | 0 | 0 | 180, 213, 281 |
+| Feedback, `open` at 600,000/s for 15 s, 4 load threads | 33 | 131 | 0 | 0 | 221 |
+
+All runs verified. The unpaced builds ran once each, not alternately. In the first feedback run, which began while the
+nodes were starting, a third of the requests went over connections that had reconnected; the others had none.
+A node logged 7 to 13 leader changes early in each paced run, and about 60 through the unpaced one. The early ones look
+like the load balancer's transfers, but I did not confirm that.
+
+**A wrong guess: that pacing would approach the skeleton's p99 of 17 ms.** It removes the collapse, but the median stays
+at 30 ms or more at every rate. The skeleton had 6 links between gateways and matching nodes where the product has 150,
+and it ran on another set of machines. What makes up the 30 ms was not measured.
+
+Not measured: the gain of the backoff alone, which no sampled loop triggered at 300,000/s; thousands of connections on
+a loop; and a 2 ms network without a packet limit, where pacing only adds delay. Random loss on all paths also looks
+like congestion. The backoff is therefore at most 16, and the links to nodes get a token each at least every 16 ms.
