@@ -89,10 +89,11 @@ that rate spare. Then whole runs of 20 s with default settings:
 | This code, held at the loopback interval (25 µs then) | 289 | 7,274 | 141,029 | 632,472 | 7,176 |
 | Feedback, three runs in sequence | 34, 42, 44 | 82, 125, 130 | 0 | 0 | 180, 213, 281 |
 | Feedback, `open` at 600,000/s for 15 s, 4 load threads | 33 | 131 | 0 | 0 | 221 |
+| The same at 1,000,000/s, the highest rate tried | 46 | 181 | 0 | 0 | 311 |
 
 All runs verified. The unpaced builds ran once each, not alternately. In the first feedback run, which began while the
 nodes were starting, a third of the requests went over connections that had reconnected; the others had none.
-A node logged 7 to 13 leader changes early in each paced run, and about 60 through the unpaced one. The early ones look
+A node logged 7 to 13 leader changes early in each paced run of `normal`, and about 60 through the unpaced one. The early ones look
 like the load balancer's transfers, but I did not confirm that.
 
 **A wrong guess: that pacing would approach the skeleton's p99 of 17 ms.** It removes the collapse, but the median stays
