@@ -46,20 +46,22 @@ public final class TradingDays {
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
-    boolean undated = request.getDaySource() == DaySource.UNKNOWN;
-    // The day of an undated request is only its session's, which may be outdated.
-    if (firstRetainedDay == 0 || (undated && isFirstResult(lookup))) {
+    if (firstRetainedDay == 0) {
       return Reason.NONE;
     }
-    if (request.getTradingDay() < firstRetainedDay) {
-      // A use that was first sent on a later day belongs to another request.
-      boolean decidedLate =
-          lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
-      return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
+    if (request.getDaySource() == DaySource.UNKNOWN) {
+      // The request's day is only its session's, which may be outdated, so the ID alone decides.
+      return !isFirstResult(lookup) && history.getDays().mightHaveArchivedId(request)
+          ? Reason.TRADING_DAY_REQUIRED
+          : Reason.NONE;
     }
-    return undated && history.getDays().mightHaveArchivedId(request)
-        ? Reason.TRADING_DAY_REQUIRED
-        : Reason.NONE;
+    if (request.getTradingDay() >= firstRetainedDay) {
+      return Reason.NONE;
+    }
+    // A use that was first sent on a later day belongs to another request.
+    boolean decidedLate =
+        lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
+    return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
   }
 
   private boolean isFirstResult(Lookup lookup) {

@@ -109,8 +109,20 @@ class TradingDaysTest {
     assertAccepted(first, 2);
     assertThat(submitRequest(createOrder("1").setTradingDay(1, DaySource.UNKNOWN)))
         .isEqualTo(first);
-    assertThat(submitRequest(createOrder("2").setTradingDay(1, DaySource.UNKNOWN)))
-        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+  }
+
+  @Test
+  void shouldDecideUndatedRequestFromOutdatedSessionByItsId() {
+    submitUndated(createOrder("1"));
+    closeDay();
+    archiveThrough(1);
+
+    assertThat(submitRequest(createOrder("1").setTradingDay(1, DaySource.UNKNOWN)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    Answer first = submitRequest(createOrder("2").setTradingDay(1, DaySource.UNKNOWN));
+    assertAccepted(first, 2);
+    shard.restartFromSnapshot();
+    assertThat(submitUndated(createOrder("2"))).isEqualTo(first);
   }
 
   @Test
@@ -193,9 +205,8 @@ class TradingDaysTest {
 
       Answer answer = submitRequest(createOrder(Integer.toString(id)).setTradingDay(day, source));
 
-      boolean repeatsUse =
-          selected != null && (selected.sendDay() <= day || source == DaySource.UNKNOWN);
-      if (day <= archivedDay && !repeatsUse) {
+      boolean repeatsUse = selected != null && selected.sendDay() <= day;
+      if (source != DaySource.UNKNOWN && day <= archivedDay && !repeatsUse) {
         assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
       } else if (selected != null) {
         assertThat(answer).isEqualTo(selected.answer());
