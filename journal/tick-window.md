@@ -34,7 +34,7 @@ All of the state machine, history included, in ns per request and relative to th
 
 That is 50 to 80 ns, about a fifth of the stage. We had hoped for half.
 
-The book alone (`OrderBookBenchmark`), in three JVMs each, side by side on the measuring machine:
+The book alone (`OrderBookBenchmark`), in three JVMs each, side by side on one machine:
 
 | Flow | Instruments | Start | End (`b20ca57a`) |
 |---|---|---|---|

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 public final class ReopenCommand extends ClusterCommand {
   @Option(
       names = "--confirm",
-      description = "Confirm that every revocation, block, limit and halt is in force.")
+      description = "Confirm that every revocation, block, limit, halt and band is in force.")
   boolean confirmed;
 
   @Mixin CredentialOptions options = new CredentialOptions();
@@ -64,7 +64,7 @@ public final class ReopenCommand extends ClusterCommand {
         .forEach(name -> getOut().println("  " + name));
     getOut()
         .println(
-            "Then run 'rivanne controls', and repeat each block, limit and halt that it lacks.");
+            "Then run 'rivanne controls', and repeat each missing block, limit, halt and band.");
     getOut().flush();
   }
 }
