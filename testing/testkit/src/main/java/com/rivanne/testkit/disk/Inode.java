@@ -87,6 +87,8 @@ final class Inode {
     unsyncedChanges.clear();
     visible.clear();
     visible.writeBytes(durable);
+    // As in truncate: no read can find a position beyond the end, so it must not fail a change.
+    unreadablePositions.tailSet(getLength()).clear();
   }
 
   void flipBit(int position, int bitIndex) {

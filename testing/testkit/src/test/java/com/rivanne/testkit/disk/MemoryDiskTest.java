@@ -36,6 +36,31 @@ class MemoryDiskTest {
   }
 
   @Test
+  void shouldFailATruncationOnlyIfItsBlockFailsARead() {
+    Set<Long> lengths = new HashSet<>();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      StorageFile written = createDurableFile();
+      written.write(1, new byte[2], 0, 2);
+      written.sync();
+      written.write(3, new byte[1], 0, 1);
+      disk.loseByte("a", 3);
+      disk.losePower();
+      StorageFile file = root.openFile("a");
+      lengths.add(file.getLength());
+      if (file.getLength() == 3) {
+        assertThat(file.readBytes(0, 3)).containsExactly(7, 0, 0);
+        file.truncate(1);
+      } else {
+        assertThatThrownBy(() -> file.readBytes(0, 4)).hasMessageContaining("cannot read");
+        assertThatThrownBy(() -> file.truncate(1)).hasMessageContaining("unreadable block");
+      }
+      file.truncate(0);
+    }
+
+    assertThat(lengths).containsExactlyInAnyOrder(3L, 4L);
+  }
+
+  @Test
   void shouldKeepOrUndoAnUnsyncedRenameAtomically() {
     Set<List<String>> listings = new HashSet<>();
     for (int attempt = 0; attempt < 20; attempt++) {
