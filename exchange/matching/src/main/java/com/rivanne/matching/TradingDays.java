@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
@@ -46,22 +47,22 @@ public final class TradingDays {
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
-    if (firstRetainedDay == 0) {
+    boolean undated = request.getDaySource() == DaySource.UNKNOWN;
+    // The day of an undated request is only its session's, which may be outdated.
+    if (firstRetainedDay == 0 || (undated && isFirstResult(lookup))) {
       return Reason.NONE;
     }
-    if (request.getDaySource() == DaySource.UNKNOWN) {
-      // The request's day is only its session's, which may be outdated, so the ID alone decides.
-      return !isFirstResult(lookup) && history.getDays().mightHaveArchivedId(request)
-          ? Reason.TRADING_DAY_REQUIRED
-          : Reason.NONE;
+    // Its own ID proves an order new. Any other request also acts on IDs that may be forgotten.
+    boolean decidedById = undated && request.getAction() == Action.NEW;
+    if (request.getTradingDay() < firstRetainedDay && !decidedById) {
+      // A use that was first sent on a later day belongs to another request.
+      boolean decidedLate =
+          lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
+      return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
     }
-    if (request.getTradingDay() >= firstRetainedDay) {
-      return Reason.NONE;
-    }
-    // A use that was first sent on a later day belongs to another request.
-    boolean decidedLate =
-        lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
-    return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
+    return undated && history.getDays().mightHaveArchivedId(request)
+        ? Reason.TRADING_DAY_REQUIRED
+        : Reason.NONE;
   }
 
   private boolean isFirstResult(Lookup lookup) {

@@ -126,6 +126,22 @@ class TradingDaysTest {
   }
 
   @Test
+  void shouldRefuseUndatedCancelFromOutdatedSession() {
+    submitNamed(createOrder("1"), 1);
+    submitNamed(createOrder("2"), 1);
+    closeDay();
+    archiveThrough(1);
+    assertAccepted(submitNamed(createOrder("2"), 2), 2);
+
+    for (OrderRequest cancel : List.of(createCancel("3", "1"), createCancel("4", "2"))) {
+      assertThat(submitRequest(cancel.setTradingDay(1, DaySource.UNKNOWN)))
+          .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+    }
+    assertThat(submitNamed(createOrder("1"), 1))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+  }
+
+  @Test
   void shouldNotApplyYesterdaysCancelToTodaysOrder() {
     long expiredId = submitNamed(createOrder("1"), 1).value();
     closeDay();
