@@ -55,6 +55,7 @@ final class Trader {
     long number = ++submissionCount;
     long startTimeNs = run.getTimeNs();
     long seenFillEpoch = client.getSeenFillEpoch();
+    int sessionDay = getCurrentDay();
     unansweredCount++;
     client.submitRequest(
         stampDay(request.toOrderRequest(), assignTradingDay(request), selectSource(request.key())),
@@ -73,7 +74,7 @@ final class Trader {
                   seenFillEpoch,
                   startTimeNs,
                   run.getTimeNs(),
-                  interpretReason(request.key(), reason),
+                  interpretReason(request, sessionDay, reason),
                   orderId,
                   cluster.getSettledEpoch()));
         });
@@ -143,12 +144,13 @@ final class Trader {
   }
 
   /** The refusal of an archived day leaves open whether an earlier attempt was applied. */
-  private Reason interpretReason(Request.Key key, Reason reason) {
+  private Reason interpretReason(Request request, int sessionDay, Reason reason) {
+    Request.Key key = request.key();
     checkRule(
         reason != Reason.TRADING_DAY_NOT_OPEN, "every shard has opened the day of a logon", key);
     if (reason == Reason.TRADING_DAY_REQUIRED) {
       checkRule(
-          selectSource(key) == DaySource.UNKNOWN && history.getTradingDays().mayHaveArchivedDay(),
+          selectSource(key) == DaySource.UNKNOWN && history.getTradingDays().mayHaveArchivedDay(1),
           "only a request of an unknown day is asked for it, and only after an archiving",
           key);
       return Reason.TIMEOUT;
@@ -156,10 +158,14 @@ final class Trader {
     if (reason != Reason.TRADING_DAY_ARCHIVED) {
       return reason;
     }
+    // An undated cancel or replace has its session's day, which may precede another session's use.
+    boolean hasSessionDay =
+        selectSource(key) == DaySource.UNKNOWN && request.action() != Action.NEW;
     checkRule(
-        history.getTradingDays().mayBeArchived(key),
+        history.getTradingDays().mayBeArchived(key)
+            || (hasSessionDay && history.getTradingDays().mayHaveArchivedDay(sessionDay)),
         "only a request of an archived day is refused as such",
-        key);
+        request);
     return Reason.TIMEOUT;
   }
 

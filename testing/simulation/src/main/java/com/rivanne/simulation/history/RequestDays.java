@@ -63,8 +63,8 @@ public final class RequestDays {
     lastArchivableDay = day;
   }
 
-  public boolean mayHaveArchivedDay() {
-    return lastArchivableDay > 0;
+  public boolean mayHaveArchivedDay(int day) {
+    return day <= lastArchivableDay;
   }
 
   /** Returns whether the venue may have forgotten {@code key}. */
