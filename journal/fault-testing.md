@@ -223,3 +223,52 @@ independently of their authors. That found no wrong answer. Of the changed tests
 - `fault-test --duration` draws the same random numbers, and still waits for the last recovery.
 - `ApplySchedulerTest` requires a larger share for leaders, in a narrower range.
 - The tests of the removed pacers and of the credential file went with their classes.
+
+## The check of release 0.2.0
+
+Duplicate detection, the history format, the book, the rules of trading days, failover and flow control had been
+rewritten without a fault campaign. [Testing](../docs/testing.md#results) has the final runs. Before them, `ef96ac16`
+passed `fault-test` seeds 31001 and 31002 (40 faults, at 10,000 and 30,000 requests/s) and one run of every interface.
+Every failure came from the simulation, because no test of real processes archives a day under faults.
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| `ef96ac16` | 3,000 from 31,000,001 | 31,000,459, 31,000,854, 31,001,281, 31,001,789, 31,002,394 | An undated request from an outdated session |
+| `3713a270` | 11,000 from 32,000,001 | 32,010,241 | The first fix of that |
+| | | 32,002,150, 32,005,660 | The simulated disk |
+| | | 32,003,866 | An unread error in a write-ahead log; not fixed |
+| `4f162c72` | 3,000 from 33,000,001 | 33,001,467, 33,001,924 | The check of a refusal's day |
+
+**An undated request from an outdated session.** The client stamps a request of an unknown day with its session's day.
+If that day was archived on arrival, the shard answered `trading_day_archived`, while another attempt of the same order
+was accepted. No order executed twice.
+
+| Option | Verdict |
+|---|---|
+| Exempt a refusal in the checker if an attempt of a later day was pending | Built first, and three seeds passed. Discarded: in seed 31,001,789 the refusal hid the result of a retained order, so the guess that the checker was wrong was itself wrong. |
+| Give a repeat its first result (`548e5604`) | Needed, but a new order still got both answers |
+| Decide every undated request by its ID (`75686236`) | All five seeds passed, but it gave a wrong answer once in 11,000. An outdated cancel used up the forgotten ID of its order for the archived day, so the retry of that executed order got `cancelled_before_arrival`. |
+| Record such a use under the first retained day | Not built: the cancel could still end a later order under the same ID |
+| Decide only a new order by its ID (`4f162c72`) | Chosen. Its own ID is the only one that it touches. |
+
+An undated cancel or replace from an outdated session is therefore still refused. The simulation had required that the
+first use of its ID be archived. It now also accepts that refusal if the attempt's own session had an archived day.
+
+**The simulated disk** kept a read error at a position that a power loss had removed from the file. Every read of the
+block then succeeded, and its truncation failed, which no device does. The error now goes with the byte, as it did
+in a truncation.
+
+**An unread error in a write-ahead log** (seed 32,003,866). A replica restarted without finding its read error, and counted
+as intact. A second replica lost its snapshot. At its next start the first could not read a batch header, so two of three
+were damaged, and the shard halted as it must. The probable reason for the delay is that a start ignores errors in a segment's
+unused blocks, and the log's end then reached that block. Treating every such error as damage would find it earlier; that
+was not tried. The fault model had allowed any unread corruption to overlap, and now excepts the log. The simulation is
+unchanged, so about one seed in 20,000 fails this way.
+
+**Unsynced bundles.** In the first run on separate machines, no node restarted after its power loss: `cp` had left
+`cluster.toml` and the credentials unsynced, and they came back empty. The run went on with growing majorities down, and passed
+every check once the files were copied again. The installation steps now have `sync`. `format` does not sync these files itself.
+
+**Review of the web interface tests.** `HttpArchiveTest` has every assertion of the test that it replaces. The paging test
+still requires more than one page and exactly its IDs, now 12,000. The metrics test requires exactly two more samples in each
+histogram; it no longer requires that their totals equal the request counter, which a rejection in an earlier test could have exercised.
