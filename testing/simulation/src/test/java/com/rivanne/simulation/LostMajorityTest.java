@@ -203,7 +203,7 @@ class LostMajorityTest {
     List<SimulatedNode> members = scenario.getMembers(groupId);
     List<SimulatedNode> survivors = members.subList(0, members.size() / 2);
     List<SimulatedNode> lost = members.subList(survivors.size(), members.size());
-    partitionNodes(scenario, survivors, lost);
+    scenario.partitionNodes(survivors, lost);
     scenario.runFor(partitionDuration);
     if (scenario.choices.drawPercent(50)) {
       survivors.forEach(SimulatedNode::losePower);
@@ -254,8 +254,8 @@ class LostMajorityTest {
     SimulatedNode third = members.getLast();
     Runnable stopSettlement =
         () ->
-            partitionNodes(
-                scenario, scenario.getMembers(LEDGER), scenario.cluster.getNodes(Role.MATCHING));
+            scenario.partitionNodes(
+                scenario.getMembers(LEDGER), scenario.cluster.getNodes(Role.MATCHING));
     stopSettlement.run();
     scenario.runFor(Duration.ofSeconds(4));
     third.losePower();
@@ -263,7 +263,7 @@ class LostMajorityTest {
     scenario.run.schedule(Duration.ZERO, stopSettlement);
     scenario.wipeNodes(members.subList(1, 2));
     RecoveryPlan plan = createRecovery(scenario).createPlan();
-    partitionNodes(scenario, List.of(third), members.subList(0, 2));
+    scenario.partitionNodes(List.of(third), members.subList(0, 2));
     createRecovery(scenario)
         .executePlan(
             new RecoveryPlan(plan.survivors().subList(0, 1), plan.settledEpoch(), plan.refusals()));
@@ -275,9 +275,9 @@ class LostMajorityTest {
   /** Stops settlement, and returns the replicas of shard 0 that trade on without the leader. */
   private static List<SimulatedNode> stallSealReports(Scenario scenario) {
     List<SimulatedNode> members = scenario.getMembers(0);
-    partitionNodes(scenario, scenario.getMembers(LEDGER), members);
+    scenario.partitionNodes(scenario.getMembers(LEDGER), members);
     scenario.runFor(Duration.ofMillis(500));
-    partitionNodes(scenario, members.subList(0, 1), members.subList(1, 3));
+    scenario.partitionNodes(members.subList(0, 1), members.subList(1, 3));
     scenario.runFor(Duration.ofSeconds(3));
     return members.subList(1, 3);
   }
@@ -308,7 +308,7 @@ class LostMajorityTest {
     // Takes effect after wipeNodes has healed the network, and keeps that shard without a leader.
     scenario.run.schedule(
         Duration.ZERO,
-        () -> partitionNodes(scenario, others.subList(0, 1), others.subList(1, others.size())));
+        () -> scenario.partitionNodes(others.subList(0, 1), others.subList(1, others.size())));
     scenario.wipeNodes(lost);
     return recoverAndCheck(scenario);
   }
@@ -361,15 +361,6 @@ class LostMajorityTest {
         .filter(file -> SimulatedNode.isRetainedFile(file.getKey()))
         .filter(file -> file.getKey().contains(GroupNames.getDirectoryName(groupId) + "/"))
         .collect(Collectors.toMap(Map.Entry::getKey, file -> Arrays.hashCode(file.getValue())));
-  }
-
-  private static void partitionNodes(
-      Scenario scenario, List<SimulatedNode> first, List<SimulatedNode> second) {
-    for (SimulatedNode node : first) {
-      second.forEach(
-          other ->
-              scenario.run.simulator().getNetwork().partitionHosts(node.getId(), other.getId()));
-    }
   }
 
   private static MajorityRecovery createRecovery(Scenario scenario) {
