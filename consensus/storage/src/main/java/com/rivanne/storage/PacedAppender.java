@@ -5,9 +5,11 @@ package com.rivanne.storage;
  * the write-ahead log never queues behind one large write-back. Not thread-safe.
  */
 public final class PacedAppender implements AutoCloseable {
-  static final int SYNC_INTERVAL_BYTES = 2 << 20;
+  // The replicas of a group fill their files in step, so on a shared disk they all sync at once.
+  static final int SYNC_INTERVAL_BYTES = 256 << 10;
+  private static final int EVICTION_INTERVAL_BYTES = 2 << 20;
   // A page that the kernel reuses is much cheaper than one that a virtual machine never touched.
-  private static final int CACHED_TAIL_BYTES = 2 * SYNC_INTERVAL_BYTES;
+  private static final int CACHED_TAIL_BYTES = 2 * EVICTION_INTERVAL_BYTES;
 
   private final StorageFile file;
   private long length;
@@ -44,7 +46,7 @@ public final class PacedAppender implements AutoCloseable {
 
   /** Call after an append of {@code appendedBytes}, to keep only the file's tail in memory. */
   void evictOldBytes(int appendedBytes) {
-    if (length > CACHED_TAIL_BYTES && length % SYNC_INTERVAL_BYTES < appendedBytes) {
+    if (length > CACHED_TAIL_BYTES && length % EVICTION_INTERVAL_BYTES < appendedBytes) {
       file.evictPrefix(length - CACHED_TAIL_BYTES);
     }
   }

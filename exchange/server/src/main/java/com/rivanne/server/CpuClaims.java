@@ -13,9 +13,10 @@ import java.util.BitSet;
  * a CPU by locking that byte of one file, until it ends. Not thread-safe.
  */
 final class CpuClaims {
-  // The rest is for logs, workers, the compiler and the kernel, whose disk interrupts tend to
-  // arrive on the last CPU.
+  // The rest is for logs, workers, the compiler and the kernel.
   private static final double CLAIMABLE_SHARE = 0.82;
+  // A smaller machine cannot spare a CPU for the logs alone.
+  private static final int MIN_CPU_COUNT_FOR_LOG_CPU = 16;
 
   private final FileChannel file;
   private final BitSet allowedCpus;
@@ -43,11 +44,25 @@ final class CpuClaims {
   BitSet claimCpus(int cpuCount) throws IOException {
     long claimableCount = (long) (allowedCpus.cardinality() * CLAIMABLE_SHARE);
     for (int cpu : allowedCpus.stream().limit(claimableCount).toArray()) {
-      if (ownCpus.cardinality() < cpuCount && file.tryLock(cpu, 1, /* shared= */ false) != null) {
-        ownCpus.set(cpu);
+      if (ownCpus.cardinality() < cpuCount) {
+        tryClaimCpu(cpu);
       }
     }
     return (BitSet) ownCpus.clone();
+  }
+
+  /**
+   * Returns the CPU that the log writers of all processes share, if the machine can spare one. It
+   * is the last, on which disk interrupts tend to arrive. Call repeatedly, because the process that
+   * holds its claim may end.
+   */
+  BitSet claimLogCpu() throws IOException {
+    BitSet logCpus = new BitSet();
+    if (allowedCpus.cardinality() >= MIN_CPU_COUNT_FOR_LOG_CPU) {
+      logCpus.set(allowedCpus.length() - 1);
+      tryClaimCpu(allowedCpus.length() - 1);
+    }
+    return logCpus;
   }
 
   /** Returns the allowed CPUs that no process holds now. */
@@ -59,5 +74,11 @@ final class CpuClaims {
       }
     }
     return unclaimedCpus;
+  }
+
+  private void tryClaimCpu(int cpu) throws IOException {
+    if (!ownCpus.get(cpu) && file.tryLock(cpu, 1, /* shared= */ false) != null) {
+      ownCpus.set(cpu);
+    }
   }
 }

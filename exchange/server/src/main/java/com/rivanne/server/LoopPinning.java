@@ -39,6 +39,8 @@ public final class LoopPinning {
   private final Set<Integer> loopThreadIds = new HashSet<>();
   private Map<Integer, String> namesByThreadId = Map.of();
   private BitSet unclaimedCpus = new BitSet();
+  // Empty if the writer of the log counts as one of the other threads.
+  private BitSet logCpus = new BitSet();
 
   private LoopPinning(CpuClaims claims, List<EventLoop> loops) throws IOException {
     this.claims = claims;
@@ -89,9 +91,14 @@ public final class LoopPinning {
   }
 
   private void confineOtherThreads() throws IOException {
-    BitSet previousCpus = unclaimedCpus;
+    List<BitSet> previousCpus = List.of(logCpus, unclaimedCpus);
+    // No order waits for the log of a process without pinned loops.
+    if (!loopCpus.isEmpty()
+        && namesByThreadId.values().stream().anyMatch(LoopPinning::isLogWriter)) {
+      logCpus = claims.claimLogCpu();
+    }
     unclaimedCpus = claims.findUnclaimedCpus();
-    boolean changed = !unclaimedCpus.equals(previousCpus);
+    boolean changed = !List.of(logCpus, unclaimedCpus).equals(previousCpus);
     Map<Integer, String> names = new HashMap<>();
     for (String entry : Objects.requireNonNull(THREADS_DIRECTORY.list())) {
       int threadId = Integer.parseInt(entry);
@@ -106,9 +113,14 @@ public final class LoopPinning {
   }
 
   private BitSet selectCpus(String threadName) {
+    if (isLogWriter(threadName) && !logCpus.isEmpty()) {
+      return logCpus;
+    }
     // When the compiler or the lookups have a backlog, the loops are slow until it is gone.
     if (threadName.contains("CompilerThre") || threadName.startsWith("foreground")) {
-      return claims.getAllowedCpus();
+      BitSet cpus = (BitSet) claims.getAllowedCpus().clone();
+      cpus.andNot(logCpus);
+      return cpus;
     }
     BitSet cpus = (BitSet) unclaimedCpus.clone();
     if (threadName.startsWith("GC Thread") || threadName.startsWith("VM Thread")) {
@@ -116,6 +128,10 @@ public final class LoopPinning {
       cpus.or(loopCpus);
     }
     return cpus;
+  }
+
+  private static boolean isLogWriter(String threadName) {
+    return threadName.startsWith("wal-");
   }
 
   /** Returns an empty name for a thread that has ended. */

@@ -79,9 +79,14 @@ public record Machine(int coreCount, long memoryBytes) {
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMib + "m");
     // The initial heap is touched at start, so that a burst does not wait for page faults. A large
-    // one makes pauses rare.
-    int initialHeapMib =
-        scaleToShardCount(node.role() == Role.LEDGER ? heapMib / 2 : heapMib * 2 / 3, shardCount);
+    // one makes pauses rare, and need not grow inside one.
+    int fullInitialHeapMib =
+        switch (node.role()) {
+          case MATCHING -> Math.min(heapMib, 8 << 10);
+          case LEDGER -> heapMib / 2;
+          case GATEWAY -> heapMib * 2 / 3;
+        };
+    int initialHeapMib = scaleToShardCount(fullInitialHeapMib, shardCount);
     if (node.role() == Role.MATCHING
         && roleNodeCount >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount)) {
       initialHeapMib = OVERSUBSCRIBED_INITIAL_HEAP_MIB;
