@@ -6,6 +6,7 @@ package com.rivanne.protocol;
  */
 public final class ExecutionReport {
   private static final int KIND_MASK = 0b111;
+  private static final int FILL_CODE = ReportKind.FILL.getCode();
   private static final int SIDE_SHIFT = 3;
   private static final int AGGRESSOR = 1 << 4;
   private static final int CANCEL_CAUSE_SHIFT = 5;
@@ -34,6 +35,11 @@ public final class ExecutionReport {
   /** Returns the holder of the order's most recent client order ID. */
   public ClientOrderId getClientOrderId() {
     return clientOrderId;
+  }
+
+  /** Returns whether {@code attributes}, from {@link #getAttributes}, are those of a fill. */
+  public static boolean isFill(int attributes) {
+    return (attributes & KIND_MASK) == FILL_CODE;
   }
 
   public ReportKind getKind() {

@@ -8,31 +8,18 @@ final class BatchPool {
 
   // A stack, so that the next batch is one that is still in the cache.
   private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
-  private final WaitingSessions waitingSessions = new WaitingSessions();
+  private final SessionTable sessions;
   private final LoopContext context;
-  private final int[] holderCounts;
   private int requestCount;
 
-  BatchPool(LoopContext context) {
+  BatchPool(LoopContext context, SessionTable sessions) {
     this.context = context;
-    holderCounts = new int[context.cluster().getShardCount()];
+    this.sessions = sessions;
   }
 
   /** Returns the number of requests in batches that are not released. */
   int getRequestCount() {
     return requestCount;
-  }
-
-  /** Returns the number of credentials that have an unanswered request for {@code shard}. */
-  int getHolderCount(int shard) {
-    return holderCounts[shard];
-  }
-
-  /** Counts a request that {@code session} has sent (1) or got an answer to (-1). */
-  void addRequestCount(Session session, int shard, int change) {
-    int previousCount = session.getUsage().getRequestCount(shard);
-    session.addRequestCount(shard, change);
-    holderCounts[shard] += Math.min(previousCount + change, 1) - Math.min(previousCount, 1);
   }
 
   void countRequest() {
@@ -41,9 +28,7 @@ final class BatchPool {
 
   PendingBatch acquireBatch(int shard, long tick) {
     PendingBatch batch =
-        freeBatches.isEmpty()
-            ? new PendingBatch(context, this, waitingSessions)
-            : freeBatches.removeLast();
+        freeBatches.isEmpty() ? new PendingBatch(context, sessions) : freeBatches.removeLast();
     batch.reset(shard, tick);
     return batch;
   }

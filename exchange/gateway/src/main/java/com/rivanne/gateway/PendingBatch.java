@@ -6,6 +6,7 @@ import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.PackedResults;
 import java.util.Arrays;
 
 /**
@@ -18,10 +19,9 @@ final class PendingBatch {
   private static final int REQUESTS_PER_PREFETCH = 16;
 
   private final ByteWriter records = new ByteWriter();
-  private final BatchPool pool;
-  private final WaitingSessions sessions;
+  private final SessionTable sessions;
   private final LoopContext context;
-  // For each request, the index of its session and its sequence.
+  // For each request, the slot of its session and its sequence.
   private long[] senders = new long[2 * INITIAL_CAPACITY];
   private int shard;
   private long creationTick;
@@ -31,8 +31,7 @@ final class PendingBatch {
   private int answeredCount;
   private boolean possiblyApplied;
 
-  PendingBatch(LoopContext context, BatchPool pool, WaitingSessions sessions) {
-    this.pool = pool;
+  PendingBatch(LoopContext context, SessionTable sessions) {
     this.context = context;
     this.sessions = sessions;
   }
@@ -83,9 +82,9 @@ final class PendingBatch {
       senders = Arrays.copyOf(senders, 2 * offset);
     }
     request.writeTo(records);
-    senders[offset] = sessions.addRequest(session);
+    senders[offset] = session.getSlot();
     senders[offset + 1] = request.getSequence();
-    pool.addRequestCount(session, shard, 1);
+    sessions.addRequestCount(session.getSlot(), shard, 1);
   }
 
   /** Records that a copy was sent whose outcome the gateway will never learn. */
@@ -99,14 +98,20 @@ final class PendingBatch {
    */
   void answerNextRequest(Reason reason, long orderId, int tradingDay) {
     int offset = 2 * answeredCount++;
-    Session session = sessions.removeRequest((int) senders[offset]);
+    int slot = (int) senders[offset];
+    long sequence = senders[offset + 1];
     Reason sentReason = reason;
     if (reason != Reason.NONE) {
       sentReason = possiblyApplied && !reason.getStatus().isFinal() ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
-    session.sendResult(shard, senders[offset + 1], sentReason, orderId, tradingDay);
-    pool.addRequestCount(session, shard, -1);
+    AnswerBuffers buffers = sessions.getBuffers();
+    if (buffers.hasSpace(slot) && PackedResults.canPack(sequence)) {
+      buffers.appendResult(slot, shard, sequence, sentReason, orderId, tradingDay);
+    } else {
+      sessions.getSession(slot).sendResult(shard, sequence, sentReason, orderId, tradingDay);
+    }
+    sessions.addRequestCount(slot, shard, -1);
   }
 
   void recordSendTime() {

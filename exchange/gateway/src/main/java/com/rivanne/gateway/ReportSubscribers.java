@@ -1,43 +1,48 @@
 package com.rivanne.gateway;
 
-import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.PackedReport;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /** The subscriptions of one loop that select execution reports, by firm and topic. Loop-owned. */
 final class ReportSubscribers {
-  private static final int MAX_PREFETCHED_FIRMS = 1_024;
 
   private final SequencedSet<Subscription> subscriptions = new LinkedHashSet<>();
   private final SubscriberIndex<Subscription> fills;
   private final SubscriberIndex<Subscription> orderEvents;
 
-  private final int[] prefetchedFirms = new int[MAX_PREFETCHED_FIRMS];
+  private final AnswerBuffers buffers;
+  private final EpochTracker epochs;
+  // By firm, the slot of its only subscriber if that accepts unchanged reports, or else NO_SLOT.
+  private char[] fillSlots = {};
+  private char[] orderEventSlots = {};
 
-  // Keeps the JIT compiler from removing the loads of prefetchSubscribers.
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchSink;
-
-  ReportSubscribers(int firmCount) {
-    fills = new SubscriberIndex<>(firmCount, new Subscription[0]);
-    orderEvents = new SubscriberIndex<>(firmCount, new Subscription[0]);
+  ReportSubscribers(LoopContext context, AnswerBuffers buffers) {
+    this.buffers = buffers;
+    epochs = context.epochs();
+    fills = new SubscriberIndex<>(context.cluster().firmCount(), new Subscription[0]);
+    orderEvents = new SubscriberIndex<>(context.cluster().firmCount(), new Subscription[0]);
   }
 
   void addSubscription(Subscription subscription) {
     subscriptions.add(subscription);
     fills.addSubscriber(subscription, subscription.getFirms(ReportTopic.FILLS));
     orderEvents.addSubscriber(subscription, subscription.getFirms(ReportTopic.ORDER_EVENTS));
+    updateSlots(subscription);
   }
 
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
     fills.removeSubscriber(subscription, subscription.getFirms(ReportTopic.FILLS));
     orderEvents.removeSubscriber(subscription, subscription.getFirms(ReportTopic.ORDER_EVENTS));
+    updateSlots(subscription);
   }
 
   Collection<Subscription> getSubscriptions() {
@@ -56,15 +61,35 @@ final class ReportSubscribers {
         .getSubscribers(report.getFirm());
   }
 
-  /** Loads the entries of the firms in {@code frame} into the CPU cache. */
-  void prefetchSubscribers(ReportReader frame) {
-    int firmCount = frame.peekFirms(prefetchedFirms);
-    // Only in a loop this short do many cache misses overlap.
-    int sum = 0;
-    for (int index = 0; index < firmCount; index++) {
-      sum += fills.getSubscribers(prefetchedFirms[index]).length;
+  /**
+   * Copies the next of {@code reports} to their subscribers' buffers without decoding them, up to
+   * the first that lacks a single subscriber with buffer space. All subscribers must be live, and
+   * must not have received these reports.
+   */
+  void forwardReports(ByteReader reports) {
+    byte[] bytes = reports.getArray();
+    int lastOffset = -1;
+    int lastFillOffset = -1;
+    while (reports.hasRemaining()) {
+      int offset = reports.getPosition();
+      int firm = PackedReport.skipReport(reports);
+      boolean isFill = PackedReport.isFillAt(bytes, offset);
+      char[] slots = isFill ? fillSlots : orderEventSlots;
+      if (firm >= slots.length || !buffers.hasSpace(slots[firm])) {
+        reports.setPosition(offset);
+        break;
+      }
+      buffers.appendReport(slots[firm], bytes, offset, reports.getPosition() - offset);
+      lastOffset = offset;
+      lastFillOffset = isFill ? offset : lastFillOffset;
     }
-    prefetchSink = sum;
+    // The epochs of a shard's reports never fall.
+    if (lastOffset >= 0) {
+      buffers.recordReportEpoch(PackedReport.getEpochAt(bytes, lastOffset));
+    }
+    if (lastFillOffset >= 0) {
+      epochs.recordFillEpoch(PackedReport.getEpochAt(bytes, lastFillOffset));
+    }
   }
 
   ReportSelection getSelection() {
@@ -74,5 +99,31 @@ final class ReportSubscribers {
   /** Returns what has lost its last subscriber since the previous call. */
   ReportSelection takeReleasedSelection() {
     return new ReportSelection(fills.takeReleasedFirms(), orderEvents.takeReleasedFirms());
+  }
+
+  private void updateSlots(Subscription changed) {
+    fillSlots = updateSlots(fillSlots, fills, changed.getFirms(ReportTopic.FILLS));
+    orderEventSlots =
+        updateSlots(orderEventSlots, orderEvents, changed.getFirms(ReportTopic.ORDER_EVENTS));
+  }
+
+  private static char[] updateSlots(
+      char[] slots, SubscriberIndex<Subscription> index, FirmSet changedFirms) {
+    int length = index.getHighestFirm() + 1;
+    char[] updated = length > slots.length ? Arrays.copyOf(slots, length) : slots;
+    changedFirms
+        .streamFirms()
+        .forEach(firm -> updated[firm] = findSlot(index.getSubscribers(firm)));
+    return updated;
+  }
+
+  private static char findSlot(Subscription[] subscribers) {
+    if (subscribers.length != 1) {
+      return SessionTable.NO_SLOT;
+    }
+    Session session = subscribers[0].getSession();
+    return session.acceptsUnchangedReports() && session.getSlot() <= Character.MAX_VALUE
+        ? (char) session.getSlot()
+        : SessionTable.NO_SLOT;
   }
 }

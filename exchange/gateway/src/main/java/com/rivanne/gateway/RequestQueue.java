@@ -11,6 +11,8 @@ import com.rivanne.transport.DeferredTask;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bounded queue of one shard's unanswered requests. The requests since the last write leave as
@@ -34,10 +36,13 @@ final class RequestQueue {
   private final int shard;
   private final LeaderTracker leader;
   private final BatchPool pool;
+  private final SessionTable sessions;
   private final DeferredTask sendTask;
   private final OverloadLimit overload;
   // This many requests fit whatever the other shards hold.
   private final int reservedRequestCount;
+  // Below this queue length, hasQueueSpace holds for every session.
+  private final int uncontendedRequestCount;
 
   // Sent to the latest leader, with consecutive numbers that end at lastBatchNumber. A batch that
   // timed out stays until the leader answers or changes, since it still takes memory there.
@@ -45,6 +50,10 @@ final class RequestQueue {
   private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
   // Holds no empty backlog, so it is empty unless a credential has filled its window.
   private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
+  // The batch of the last request. It takes more without checks while requestCount <
+  // openBatchLimit.
+  private @Nullable PendingBatch openBatch;
+  private int openBatchLimit;
   private long lastBatchNumber;
   private int inFlightRequestCount;
   private int requestCount;
@@ -52,19 +61,42 @@ final class RequestQueue {
   private long lastResultTick = NO_TICK;
   private long diskFullExpiryTick;
 
-  RequestQueue(LoopContext context, int shard, LeaderTracker leader, BatchPool pool) {
+  RequestQueue(
+      LoopContext context, int shard, LeaderTracker leader, BatchPool pool, SessionTable sessions) {
     limits = context.limits();
     epochs = context.epochs();
     this.shard = shard;
     this.leader = leader;
     this.pool = pool;
+    this.sessions = sessions;
     reservedRequestCount = limits.maxRequests() / context.cluster().getShardCount();
+    uncontendedRequestCount =
+        Math.min(
+            reservedRequestCount,
+            Math.min(limits.maxSessionRequests(), limits.maxShardRequests() / 2));
     overload = new OverloadLimit(limits.credential().requestWindow());
     sendTask = new DeferredTask(context.loop(), this::sendBatches);
   }
 
   /** Queues {@code request} and returns {@link Reason#NONE}, or returns why it is refused. */
   Reason offerRequest(Session session, RequestRecord request) {
+    CredentialUsage usage = session.getUsage();
+    if (requestCount >= openBatchLimit
+        || usage.getRequestCount(shard) >= usage.getRequestWindow()
+        || session.hasRefusal(shard)) {
+      Reason refusal = checkRequest(session, request);
+      if (refusal != Reason.NONE) {
+        return refusal;
+      }
+      selectOpenBatch(usage);
+    }
+    Objects.requireNonNull(openBatch).appendRequest(session, request);
+    requestCount++;
+    pool.countRequest();
+    return Reason.NONE;
+  }
+
+  private Reason checkRequest(Session session, RequestRecord request) {
     if (leader.isUnavailable()) {
       return Reason.NO_LEADER;
     }
@@ -77,18 +109,22 @@ final class RequestQueue {
       session.recordRefusal(shard, request.getSequence());
       return Reason.GATEWAY_QUEUE_FULL;
     }
-    ArrayDeque<PendingBatch> batches = selectBatches(session.getUsage());
+    session.clearRefusal(shard);
+    return Reason.NONE;
+  }
+
+  private void selectOpenBatch(CredentialUsage usage) {
+    ArrayDeque<PendingBatch> batches = selectBatches(usage);
     PendingBatch batch = batches.peekLast();
     if (batch == null || !batch.canAppend(tick)) {
       batch = pool.acquireBatch(shard, tick);
       batches.addLast(batch);
       sendTask.requestRunBeforeWrite(leader.getConnection());
     }
-    batch.appendRequest(session, request);
-    session.clearRefusal(shard);
-    requestCount++;
-    pool.countRequest();
-    return Reason.NONE;
+    int batchLimit = requestCount + RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
+    int queueLimit = Math.min(uncontendedRequestCount, overload.getLimit());
+    openBatch = batch;
+    openBatchLimit = backlogs.isEmpty() ? Math.min(batchLimit, queueLimit) : 0;
   }
 
   /** Returns whether a request has been unanswered for a whole tick, or has no leader to go to. */
@@ -134,6 +170,7 @@ final class RequestQueue {
   void onDiskFull(MatchingLink source) {
     if (leader.isLatestLink(source)) {
       diskFullExpiryTick = tick + DISK_FULL_TICKS;
+      openBatchLimit = 0;
     }
   }
 
@@ -208,7 +245,8 @@ final class RequestQueue {
     int limit = overload.getLimit();
     if (requestCount < limit
         || !request.getRequest().hasTerms()
-        || session.getUsage().getRequestCount(shard) * (long) pool.getHolderCount(shard) < limit) {
+        || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard)
+            < limit) {
       return false;
     }
     overload.recordRefusal();
@@ -220,6 +258,7 @@ final class RequestQueue {
   }
 
   private void sendBatches() {
+    openBatchLimit = 0;
     drainBacklogs(NO_TICK);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {

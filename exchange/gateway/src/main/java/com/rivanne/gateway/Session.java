@@ -19,6 +19,7 @@ import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;
 import java.util.Objects;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final int[] NO_COUNTS = {};
   // Longer than any request or query of this protocol version.
   private static final int FRAME_BYTES_PER_WORK_UNIT = 256;
 
@@ -37,6 +37,10 @@ final class Session {
   private final MessageEncoder encoder;
   private final Connection connection;
   private final int maxOutputBytes;
+  private final int shardCount;
+  private final SessionTable table;
+  private final AnswerBuffers buffers;
+  private final DeferredTask sendTask;
   private @Nullable Logon logon;
   private @Nullable Subscription subscription;
   private @Nullable CredentialUsage usage;
@@ -44,16 +48,12 @@ final class Session {
   private long streamId;
   private long sessionId;
   private int gracePeriodMs;
-  private int[] requestCounts = NO_COUNTS;
+  private int slot = SessionTable.NO_SLOT;
 
   // For each shard, the sequence of the last request if the gateway refused it, or else 0. Null
   // until the first refusal.
   private long @Nullable [] refusedSequences;
 
-  private int waitingCount;
-
-  // Valid while waitingCount is positive.
-  private int waitingIndex;
   private int shardQueryCount;
   // Received frames and sent reports: since the last measurement, and in the interval before it.
   private long messageCount;
@@ -74,29 +74,32 @@ final class Session {
   private boolean pageTimerScheduled;
   private boolean closed;
 
-  Session(LoopContext context, Connection connection) {
+  Session(LoopContext context, SessionTable table, Connection connection) {
     loop = context.loop();
     encoder = context.encoder();
     maxOutputBytes = context.limits().maxSessionOutputBytes();
+    shardCount = context.cluster().getShardCount();
+    this.table = table;
+    buffers = table.getBuffers();
+    sendTask = new DeferredTask(loop, this::sendBuffer);
     this.connection = connection;
   }
 
   /** Grants the rights of {@code credential}. */
-  void acceptLogon(
-      Credential credential, CredentialUsage credentialUsage, Logon logon, int shardCount) {
+  void acceptLogon(Credential credential, CredentialUsage credentialUsage, Logon logon) {
     this.logon = logon.withoutToken();
     usage = credentialUsage;
     permittedFirms = credential.firms();
     streamId = credential.deriveStreamId(logon.streamId());
     gracePeriodMs = logon.gracePeriodMs();
     sessionId = cancelsOnDisconnect() ? credential.deriveStreamId(logon.sessionId()) : 0;
-    requestCounts = new int[shardCount];
+    slot = table.assignSlot(this, credentialUsage);
     silentSweepCount = 0;
   }
 
   void sendLogonAccepted(LogonAccepted accepted, String credentialName) {
     NodeEvent.LOGON.logEvent("credential", credentialName, "address", connection.describeAddress());
-    encoder.writeLogonAccepted(connection.beginFrame(), accepted, getLogon().referenceDigest());
+    encoder.writeLogonAccepted(beginFrame(), accepted, getLogon().referenceDigest());
     connection.endFrame();
   }
 
@@ -146,6 +149,7 @@ final class Session {
 
   /** See {@link Connection#tryMoveToLoop}. */
   boolean tryMoveToLoop(EventLoop target, Acceptor acceptor) {
+    sendBuffer();
     boolean moved = connection.tryMoveToLoop(target, acceptor);
     closed |= moved;
     return moved;
@@ -157,7 +161,7 @@ final class Session {
   }
 
   boolean hasUnansweredMessages() {
-    return waitingCount > 0 || shardQueryCount > 0;
+    return table.hasRequests(slot) || shardQueryCount > 0;
   }
 
   CredentialUsage getUsage() {
@@ -185,32 +189,27 @@ final class Session {
     return gracePeriodMs;
   }
 
-  /** Changes and returns the number of unanswered requests of all shards. */
-  int addWaitingCount(int change) {
-    waitingCount += change;
-    return waitingCount;
+  int getSlot() {
+    return slot;
   }
 
-  int getWaitingIndex() {
-    return waitingIndex;
-  }
-
-  void setWaitingIndex(int index) {
-    waitingIndex = index;
+  void clearSlot() {
+    sendBuffer();
+    slot = SessionTable.NO_SLOT;
   }
 
   int getRequestCount(int shard) {
-    return requestCounts[shard];
+    return table.getRequestCount(slot, shard);
   }
 
-  void addRequestCount(int shard, int change) {
-    requestCounts[shard] += change;
-    getUsage().addRequestCount(shard, change);
+  /** Returns whether the gateway refused the last request for {@code shard}. */
+  boolean hasRefusal(int shard) {
+    return refusedSequences != null && refusedSequences[shard] != 0;
   }
 
   void recordRefusal(int shard, long sequence) {
     if (refusedSequences == null) {
-      refusedSequences = new long[requestCounts.length];
+      refusedSequences = new long[shardCount];
     }
     refusedSequences[shard] = sequence;
   }
@@ -312,12 +311,12 @@ final class Session {
   }
 
   void sendCheckpoint(Checkpoint checkpoint) {
-    encoder.writeCheckpoint(connection.beginFrame(), checkpoint);
+    encoder.writeCheckpoint(beginFrame(), checkpoint);
     connection.endFrame();
   }
 
   void sendMarketData(MarketData data) {
-    encoder.writeMarketData(connection.beginFrame(), data);
+    encoder.writeMarketData(beginFrame(), data);
     connection.endFrame();
   }
 
@@ -340,26 +339,33 @@ final class Session {
   }
 
   void sendLogonUpdate(LogonAccepted accepted, int knownInstrumentCount) {
-    encoder.writeLogonUpdate(connection.beginFrame(), accepted, knownInstrumentCount);
+    encoder.writeLogonUpdate(beginFrame(), accepted, knownInstrumentCount);
     connection.endFrame();
   }
 
   void sendHeartbeat() {
-    encoder.writeHeartbeat(connection.beginFrame());
+    encoder.writeHeartbeat(beginFrame());
     connection.endFrame();
   }
 
   void sendResult(int shard, long sequence, Reason reason, long orderId, int tradingDay) {
-    if (acceptsPackedResults && PackedResults.canPack(sequence)) {
-      ByteWriter frame = connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER);
+    boolean isPacked = acceptsPackedResults && PackedResults.canPack(sequence);
+    if (isPacked && prepareBuffer()) {
+      buffers.appendResult(slot, shard, sequence, reason, orderId, tradingDay);
+      return;
+    }
+    if (isPacked) {
+      ByteWriter frame = beginOrExtendFrame(PackedReport.MESSAGE_HEADER);
       PackedResults.writeResult(frame, shard, sequence, reason, orderId, tradingDay);
     } else {
-      encoder.writeResult(connection.beginFrame(), shard, sequence, reason, orderId, tradingDay);
+      encoder.writeResult(beginFrame(), shard, sequence, reason, orderId, tradingDay);
     }
     connection.endFrame();
   }
 
+  /** Returns an upper bound on the epochs of the session's reports. */
   long getHighestReportEpoch() {
+    sendBuffer();
     return highestReportEpoch;
   }
 
@@ -367,21 +373,31 @@ final class Session {
     highestReportEpoch = epoch;
   }
 
+  /** Returns whether the client takes reports in the encoding in which leaders send them. */
+  boolean acceptsUnchangedReports() {
+    return acceptsPacked && acceptsReportTimes;
+  }
+
   void sendReport(PackedReport report) {
+    if (acceptsUnchangedReports() && prepareBuffer()) {
+      buffers.recordReportEpoch(report.getEpoch());
+      buffers.appendReport(slot, report.getArray(), report.getOffset(), report.getLength());
+      return;
+    }
     messageCount++;
     highestReportEpoch = Math.max(highestReportEpoch, report.getEpoch());
-    if (acceptsPacked && acceptsReportTimes) {
-      report.writeTo(connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
+    if (acceptsUnchangedReports()) {
+      report.writeTo(beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
     } else if (acceptsPacked) {
-      report.writeWithoutTime(connection.beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
+      report.writeWithoutTime(beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
     } else {
-      encoder.writeReport(connection.beginFrame(), report.unpackReport());
+      encoder.writeReport(beginFrame(), report.unpackReport());
     }
     connection.endFrame();
   }
 
   void sendProgress(int shard, long reportSequence, long openEpoch) {
-    encoder.writeProgress(connection.beginFrame(), shard, reportSequence, openEpoch);
+    encoder.writeProgress(beginFrame(), shard, reportSequence, openEpoch);
     connection.endLowPriorityFrame();
   }
 
@@ -391,29 +407,29 @@ final class Session {
     long low = rows.getChangeLow();
     if (acceptsPacked && PackedNets.canPack(high, low)) {
       PackedNets.writeNet(
-          connection.beginOrExtendFrame(PackedNets.MESSAGE_HEADER),
+          beginOrExtendFrame(PackedNets.MESSAGE_HEADER),
           epoch,
           rows.getFirm(),
           rows.getAsset(),
           low);
     } else {
-      encoder.writeNet(connection.beginFrame(), epoch, rows.getFirm(), rows.getAsset(), high, low);
+      encoder.writeNet(beginFrame(), epoch, rows.getFirm(), rows.getAsset(), high, low);
     }
     connection.endLowPriorityFrame();
   }
 
   void sendEpochSettled(long epoch) {
-    encoder.writeEpochSettled(connection.beginFrame(), epoch);
+    encoder.writeEpochSettled(beginFrame(), epoch);
     connection.endLowPriorityFrame();
   }
 
   void sendQueryResult(QueryResult result) {
-    encoder.writeQueryResult(connection.beginFrame(), result);
+    encoder.writeQueryResult(beginFrame(), result);
     connection.endFrame();
   }
 
   void sendError(SessionError.Code code, String message) {
-    encoder.writeSessionError(connection.beginFrame(), new SessionError(code, message));
+    encoder.writeSessionError(beginFrame(), new SessionError(code, message));
     connection.endFrame();
   }
 
@@ -431,6 +447,38 @@ final class Session {
 
   boolean isClosed() {
     return closed;
+  }
+
+  /** Returns whether the session has a buffer with space. It may then receive results too. */
+  private boolean prepareBuffer() {
+    if (buffers.hasSpace(slot)) {
+      return true;
+    }
+    sendBuffer();
+    if (!acceptsPackedResults || closed || checkCongestion() || !buffers.tryOpenBuffer(slot)) {
+      return false;
+    }
+    sendTask.requestRunBeforeWrite(connection);
+    return true;
+  }
+
+  /** Must precede every other frame, which would otherwise overtake the buffer. */
+  private void sendBuffer() {
+    int reportCount = buffers.sendBuffer(slot, connection);
+    if (reportCount > 0) {
+      messageCount += reportCount;
+      highestReportEpoch = Math.max(highestReportEpoch, buffers.getHighestReportEpoch());
+    }
+  }
+
+  private ByteWriter beginFrame() {
+    sendBuffer();
+    return connection.beginFrame();
+  }
+
+  private ByteWriter beginOrExtendFrame(long header) {
+    sendBuffer();
+    return connection.beginOrExtendFrame(header);
   }
 
   private void pollThrottle() {

@@ -52,7 +52,7 @@ final class SessionProtocol {
   }
 
   ConnectionHandler acceptConnection(Connection connection) {
-    Session session = new Session(context, connection);
+    Session session = new Session(context, registry.getTable(), connection);
     registry.addConnection(session);
     return new SessionHandler(session);
   }
@@ -61,7 +61,8 @@ final class SessionProtocol {
    * Continues a session of another loop, or ends it with an error after which clients reconnect.
    */
   ConnectionHandler resumeSession(Connection connection, SessionTransfer transfer) {
-    SessionHandler handler = new SessionHandler(new Session(context, connection));
+    SessionHandler handler =
+        new SessionHandler(new Session(context, registry.getTable(), connection));
     handler.applyTransfer(transfer);
     return handler;
   }
@@ -250,7 +251,7 @@ final class SessionProtocol {
       if (usage != null) {
         credentialName = credential.name();
         readOnly = credential.readOnly();
-        session.acceptLogon(credential, usage, logon, context.cluster().getShardCount());
+        session.acceptLogon(credential, usage, logon);
         if (session.cancelsOnDisconnect()) {
           router.getPresence().addConnection(session.getSessionId());
         }

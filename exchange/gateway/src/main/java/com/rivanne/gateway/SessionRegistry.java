@@ -25,6 +25,7 @@ final class SessionRegistry {
 
   private final GatewayLimits limits;
   private final LoopContext context;
+  private final SessionTable table;
   private final SequencedSet<Session> pendingLogons = new LinkedHashSet<>();
   private final SequencedSet<Session> sessions = new LinkedHashSet<>();
   private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
@@ -37,7 +38,12 @@ final class SessionRegistry {
   SessionRegistry(LoopContext context) {
     limits = context.limits();
     this.context = context;
+    table = new SessionTable(context.cluster().getShardCount());
     historyId = context.authenticator().getAccess().historyId();
+  }
+
+  SessionTable getTable() {
+    return table;
   }
 
   /** Returns the sessions that have logged on. */
@@ -96,6 +102,7 @@ final class SessionRegistry {
     if (sessions.remove(session)) {
       session.getUsage().addSessionCount(-1);
       context.activity().addSessions(-1);
+      table.removeSession(session);
     }
   }
 
@@ -160,6 +167,7 @@ final class SessionRegistry {
   }
 
   void sweepSessions() {
+    table.releaseIdleSlots();
     for (Session session : pendingLogons) {
       if (session.countSilentSweep() > LOGON_TIMEOUT_SECONDS * SWEEPS_PER_SECOND) {
         session.closeWithError(

@@ -146,15 +146,9 @@ final class ShardFeed {
       filterVersion = frame.getFilterVersion();
       admitJoiningSubscriptions();
     }
-    subscribers.prefetchSubscribers(frame);
     // Then no report needs a look at its subscriptions' cursors.
     allAtPosition = joining.isEmpty() && lagging.isEmpty() && highestLiveCursor <= position;
-    while (frame.hasNextReport()) {
-      PackedReport report = readReport(frame);
-      if (report.getSequence() > position) {
-        deliverLiveReport(report);
-      }
-    }
+    deliverLiveReports(frame);
     position = Math.max(position, frame.getThroughSequence());
     if (lagging.isEmpty()) {
       backlog.resetTo(position);
@@ -233,6 +227,20 @@ final class ShardFeed {
       context.epochs().recordFillEpoch(report.getEpoch());
     }
     return report;
+  }
+
+  private void deliverLiveReports(ReportReader frame) {
+    while (frame.hasNextReport()) {
+      if (allAtPosition && frame.getAfterSequence() == position) {
+        subscribers.forwardReports(frame.getRecords());
+      }
+      if (frame.hasNextReport()) {
+        PackedReport report = readReport(frame);
+        if (report.getSequence() > position) {
+          deliverLiveReport(report);
+        }
+      }
+    }
   }
 
   private void deliverLiveReport(PackedReport report) {

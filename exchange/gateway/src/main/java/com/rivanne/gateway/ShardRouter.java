@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
  */
 final class ShardRouter implements MatchingLink.Listener {
   private final Shard[] shards;
+  private final RequestQueue[] requestQueues;
   private final EventLoop loop;
   private final ClusterView view;
   private final Map<Endpoint.Service, MatchingLink> links = new LinkedHashMap<>();
@@ -58,18 +59,20 @@ final class ShardRouter implements MatchingLink.Listener {
     listing = context.listing();
     throttle = context.throttle();
     ClusterConfig cluster = context.cluster();
-    BatchPool pool = new BatchPool(context);
-    ReportSubscribers subscribers = new ReportSubscribers(cluster.firmCount());
+    SessionTable sessions = registry.getTable();
+    BatchPool pool = new BatchPool(context, sessions);
+    ReportSubscribers subscribers = new ReportSubscribers(context, sessions.getBuffers());
     shards = new Shard[cluster.getShardCount()];
     for (int shard = 0; shard < shards.length; shard++) {
       LeaderTracker leader = new LeaderTracker();
       shards[shard] =
           new Shard(
               leader,
-              new RequestQueue(context, shard, leader, pool),
+              new RequestQueue(context, shard, leader, pool, sessions),
               new ShardFeed(context, shard, leader, subscribers),
               new MarketFeed(context.loop(), shard, leader));
     }
+    requestQueues = Arrays.stream(shards).map(Shard::requests).toArray(RequestQueue[]::new);
     updateLinks();
     queries = new QueryRouter(context, Arrays.stream(shards).map(Shard::leader).toList());
     checkpoints = new CheckpointRouter(Arrays.stream(shards).map(Shard::leader).toList());
@@ -82,7 +85,7 @@ final class ShardRouter implements MatchingLink.Listener {
   }
 
   RequestQueue getRequestQueue(int shard) {
-    return shards[shard].requests();
+    return requestQueues[shard];
   }
 
   MarketFeed getMarketFeed(int shard) {

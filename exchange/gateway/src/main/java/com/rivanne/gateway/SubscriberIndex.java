@@ -33,6 +33,11 @@ final class SubscriberIndex<T> {
     return firm < subscribersByFirm.length ? subscribersByFirm[firm] : noSubscribers;
   }
 
+  /** Returns an upper bound on the firms that have a subscriber. */
+  int getHighestFirm() {
+    return subscribersByFirm.length - 1;
+  }
+
   /** Returns the firms that have a subscriber. */
   FirmSet getFirms() {
     if (cachedFirms == null) {

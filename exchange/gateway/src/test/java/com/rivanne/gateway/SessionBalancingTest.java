@@ -35,6 +35,7 @@ class SessionBalancingTest {
       TestClient client = fixture.logOn("firm-" + (clients.size() + 1));
       if (countSessions(0) > clients.size()) {
         clients.add(client);
+        client.usesPackedMessages = clients.size() % 2 == 0;
         client.subscribeFromNow(FirmSet.of(clients.size()));
       } else {
         client.connection.close();

@@ -16,6 +16,10 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.PackedNets;
+import com.rivanne.protocol.wire.PackedReport;
+import com.rivanne.protocol.wire.PackedRequests;
+import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
@@ -40,6 +44,7 @@ final class TestClient implements ConnectionHandler {
   final Connection connection;
   long settledEpoch = Subscribe.FROM_NOW;
   int heartbeatCount;
+  boolean usesPackedMessages;
   boolean loggedOn;
   boolean closed;
   SessionError.@Nullable Code errorCode;
@@ -77,7 +82,13 @@ final class TestClient implements ConnectionHandler {
   }
 
   void sendRequest(OrderRequest request, long sequence, boolean requiresPredecessor) {
-    sendFrame(frame -> encoder.writeRequest(frame, request, sequence, requiresPredecessor));
+    if (usesPackedMessages && PackedRequests.canPack(request, sequence)) {
+      ByteWriter frame = connection.beginOrExtendFrame(PackedRequests.MESSAGE_HEADER);
+      PackedRequests.writeRequest(frame, request, 0, sequence, requiresPredecessor);
+      connection.endFrame();
+    } else {
+      sendFrame(frame -> encoder.writeRequest(frame, request, sequence, requiresPredecessor));
+    }
   }
 
   void sendOrders(int firm, int instrumentId, long firstNumber, long lastNumber) {
@@ -86,7 +97,8 @@ final class TestClient implements ConnectionHandler {
   }
 
   void sendSubscribe(FirmSet firms, int topicMask, long afterEpoch, long... afterSequences) {
-    Subscribe subscribe = new Subscribe(firms, topicMask, afterSequences, afterEpoch);
+    Subscribe subscribe =
+        new Subscribe(firms, topicMask, afterSequences, afterEpoch, usesPackedMessages, true);
     sendFrame(frame -> encoder.writeSubscribe(frame, subscribe));
   }
 
@@ -117,8 +129,22 @@ final class TestClient implements ConnectionHandler {
       case LOGON_ACCEPTED -> loggedOn = true;
       case HEARTBEAT -> heartbeatCount++;
       case QUERY_RESULT -> queryResults.add(decoder.readQueryResult());
-      case REPORT -> recordReport();
-      case NET -> recordNet();
+      case REPORT -> {
+        ExecutionReport report = new ExecutionReport();
+        decoder.readReport(report);
+        recordReport(report);
+      }
+      case NET -> {
+        NetChange net = new NetChange();
+        decoder.readNet(net);
+        recordNet(net);
+      }
+      case PACKED_REPORTS -> recordPackedElements(frame);
+      case PACKED_NETS -> {
+        while (frame.hasRemaining()) {
+          recordNet(PackedNets.readNet(frame, new NetChange()));
+        }
+      }
       case RESULT -> {
         var result = decoder.readResult();
         results.add(
@@ -148,18 +174,28 @@ final class TestClient implements ConnectionHandler {
     closed = true;
   }
 
-  private void recordReport() {
-    ExecutionReport report = new ExecutionReport();
-    decoder.readReport(report);
+  private void recordPackedElements(ByteReader frame) {
+    assertThat(usesPackedMessages).isTrue();
+    while (frame.hasRemaining()) {
+      if (PackedResults.isResultNext(frame)) {
+        PackedResults.readResult(
+            frame,
+            (_, sequence, reason, orderId, _) ->
+                results.add(new Result(sequence, reason, orderId)));
+      } else {
+        recordReport(new PackedReport().readFrom(frame).unpackReport());
+      }
+    }
+  }
+
+  private void recordReport(ExecutionReport report) {
     int shard = OrderIds.getShard(report.getOrderId());
     assertThat(report.getSequence()).isGreaterThan(cursors[shard]);
     cursors[shard] = report.getSequence();
     reports.add(report);
   }
 
-  private void recordNet() {
-    NetChange net = new NetChange();
-    decoder.readNet(net);
+  private void recordNet(NetChange net) {
     assertThat(net.getEpoch()).isGreaterThan(settledEpoch);
     nets.add(
         new Net(net.getEpoch(), net.getFirm(), net.getAsset(), net.getChange().longValueExact()));

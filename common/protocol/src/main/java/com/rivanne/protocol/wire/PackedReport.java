@@ -35,7 +35,7 @@ public final class PackedReport {
   private static final int INTEGER_COUNT = 8;
   private static final int WIDTH_BITS = 3;
   private static final int WIDTH_MASK = (1 << WIDTH_BITS) - 1;
-  private static final int LOWEST_WIDTH_BITS = 0b001_001_001_001_001_001_001_001;
+  private static final long ONE_IN_EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final int MIN_BYTES = HEAD_BYTES + INTEGER_COUNT;
   private static final int MAX_BYTES =
       HEAD_BYTES + INTEGER_COUNT * Long.BYTES + ClientOrderId.MAX_LENGTH + Long.BYTES;
@@ -45,7 +45,7 @@ public final class PackedReport {
   private int offset;
   private int length;
   private int timeBytes;
-  private int widths;
+  private long widths;
 
   public static void writeReport(ByteWriter writer, ExecutionReport report) {
     ClientOrderId id = report.getClientOrderId();
@@ -86,6 +86,14 @@ public final class PackedReport {
     return firm;
   }
 
+  public static boolean isFillAt(byte[] bytes, int offset) {
+    return ExecutionReport.isFill(bytes[offset + ATTRIBUTES_OFFSET]);
+  }
+
+  public static long getEpochAt(byte[] bytes, int offset) {
+    return getInteger(bytes, offset, readWidths(bytes, offset), 1);
+  }
+
   /** Consumes the next report of {@code reader}, and views it. */
   @SuppressWarnings("ReferenceEquality")
   public PackedReport readFrom(ByteReader reader) {
@@ -97,9 +105,9 @@ public final class PackedReport {
     report.setFirm(skipReport(reader));
     report.setAttributes(Byte.toUnsignedInt(bytes[offset + ATTRIBUTES_OFFSET]));
     length = reader.getPosition() - offset;
-    widths = LittleEndian.getInt(bytes, offset + WIDTHS_OFFSET);
+    widths = readWidths(bytes, offset);
     timeBytes = (bytes[offset] & HAS_TIME) / HAS_TIME * TIME_BYTES;
-    if (getEndOfInteger(INTEGER_COUNT - 1) > offset + length - timeBytes) {
+    if (getEndOfInteger(widths, INTEGER_COUNT - 1) > length - timeBytes) {
       throw new MalformedDataException("integers exceed a packed report's length " + length);
     }
     report.setSequence(getInteger(0)).setEpoch(getInteger(1));
@@ -122,6 +130,19 @@ public final class PackedReport {
     return report.getEpoch();
   }
 
+  /** Returns the array that holds the report. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes, offset, length);
   }
@@ -134,7 +155,7 @@ public final class PackedReport {
 
   /** Decodes all fields into a holder that the next {@link #readFrom} overwrites. */
   public ExecutionReport unpackReport() {
-    int textOffset = getEndOfInteger(INTEGER_COUNT - 1);
+    int textOffset = offset + getEndOfInteger(widths, INTEGER_COUNT - 1);
     int textLength = offset + length - timeBytes - textOffset;
     long lastWord = LittleEndian.getLong(bytes, offset + length - Long.BYTES);
     MessageDecoder.combineId(
@@ -156,20 +177,26 @@ public final class PackedReport {
     return (width << (Long.SIZE - WIDTH_BITS)) | earlierWidths | ((int) state + width + 1);
   }
 
-  /** Reads the word that ends with the integer, which the head keeps within the report. */
   private long getInteger(int index) {
-    int unusedBytes = WIDTH_MASK - ((widths >>> (WIDTH_BITS * index)) & WIDTH_MASK);
-    return LittleEndian.getLong(bytes, getEndOfInteger(index) - Long.BYTES)
-        >>> (Byte.SIZE * unusedBytes);
+    return getInteger(bytes, offset, widths, index);
   }
 
-  /** Sums the widths through {@code index}, each of which is a number of bytes less one. */
-  private int getEndOfInteger(int index) {
-    int mask = LOWEST_WIDTH_BITS >>> (WIDTH_BITS * (INTEGER_COUNT - 1 - index));
-    int widthSum =
-        Integer.bitCount(widths & mask)
-            + 2 * Integer.bitCount(widths & (mask << 1))
-            + 4 * Integer.bitCount(widths & (mask << 2));
-    return offset + HEAD_BYTES + index + 1 + widthSum;
+  /** Reads the word that ends with the integer, which the head keeps within the report. */
+  private static long getInteger(byte[] bytes, int offset, long widths, int index) {
+    long word = LittleEndian.getLong(bytes, offset + getEndOfInteger(widths, index) - Long.BYTES);
+    return word >>> (Long.SIZE - Byte.SIZE * (byte) (widths >>> (Byte.SIZE * index)));
+  }
+
+  /** The multiplication sums the widths through {@code index}. */
+  private static int getEndOfInteger(long widths, int index) {
+    return HEAD_BYTES + (byte) ((widths * ONE_IN_EACH_BYTE) >>> (Byte.SIZE * index));
+  }
+
+  /** Returns the width in bytes of each integer, in a byte of its own. */
+  private static long readWidths(byte[] bytes, int offset) {
+    long fields = LittleEndian.getInt(bytes, offset + WIDTHS_OFFSET);
+    long halves = (fields & 0xFFF) | ((fields & 0xFF_F000) << 20);
+    long quarters = (halves | (halves << 10)) & 0x003F_003F_003F_003FL;
+    return ((quarters | (quarters << 5)) & (WIDTH_MASK * ONE_IN_EACH_BYTE)) + ONE_IN_EACH_BYTE;
   }
 }

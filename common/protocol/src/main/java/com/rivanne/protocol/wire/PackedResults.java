@@ -11,6 +11,8 @@ import com.rivanne.protocol.Reason;
  * would rarely hold more than one.
  */
 public final class PackedResults {
+  public static final int ELEMENT_BYTES = 20;
+
   // In the position of a report's length, which is never 0.
   private static final int TAG = 0;
   private static final int REASON_SHIFT = 8;
@@ -18,7 +20,6 @@ public final class PackedResults {
   private static final int SHARD_BITS = 16;
   private static final int POSITION_OFFSET = 4;
   private static final int ORDER_ID_OFFSET = 12;
-  private static final int ELEMENT_BYTES = 20;
 
   /** Receives the fields of a result. */
   @FunctionalInterface
@@ -35,7 +36,17 @@ public final class PackedResults {
   public static void writeResult(
       ByteWriter writer, int shard, long sequence, Reason reason, long orderId, int tradingDay) {
     int offset = writer.reserveBytes(ELEMENT_BYTES);
-    byte[] target = writer.getArray();
+    putResult(writer.getArray(), offset, shard, sequence, reason, orderId, tradingDay);
+  }
+
+  public static void putResult(
+      byte[] target,
+      int offset,
+      int shard,
+      long sequence,
+      Reason reason,
+      long orderId,
+      int tradingDay) {
     int head = TAG | (reason.getCode() << REASON_SHIFT) | (tradingDay << DAY_SHIFT);
     LittleEndian.putInt(target, offset, head);
     LittleEndian.putLong(target, offset + POSITION_OFFSET, (sequence << SHARD_BITS) | shard);

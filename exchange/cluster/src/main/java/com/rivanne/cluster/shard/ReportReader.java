@@ -7,7 +7,6 @@ import com.rivanne.protocol.wire.PackedReport;
 /** Decodes the frames of a {@link ReportWriter} without allocating. Not thread-safe. */
 public final class ReportReader {
   private final PackedReport report = new PackedReport();
-  private final ByteReader lookahead = new ByteReader();
   private ByteReader records = new ByteReader();
   private long filterVersion;
   private long openEpoch;
@@ -68,14 +67,9 @@ public final class ReportReader {
     return report.readFrom(records);
   }
 
-  /** Copies as many of the remaining reports' firms as fit, and returns their number. */
-  public int peekFirms(int[] firms) {
-    lookahead.wrap(records.getArray(), records.getPosition(), records.getRemaining());
-    int firmCount = 0;
-    while (firmCount < firms.length && lookahead.hasRemaining()) {
-      firms[firmCount++] = PackedReport.skipReport(lookahead);
-    }
-    return firmCount;
+  /** Returns the reader of the remaining packed reports, which the caller may consume. */
+  public ByteReader getRecords() {
+    return records;
   }
 
   private ReportReader wrapRange(ByteReader frame) {
