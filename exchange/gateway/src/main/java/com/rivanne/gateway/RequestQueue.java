@@ -50,10 +50,9 @@ final class RequestQueue {
   private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
   // Holds no empty backlog, so it is empty unless a credential has filled its window.
   private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
-  // The batch of the last request. It takes more without checks while requestCount <
-  // openBatchLimit.
+  // The batch of the last request, and how many more it takes before any limit can be reached.
   private @Nullable PendingBatch openBatch;
-  private int openBatchLimit;
+  private int uncheckedCount;
   private long lastBatchNumber;
   private int inFlightRequestCount;
   private int requestCount;
@@ -81,7 +80,7 @@ final class RequestQueue {
   /** Queues {@code request} and returns {@link Reason#NONE}, or returns why it is refused. */
   Reason offerRequest(Session session, RequestRecord request) {
     CredentialUsage usage = session.getUsage();
-    if (requestCount >= openBatchLimit
+    if (uncheckedCount <= 0
         || usage.getRequestCount(shard) >= usage.getRequestWindow()
         || session.hasRefusal(shard)) {
       Reason refusal = checkRequest(session, request);
@@ -91,6 +90,7 @@ final class RequestQueue {
       selectOpenBatch(usage);
     }
     Objects.requireNonNull(openBatch).appendRequest(session, request);
+    uncheckedCount--;
     requestCount++;
     pool.countRequest();
     return Reason.NONE;
@@ -121,10 +121,10 @@ final class RequestQueue {
       batches.addLast(batch);
       sendTask.requestRunBeforeWrite(leader.getConnection());
     }
-    int batchLimit = requestCount + RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
-    int queueLimit = Math.min(uncontendedRequestCount, overload.getLimit());
+    int batchSpace = RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
+    int queueSpace = Math.min(uncontendedRequestCount, overload.getLimit()) - requestCount;
     openBatch = batch;
-    openBatchLimit = backlogs.isEmpty() ? Math.min(batchLimit, queueLimit) : 0;
+    uncheckedCount = backlogs.isEmpty() ? Math.min(batchSpace, queueSpace) : 0;
   }
 
   /** Returns whether a request has been unanswered for a whole tick, or has no leader to go to. */
@@ -170,7 +170,7 @@ final class RequestQueue {
   void onDiskFull(MatchingLink source) {
     if (leader.isLatestLink(source)) {
       diskFullExpiryTick = tick + DISK_FULL_TICKS;
-      openBatchLimit = 0;
+      uncheckedCount = 0;
     }
   }
 
@@ -258,7 +258,7 @@ final class RequestQueue {
   }
 
   private void sendBatches() {
-    openBatchLimit = 0;
+    uncheckedCount = 0;
     drainBacklogs(NO_TICK);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
