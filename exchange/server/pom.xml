@@ -28,5 +28,9 @@
       <groupId>com.rivanne</groupId>
       <artifactId>rivanne-web</artifactId>
     </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -50,7 +50,7 @@
         <configuration>
           <environmentVariables>
             <!-- Clusters run concurrently, and for seconds. This halves the CPU time of a node's start. -->
-            <RIVANNE_NODE_JAVA_OPTIONS>-Xms256m -Xmn128m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1</RIVANNE_NODE_JAVA_OPTIONS>
+            <RIVANNE_NODE_JAVA_OPTIONS>-Xms256m -Xmn128m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -Drivanne.warmUp=false</RIVANNE_NODE_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -50,4 +50,19 @@ public record GatewayLimits(
   public static final GatewayLimits SMALL =
       new GatewayLimits(
           64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512, 4, CredentialLimits.SMALL);
+
+  /** Queues and buffers that the backlogs of a warm-up fill. */
+  public static final GatewayLimits WARM_UP =
+      new GatewayLimits(
+          256,
+          256,
+          32_768,
+          32_768,
+          Limits.MAX_IN_FLIGHT_PER_SHARD,
+          64,
+          128 << 10,
+          256 << 20,
+          64 << 10,
+          1_000,
+          CredentialLimits.DEFAULT);
 }

@@ -40,6 +40,11 @@ public record HistoryConfig(
   public static final HistoryConfig SMALL =
       new HistoryConfig(new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8, 200);
 
+  /** Reaches cold reads and merges within the 100,000 requests of a shard in a warm-up. */
+  public static final HistoryConfig WARM_UP =
+      new HistoryConfig(
+          new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0), 8, 16, 256, 8, 256, 4096, 1 << 16);
+
   public HistoryConfig {
     if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {
       throw new IllegalArgumentException(

@@ -27,6 +27,14 @@ public record NodeSettings(
           LedgerConfig.SMALL,
           GatewayLimits.SMALL);
 
+  /** Makes the same events occur within the seconds of a warm-up, but keeps them rare. */
+  public static final NodeSettings WARM_UP =
+      new NodeSettings(
+          new ReplicationConfig(new WalConfig(2 << 20, 16 << 20), 4 << 20, 256 << 10, 0, false),
+          MatchingConfig.WARM_UP,
+          LedgerConfig.DEFAULT,
+          GatewayLimits.WARM_UP);
+
   public NodeSettings withReplication(ReplicationConfig config) {
     return new NodeSettings(config, matching, ledger, gateway);
   }

@@ -3,6 +3,7 @@ package com.rivanne.server;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.FatalErrors;
@@ -18,6 +19,7 @@ import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.replication.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
@@ -25,6 +27,7 @@ import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 /** The process of one node: runs its role on real sockets, threads and files. */
 public final class NodeServer {
   private static final long FILE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
   private final ClusterDirectory directory;
   private final String nodeName;
@@ -44,8 +49,9 @@ public final class NodeServer {
    *
    * @param ownerProcessId the process whose exit ends the node
    * @param pinLoops whether to apply {@link LoopPinning}
+   * @param warmUp what a node runs while its cluster is idle, if {@link WarmUpPolicy} allows it
    */
-  public record Options(@Nullable Long ownerProcessId, boolean pinLoops) {}
+  public record Options(@Nullable Long ownerProcessId, boolean pinLoops, WarmUp warmUp) {}
 
   public NodeServer(ClusterDirectory directory, String nodeName, Options options) {
     this.directory = directory;
@@ -75,14 +81,40 @@ public final class NodeServer {
       NodeEvent.NODE_STARTED.logEvent("address", host.getNodeAddress(), "pid", host.getProcessId());
       ReplacementService.startListening(host, directory);
       watchClusterFile(resolver, node);
-      startRole(host, resolver, node);
+      var policy = new WarmUpPolicy(resolver.getDeployment(), node);
+      var supervisor =
+          new WarmUpSupervisor(directory.getWarmUpDirectory(nodeName), WARM_UP_TIMEOUT);
+      // A process that was killed has left it.
+      supervisor.deleteDirectory();
+      boolean warmsUp = shouldWarmUp(policy) && supervisor.tryCreateDirectory();
+      var peers = new OperatorSession(resolver, host.getAuxiliaryLoop());
+      startRole(host, resolver, node, peers);
       GracefulShutdown.listenForRequests(host);
+      if (warmsUp) {
+        System.setErr(WarmUpThreads.filterOutput(System.err));
+        var collector = new StatusCollector(peers, STATUS_TIMEOUT);
+        supervisor.superviseWarmUp(
+            options.warmUp(),
+            node.role(),
+            () ->
+                policy.updateState(
+                    collector
+                        .sendRequests(policy.listPolledNodes(), StatusRequest.GET_STATUS)
+                        .join()));
+      }
       if (options.pinLoops()) {
         // A ledger's loop is mostly idle, and no order waits for it.
         LoopPinning.pinLoops(node.role() == Role.LEDGER ? List.of() : host.getEventLoops());
       }
       waitForOwnerExit();
     }
+  }
+
+  private boolean shouldWarmUp(WarmUpPolicy policy) {
+    return policy.shouldWarmUp(
+        options.pinLoops() ? CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID).cardinality() : 0,
+        Runtime.getRuntime().maxMemory(),
+        directory.getNodeDirectory(nodeName).toFile().getUsableSpace());
   }
 
   /** Without an owner, waits forever. */
@@ -122,14 +154,14 @@ public final class NodeServer {
         resolver);
   }
 
-  private void startRole(NettyHost host, ClusterFileResolver resolver, NodeConfig node)
+  private void startRole(
+      NettyHost host, ClusterFileResolver resolver, NodeConfig node, OperatorSession peers)
       throws IOException {
     Deployment deployment = resolver.getDeployment();
     Gateway gateway =
         node.role() == Role.GATEWAY
             ? Node.startGateway(host, resolver, NodeSettings.DEFAULT)
             : null;
-    var peers = new OperatorSession(resolver, host.getAuxiliaryLoop());
     if (gateway != null) {
       gateway.setListingConsumer(peers::addListing);
     }

@@ -20,7 +20,7 @@ public final class ProcessEventSink implements NodeEventSink {
   @Override
   public void offerEvent(NodeEvent event, Object... fields) {
     NodeEventLog current = log;
-    if (current != null) {
+    if (current != null && !WarmUpThreads.containsCurrentThread()) {
       current.offerEvent(event, fields);
     }
   }

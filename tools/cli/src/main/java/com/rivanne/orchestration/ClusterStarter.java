@@ -99,8 +99,15 @@ public final class ClusterStarter {
     }
     firstSettledEpoch = Math.min(firstSettledEpoch, status.getSettledEpoch());
     return status.getSettledEpoch() > firstSettledEpoch
-        ? List.of()
+        ? findNodesInWarmUp()
         : List.of("no epoch after " + firstSettledEpoch + " has settled");
+  }
+
+  private List<String> findNodesInWarmUp() {
+    return nodes.stream()
+        .filter(node -> Files.exists(directory.getWarmUpDirectory(node.name())))
+        .map(node -> node.name() + " serves, but is still warming up")
+        .toList();
   }
 
   private void waitUntilResolved(Supplier<List<String>> problemFinder, Duration timeout)

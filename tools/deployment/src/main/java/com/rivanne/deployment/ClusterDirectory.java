@@ -65,6 +65,11 @@ public record ClusterDirectory(Path root) {
     return getNodeDirectory(nodeName).resolve("data");
   }
 
+  /** Exists from before the node answers status requests until its warm-up has ended. */
+  public Path getWarmUpDirectory(String nodeName) {
+    return getNodeDirectory(nodeName).resolve("warm-up");
+  }
+
   public Path getLogFile(String nodeName) {
     return getNodeDirectory(nodeName).resolve("node.log");
   }

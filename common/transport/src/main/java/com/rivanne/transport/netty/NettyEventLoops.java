@@ -3,10 +3,8 @@ package com.rivanne.transport.netty;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultithreadEventLoopGroup;
-import io.netty.channel.ServerChannel;
 import java.security.cert.X509Certificate;
 import java.util.Iterator;
 import java.util.List;
@@ -93,8 +91,7 @@ public final class NettyEventLoops implements AutoCloseable {
             return unusedLoops.next().getIoLoop();
           }
         };
-    ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
-    return new ServerBootstrap().group(group).channelFactory(channelFactory);
+    return Sockets.createServerBootstrap().group(group);
   }
 
   NettyEventLoop getLoop(int loopIndex) {

@@ -1,8 +1,10 @@
 package com.rivanne.transport.netty;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
@@ -46,6 +48,18 @@ final class Sockets {
 
   static ServerChannel createServerChannel() {
     return USES_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /**
+   * Its channels get the allocators of {@link #configureChannel}. With other classes, a metrics
+   * scrape would deoptimize the socket code of every event loop; see journal/deoptimization.md.
+   */
+  static ServerBootstrap createServerBootstrap() {
+    ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
+    return new ServerBootstrap()
+        .channelFactory(channelFactory)
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES));
   }
 
   static void configureChannel(Channel channel, PeerKind peerKind) {

@@ -30,4 +30,8 @@ public record MatchingConfig(
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
       new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10, 512);
+
+  public static final MatchingConfig WARM_UP =
+      new MatchingConfig(
+          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 32 << 10, 256 << 10, 1 << 20, 32 << 10);
 }

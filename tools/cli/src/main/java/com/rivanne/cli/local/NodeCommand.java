@@ -1,6 +1,7 @@
 package com.rivanne.cli.local;
 
 import com.rivanne.cli.common.ClusterCommand;
+import com.rivanne.cli.warmup.NodeWarmUp;
 import com.rivanne.console.ExitCode;
 import com.rivanne.server.NodeServer;
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class NodeCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var options = new NodeServer.Options(ownerProcessId, pinLoops);
+    var options = new NodeServer.Options(ownerProcessId, pinLoops, new NodeWarmUp());
     new NodeServer(getClusterDirectory(), nodeName, options).runNode();
     return ExitCode.SUCCESS;
   }

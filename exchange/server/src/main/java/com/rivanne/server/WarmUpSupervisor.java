@@ -1,0 +1,116 @@
+package com.rivanne.server;
+
+import com.rivanne.cluster.Role;
+import com.rivanne.server.WarmUpPolicy.ClusterState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.commons.io.file.PathUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link WarmUp} beside a node that already serves, so that it prolongs no outage. It ends
+ * as soon as the venue trades. See journal/deoptimization.md.
+ */
+final class WarmUpSupervisor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpSupervisor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path directory;
+  private final Duration timeout;
+
+  /** {@code timeout} applies both to the wait for an idle cluster and to the warm-up. */
+  WarmUpSupervisor(Path directory, Duration timeout) {
+    this.directory = directory;
+    this.timeout = timeout;
+  }
+
+  /** Creates the directory, which tells {@code rivanne up} to wait. Returns false on failure. */
+  boolean tryCreateDirectory() {
+    return directory.toFile().mkdir();
+  }
+
+  void deleteDirectory() {
+    try {
+      if (Files.exists(directory)) {
+        PathUtils.deleteDirectory(directory);
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot delete {}", directory, exception);
+    }
+  }
+
+  /** Blocks until {@code warmUp} has ended and the directory is deleted. Only logs a failure. */
+  void superviseWarmUp(WarmUp warmUp, Role role, Supplier<ClusterState> statePoller)
+      throws InterruptedException {
+    try {
+      ClusterState state = waitUntilStarted(statePoller);
+      if (state == ClusterState.IDLE) {
+        runWhileIdle(() -> runUntilInterrupted(warmUp, role), statePoller);
+      } else {
+        LOGGER.info("Skipping the warm-up, because the cluster's state is {}", state);
+      }
+    } finally {
+      deleteDirectory();
+    }
+  }
+
+  private ClusterState waitUntilStarted(Supplier<ClusterState> statePoller)
+      throws InterruptedException {
+    long startNs = System.nanoTime();
+    // Requests show only as a difference between two polls.
+    var _ = statePoller.get();
+    ClusterState state;
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      state = statePoller.get();
+    } while (state == ClusterState.STARTING && !hasTimedOut(startNs));
+    return state;
+  }
+
+  private void runWhileIdle(Runnable task, Supplier<ClusterState> statePoller)
+      throws InterruptedException {
+    long startNs = System.nanoTime();
+    var threads = new WarmUpThreads();
+    Thread thread = Thread.ofPlatform().group(threads).daemon().name("warm-up").start(task);
+    String outcome = "finished";
+    while (!thread.join(POLL_INTERVAL)) {
+      boolean isTrading = statePoller.get() == ClusterState.TRADING;
+      if (isTrading || hasTimedOut(startNs) || threads.findFailure().isPresent()) {
+        outcome = isTrading ? "was stopped by requests" : "timed out";
+        thread.interrupt();
+        thread.join(STOP_TIMEOUT);
+        break;
+      }
+    }
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    Optional<Throwable> failure = threads.findFailure();
+    if (failure.isPresent()) {
+      LOGGER.warn("The warm-up failed after {} ms; the node continues", elapsedMs, failure.get());
+    } else {
+      LOGGER.info("The warm-up {} after {} ms", outcome, elapsedMs);
+    }
+  }
+
+  private void runUntilInterrupted(WarmUp warmUp, Role role) {
+    try {
+      warmUp.runWarmUp(role, directory);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | ExecutionException exception) {
+      throw new CompletionException(exception);
+    }
+  }
+
+  private boolean hasTimedOut(long startNs) {
+    return System.nanoTime() - startNs > timeout.toNanos();
+  }
+}

@@ -1,0 +1,64 @@
+package com.rivanne.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.planning.ClusterPlan;
+import com.rivanne.deployment.planning.Machine;
+import com.rivanne.operator.status.NodeReport;
+import com.rivanne.server.WarmUpPolicy.ClusterState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WarmUpPolicyTest {
+  private static final long GIB = 1L << 30;
+
+  @Test
+  void shouldWarmUpOnlyTheOrderPathOfALargeClusterWithSpareResources() {
+    WarmUpPolicy policy = createPolicy(64, "matching-1");
+
+    assertThat(policy.shouldWarmUp(32, 2 * GIB, 10 * GIB)).isTrue();
+    assertThat(policy.shouldWarmUp(16, 2 * GIB, 10 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(32, GIB / 2, 10 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(32, 2 * GIB, 5 * GIB)).isFalse();
+    assertThat(createPolicy(64, "gateway-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isTrue();
+    assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isFalse();
+    assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isFalse();
+  }
+
+  @Test
+  void shouldCountOnlyTheAnswersSinceTheFirstPoll() {
+    WarmUpPolicy policy = createPolicy(64, "matching-1");
+
+    assertThat(pollState(policy, false, 5_000_000)).isEqualTo(ClusterState.STARTING);
+    assertThat(pollState(policy, true, 5_000_600)).isEqualTo(ClusterState.IDLE);
+    // The gateway has restarted.
+    assertThat(pollState(policy, true, 0)).isEqualTo(ClusterState.IDLE);
+    assertThat(pollState(policy, false, 600)).isEqualTo(ClusterState.TRADING);
+  }
+
+  private static ClusterState pollState(WarmUpPolicy policy, boolean started, int answerCount) {
+    List<NodeConfig> nodes = policy.listPolledNodes();
+    return policy.updateState(
+        List.of(
+            createReport(nodes.get(0), started, 0),
+            new NodeReport(nodes.get(1), null, "timeout"),
+            createReport(nodes.get(2), true, answerCount)));
+  }
+
+  private static NodeReport createReport(NodeConfig node, boolean started, int answerCount) {
+    var activity = new Activity(2);
+    activity.recordBatch(1, answerCount, 0);
+    var status = new NodeStatus(1, 1, started, false, 0, List.of(), List.of(), List.of(), activity);
+    return new NodeReport(node, status, "");
+  }
+
+  private static WarmUpPolicy createPolicy(int shardCount, String nodeName) {
+    Deployment deployment =
+        new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(new Machine(32, 64 * GIB));
+    return new WarmUpPolicy(deployment, deployment.getNode(nodeName));
+  }
+}
