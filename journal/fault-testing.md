@@ -236,7 +236,7 @@ Every failure came from the simulation, because no test of real processes archiv
 | `ef96ac16` | 3,000 from 31,000,001 | 31,000,459, 31,000,854, 31,001,281, 31,001,789, 31,002,394 | An undated request from an outdated session |
 | `3713a270` | 11,000 from 32,000,001 | 32,010,241 | The first fix of that |
 | | | 32,002,150, 32,005,660 | The simulated disk |
-| | | 32,003,866 | An unread error in a write-ahead log; not fixed |
+| | | 32,003,866 | An unread error in a write-ahead log |
 | `4f162c72` | 3,000 from 33,000,001 | 33,001,467, 33,001,924 | The check of a refusal's day |
 
 **An undated request from an outdated session.** The client stamps a request of an unknown day with its session's day.
@@ -262,8 +262,8 @@ in a truncation.
 as intact. A second replica lost its snapshot. At its next start the first could not read a batch header, so two of three
 were damaged, and the shard halted as it must. The probable reason for the delay is that a start ignores errors in a segment's
 unused blocks, and the log's end then reached that block. Treating every such error as damage would find it earlier; that
-was not tried. The fault model had allowed any unread corruption to overlap, and now excepts the log. The simulation is
-unchanged, so about one seed in 20,000 fails this way.
+was not tried. About one seed in 20,000 failed this way, until
+[recovery overwrote such blocks](lost-snapshots-and-read-errors.md#the-log-grew-up-to-an-ignored-error).
 
 **Unsynced bundles.** In the first run on separate machines, no node restarted after its power loss: `cp` had left
 `cluster.toml` and the credentials unsynced, and they came back empty. The run went on with growing majorities down, and passed

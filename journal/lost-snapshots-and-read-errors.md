@@ -66,7 +66,28 @@ the first restart did not read. The node counted as intact, another disk failed,
 set the whole log aside for a block that held nothing. Recovery now ignores read errors after the
 position of the next batch, and reads no body of a stale batch there. The same 2,000 seeds pass with only
 that change. An error exactly at that position stays damage, since it may hide an acknowledged batch.
-A latent error can still end up there, so a rare seed may fail in this way.
+
+### The log grew up to an ignored error
+
+Seed 32,003,866 halted a shard, and the fault model was first narrowed to excuse it. But the log had lost nothing.
+A start ignored an error at position 2944, in unused space, and the node counted as intact. The log then grew to
+exactly that position, a second replica lost its snapshot, and the next start set the complete log aside. The defect
+was that two starts gave different verdicts on one error.
+
+| Option | Verdict |
+|---|---|
+| Count every read error as damage | Discards a complete log for an unused block, and failed the three seeds above. |
+| Ignore an error at the log's end | Loses an acknowledged batch without marking the replica as damaged. |
+| End each batch with a block of zeros | Also covers an error that arises while the node runs, but adds 4 KiB to every synced write. Not built. |
+| **Remove each ignored error at the start that ignores it** | Chosen. No cost on the order path. |
+
+Recovery overwrites the unreadable blocks after the log's end. With only that change, the seed's trace is identical
+up to the start that had failed, and the run passes. The same kind of error could also wait in a spare segment, which
+is now read in the background before its reuse, or in a batch's padding, which is now read with the batch.
+`shouldNeverReportAReadErrorThatAnEarlierStartHasTolerated` tries every block of every segment.
+
+An error that arises in a live batch while the node runs is still found only by the next start. If another replica
+is without its data at that moment, the group halts: the third replica cannot know that it has every committed entry.
 
 ## The simulated full disk
 

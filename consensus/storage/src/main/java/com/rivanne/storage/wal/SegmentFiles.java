@@ -1,5 +1,6 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
@@ -97,6 +98,18 @@ final class SegmentFiles {
 
   StorageFile openForWriting(Segment segment) {
     return directory.openWriteThroughFile(getFileName(segment));
+  }
+
+  boolean isReadable(Segment segment) {
+    byte[] chunk = new byte[(int) Math.min(PREWRITE_CHUNK_BYTES, segment.length())];
+    try (StorageFile file = openForReading(segment)) {
+      for (long position = 0; position < segment.length(); position += chunk.length) {
+        file.read(position, chunk, 0, (int) Math.min(chunk.length, segment.length() - position));
+      }
+      return true;
+    } catch (CorruptDataException e) {
+      return false;
+    }
   }
 
   /** Creates a segment with all blocks allocated, so that overwrites change no metadata. */

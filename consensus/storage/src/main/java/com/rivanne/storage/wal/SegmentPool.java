@@ -23,18 +23,19 @@ final class SegmentPool {
   private final int segmentBytes;
   private final long maxTotalBytes;
   private final Executor background;
-  private final Queue<Segment> spares;
+  private final Queue<Segment> spares = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isReplenishing = new AtomicBoolean();
   private volatile long targetSpareCount;
 
-  SegmentPool(SegmentFiles files, WalConfig config, Executor background, List<Segment> spares) {
+  SegmentPool(
+      SegmentFiles files, WalConfig config, Executor background, List<Segment> recoveredSpares) {
     this.files = files;
     this.segmentBytes = config.segmentBytes();
     // The log overshoots its budget while snapshots are written. Keeping that many files avoids
     // deleting and pre-writing segments in every cycle.
     this.maxTotalBytes = config.budgetBytes() / 2 * 3 + (long) MIN_SPARE_COUNT * segmentBytes;
     this.background = background;
-    this.spares = new ConcurrentLinkedQueue<>(spares);
+    recoveredSpares.forEach(spare -> background.execute(() -> admitRecoveredSpare(spare)));
   }
 
   /** Returns a segment whose name and length are durable. */
@@ -60,6 +61,15 @@ final class SegmentPool {
     targetSpareCount = MIN_SPARE_COUNT + growthBytes / segmentBytes;
     if (spares.size() < targetSpareCount && isReplenishing.compareAndSet(false, true)) {
       background.execute(this::prewriteSpares);
+    }
+  }
+
+  /** A log that ended just before an unreadable block would count as damaged. */
+  private void admitRecoveredSpare(Segment spare) {
+    if (files.isReadable(spare)) {
+      spares.add(spare);
+    } else {
+      files.deleteSegment(spare);
     }
   }
 

@@ -4,6 +4,9 @@ import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the batches of one segment during recovery. */
@@ -36,12 +39,15 @@ final class SegmentReader implements AutoCloseable {
     if (bodyPosition + header.bodyLength() > file.getLength()) {
       return null;
     }
-    byte[] body = file.readBytes(bodyPosition, header.bodyLength());
+    // Includes the padding, so that no block of a live segment is reused without having been read.
+    long endPosition = files.alignToBlock(bodyPosition + header.bodyLength());
+    int paddedLength = Math.toIntExact(Math.min(endPosition, file.getLength()) - bodyPosition);
+    byte[] body = Arrays.copyOf(file.readBytes(bodyPosition, paddedLength), header.bodyLength());
     if (Checksums.computeChecksum(body, 0, body.length) != header.bodyChecksum()) {
       return null;
     }
     boolean endsSegment = header.nextSegment().number() != segment.number();
-    long nextPosition = endsSegment ? 0 : files.alignToBlock(bodyPosition + body.length);
+    long nextPosition = endsSegment ? 0 : endPosition;
     return new Batch(
         position,
         header,
@@ -63,25 +69,31 @@ final class SegmentReader implements AutoCloseable {
    * after its predecessor is durable, so the header of any later batch proves corruption.
    *
    * <p>A read error at {@code startPosition} may hide an acknowledged batch, so it is damage. After
-   * that position it counts as an invalid header, since those blocks are normally unused.
+   * that position it counts as an invalid header, since those blocks are normally unused. Such a
+   * block is overwritten, or a later start would fail if the log then ended just before it.
    */
   void verifyNoBatchAfter(long sequence, long startPosition) {
     long length = file.getLength();
+    List<Long> unreadablePositions = new ArrayList<>();
     for (long position = startPosition; position < length; position += files.getBlockBytes()) {
       BatchHeader header =
-          position == startPosition ? BatchHeader.readFrom(file, position) : findHeader(position);
+          position == startPosition
+              ? BatchHeader.readFrom(file, position)
+              : findHeader(position, unreadablePositions);
       if (header != null && header.sequence() > sequence) {
         throw new CorruptDataException(
             file.getName(),
             "batch " + sequence + " is unreadable, but batch " + header.sequence() + " exists");
       }
     }
+    unreadablePositions.forEach(position -> writeBlocks(position, new byte[files.getBlockBytes()]));
   }
 
-  private @Nullable BatchHeader findHeader(long position) {
+  private @Nullable BatchHeader findHeader(long position, List<Long> unreadablePositions) {
     try {
       return BatchHeader.readFrom(file, position);
     } catch (CorruptDataException e) {
+      unreadablePositions.add(position);
       return null;
     }
   }
@@ -101,8 +113,12 @@ final class SegmentReader implements AutoCloseable {
         Math.toIntExact(files.alignToBlock((long) BatchHeader.BYTES + batch.body().length));
     byte[] blocks = new byte[length];
     file.read(batch.position(), blocks, 0, BatchHeader.BYTES + batch.body().length);
+    writeBlocks(batch.position(), blocks);
+  }
+
+  private void writeBlocks(long position, byte[] blocks) {
     try (StorageFile target = files.openForWriting(segment)) {
-      target.write(batch.position(), blocks, 0, length);
+      target.write(position, blocks, 0, blocks.length);
     }
   }
 

@@ -302,6 +302,35 @@ class WriteAheadLogTest {
     assertThat(wal.getGroup(1).getEntries()).hasSize(1);
   }
 
+  @Test
+  void shouldNeverReportAReadErrorThatAnEarlierStartHasTolerated() {
+    commitEntries(1, 1, 6);
+    MemoryDisk.Image image = disk.captureImage();
+    int toleratedCount = 0;
+
+    for (var file : image.contentsByPath().entrySet()) {
+      for (int position = 7; position < file.getValue().length; position += 8) {
+        disk.restoreImage(image);
+        disk.loseByte(file.getKey(), position);
+        restartLog();
+        if (wal.damage() != null) {
+          continue;
+        }
+        toleratedCount++;
+        // Batches of different sizes make the log end at every block of the recycled segments.
+        for (int index = 7; index <= 40; index++) {
+          appender.releaseEntries(1, index - 1);
+          appender.appendEntry(1, index, 1, new byte[index % 3 == 0 ? PAYLOAD.length : 1]);
+          commitRecords();
+          restartLog();
+          assertThat(wal.damage()).isNull();
+        }
+      }
+    }
+
+    assertThat(toleratedCount).isPositive();
+  }
+
   private void assertIntactOrDamagedAfterRestart(int entryCount) {
     disk.getRoot().sync();
     restartLog();
