@@ -267,7 +267,7 @@ was not tried. About one seed in 20,000 failed this way, until
 
 **Unsynced bundles.** In the first run on separate machines, no node restarted after its power loss: `cp` had left
 `cluster.toml` and the credentials unsynced, and they came back empty. The run went on with growing majorities down, and passed
-every check once the files were copied again. The installation steps now have `sync`. `format` does not sync these files itself.
+every check once the files were copied again. `format` now syncs the cluster directory, and the installation steps have `sync` for the program.
 
 **Review of the web interface tests.** `HttpArchiveTest` has every assertion of the test that it replaces. The paging test
 still requires more than one page and exactly its IDs, now 12,000. The metrics test requires exactly two more samples in each

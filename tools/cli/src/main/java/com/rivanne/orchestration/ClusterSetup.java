@@ -75,6 +75,8 @@ public final class ClusterSetup {
       if (!directory.isUnformatted()) {
         return false;
       }
+      // A bundle that was just copied would be empty after a power loss, and no node could start.
+      DurableFiles.syncTree(directory.root());
       for (NodeConfig node : nodes) {
         var data = LocalDirectory.open(directory.getDataDirectory(node.name()));
         // A directory that an interrupted run left half formatted recovers from its peers.

@@ -13,6 +13,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 
 /** Atomic file changes that survive a power loss. All paths are absolute. */
 public final class DurableFiles {
@@ -62,6 +64,26 @@ public final class DurableFiles {
     createDirectories(directory, parsePermissions("rwx------"));
   }
 
+  /**
+   * Syncs {@code directory}, everything in it, and its entry in its parent. Skips what this user
+   * cannot read, such as {@code lost+found}.
+   */
+  public static void syncTree(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path entry : entries.filter(Files::isReadable).toList()) {
+        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+          syncTree(entry);
+        } else if (Files.isRegularFile(entry)) {
+          syncPath(entry);
+        }
+      }
+    }
+    syncPath(directory);
+    if (Files.isReadable(getParent(directory))) {
+      syncPath(getParent(directory));
+    }
+  }
+
   public static void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     LocalDirectory.open(getParent(target)).sync();
@@ -91,6 +113,12 @@ public final class DurableFiles {
     } catch (IOException | RuntimeException exception) {
       THREAD_LOCK.unlock();
       throw exception;
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
     }
   }
 

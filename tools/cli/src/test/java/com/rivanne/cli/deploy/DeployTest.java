@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +110,7 @@ class DeployTest {
   @Test
   void shouldAllowFormattingOnlyInTheBundlesOfANewCluster() throws IOException {
     deployHosts(HOSTS).assertSuccess();
-    CommandResult.runCommand(getBundle("gateway-1"), "format", "gateway-1").assertSuccess();
+    assertFormatSyncsBundle("gateway-1");
     CommandResult.runCommand(getDirectory(), "format", "ledger-1")
         .assertFailure("already formatted");
 
@@ -200,6 +202,26 @@ class DeployTest {
   private List<String> listCredentials(String name) throws IOException {
     try (Stream<Path> files = Files.list(getBundle(name).getCredentialDirectory())) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  private void assertFormatSyncsBundle(String nodeName) throws IOException {
+    Path bundle = getBundle(nodeName).root();
+    Path recordingFile = bundle.resolveSibling("syncs.jfr");
+    try (Recording recording = new Recording();
+        Stream<Path> tree = Files.walk(bundle)) {
+      List<Path> copiedPaths = tree.toList();
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      CommandResult.runCommand(getBundle(nodeName), "format", nodeName).assertSuccess();
+      recording.dump(recordingFile);
+
+      assertThat(RecordingFile.readAllEvents(recordingFile))
+          .map(event -> Path.of(event.getString("path")))
+          .containsAll(copiedPaths)
+          .contains(bundle.getParent());
+    } finally {
+      Files.deleteIfExists(recordingFile);
     }
   }
 }
