@@ -66,7 +66,10 @@ at its first recovery of the ledger.
 - A client of schema version 0 cannot name a history, so it cannot resume once the history has changed.
   Accepting it would be the original defect.
 - FIX stores its position in the cluster, where a restore rolls it back. A session that began after the
-  backup is recognized only if it continues its sequence numbers.
+  backup was at first recognized only if it continued its sequence numbers. An engine with `ResetOnLogon` was
+  accepted as new, so its firm kept fills and orders that no longer existed. Now every session without a stored
+  state must choose its start once the history has changed, which costs a really new one a Logon with `7003`.
+  A News message or a single refusal would spare it that, but an engine passes both without anyone noticing.
 
 ## Tests
 

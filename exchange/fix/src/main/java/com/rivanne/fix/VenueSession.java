@@ -136,9 +136,8 @@ final class VenueSession implements StateStore.Listener {
       listener.onFailure(problem);
       return;
     }
-    // A session that continues its numbers without a stored state began in the abandoned history.
+    // A session without a stored state may have begun in the abandoned history, even if it resets.
     if (state.resumePoints().getReportSequences().length == 0
-        && !options.resetsSequences()
         && options.reportStart() == SessionOptions.ReportStart.RESUME
         && getHistoryId() != state.historyId()) {
       reportFailure(SessionError.forChangedHistory(state.historyId(), getHistoryId()));

@@ -106,6 +106,7 @@ final class SegmentFiles {
       for (long position = 0; position < segment.length(); position += chunk.length) {
         file.read(position, chunk, 0, (int) Math.min(chunk.length, segment.length() - position));
       }
+      file.evictPrefix(Math.max(1, segment.length()));
       return true;
     } catch (CorruptDataException e) {
       return false;
