@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -134,6 +135,20 @@ class OverloadTest {
         .containsExactly(
             Reason.GATEWAY_QUEUE_FULL, Reason.GATEWAY_QUEUE_FULL, Reason.NONE, Reason.NONE);
     assertThat(fixture.shards.get(0).appliedRequests).hasSize(MAX_SESSION_REQUESTS + 2);
+  }
+
+  @Test
+  void shouldKeepBatchWithinItsLimitWhileResultsArrive() {
+    runSteps(1, CAPACITY, 0);
+    fixture.gatewayHost.pauseProcess();
+    runSteps(1, 1, 0);
+    runSteps(1, 0, CAPACITY);
+    runSteps(1, RequestBatch.MAX_REQUEST_COUNT, 0);
+
+    fixture.gatewayHost.resumeProcess();
+    runSteps(5, 0, sentCount);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
   }
 
   private void runSteps(int stepCount, int offeredPerStep, int answeredPerStep) {
