@@ -28,11 +28,15 @@ public final class MovableExecutor implements Executor {
 
   /** Runs {@code task} at once, ahead of queued tasks, if {@code callingLoop} is the owner. */
   public void executeFrom(EventLoop callingLoop, Runnable task) {
-    if (callingLoop.equals(owner)) {
+    if (isOwner(callingLoop)) {
       task.run();
     } else {
       execute(task);
     }
+  }
+
+  public boolean isOwner(EventLoop loop) {
+    return loop.equals(owner);
   }
 
   /** Gives up ownership. Call on the owner. */

@@ -61,11 +61,11 @@ final class Leader {
     return findMajorityValue(1, sender -> sender.isResponsive() ? 1 : 0) == 1;
   }
 
-  long proposeCommand(byte[] payload) {
+  long proposeCommand(byte[] payload, int length) {
     if (transferTarget != null) {
       return RaftReplica.NOT_ACCEPTED;
     }
-    log.appendEntry(new Entry(local.getTerm(), EntryType.COMMAND, payload));
+    log.appendEntry(new Entry(local.getTerm(), EntryType.COMMAND, payload, 0, length));
     return log.getLastIndex();
   }
 

@@ -149,7 +149,7 @@ final class LocalState {
     if (stateWriteNumber == 0) {
       output.send(receiverId, message);
     } else if (withheldMessages.size() < MAX_WITHHELD_MESSAGES) {
-      withheldMessages.add(new WithheldMessage(receiverId, message));
+      withheldMessages.add(new WithheldMessage(receiverId, message.copy()));
     }
   }
 

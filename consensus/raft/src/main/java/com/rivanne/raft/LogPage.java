@@ -1,7 +1,6 @@
 package com.rivanne.raft;
 
 import com.rivanne.codec.LittleEndian;
-import java.util.Arrays;
 
 /**
  * Consecutive log entries in one array, laid out as a slotted page: payloads grow from the front,
@@ -28,7 +27,7 @@ final class LogPage {
 
   /** Returns the space that {@code entry} takes, which is also its size in every byte limit. */
   static int measureEntry(Entry entry) {
-    return entry.payload().length + SLOT_BYTES;
+    return entry.length() + SLOT_BYTES;
   }
 
   byte[] getArray() {
@@ -49,12 +48,11 @@ final class LogPage {
 
   void appendEntry(Entry entry) {
     int payloadStart = getPayloadEnd(getLastIndex());
-    byte[] payload = entry.payload();
-    System.arraycopy(payload, 0, bytes, payloadStart, payload.length);
+    System.arraycopy(entry.array(), entry.offset(), bytes, payloadStart, entry.length());
     entryCount++;
     int slot = getSlotOffset(getLastIndex());
     LittleEndian.putLong(bytes, slot + TERM_OFFSET, entry.term());
-    LittleEndian.putInt(bytes, slot + PAYLOAD_END_OFFSET, payloadStart + payload.length);
+    LittleEndian.putInt(bytes, slot + PAYLOAD_END_OFFSET, payloadStart + entry.length());
     LittleEndian.putInt(bytes, slot + TYPE_OFFSET, entry.type().ordinal());
   }
 
@@ -66,10 +64,12 @@ final class LogPage {
     return LittleEndian.getLong(bytes, getSlotOffset(index) + TERM_OFFSET);
   }
 
-  Entry copyEntry(long index) {
+  /** Returns an entry that borrows this page's array. */
+  Entry getEntry(long index) {
     EntryType type = TYPES[LittleEndian.getInt(bytes, getSlotOffset(index) + TYPE_OFFSET)];
-    byte[] payload = Arrays.copyOfRange(bytes, getPayloadEnd(index - 1), getPayloadEnd(index));
-    return new Entry(getTerm(index), type, payload);
+    int payloadStart = getPayloadEnd(index - 1);
+    return new Entry(
+        getTerm(index), type, bytes, payloadStart, getPayloadEnd(index) - payloadStart);
   }
 
   /** Returns the size of the log through {@code index}, counted from an arbitrary origin. */

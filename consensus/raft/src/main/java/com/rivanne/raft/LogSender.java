@@ -171,13 +171,13 @@ final class LogSender {
       long baseIndex = log.getBaseIndex();
       local.sendMessage(peerId, new SnapshotNotice(baseIndex, log.getTerm(baseIndex)));
     } else {
-      sendAppend(includeEntries ? log.copyEntries(sentIndex, config.maxAppendBytes()) : List.of());
+      sendAppend(includeEntries ? log.getEntries(sentIndex, config.maxAppendBytes()) : List.of());
     }
   }
 
   private void streamEntries() {
     while (sentIndex < log.getLastIndex() && countBytesInFlight() < config.maxInFlightBytes()) {
-      List<Entry> entries = log.copyEntries(sentIndex, config.maxAppendBytes());
+      List<Entry> entries = log.getEntries(sentIndex, config.maxAppendBytes());
       sendAppend(entries);
       sentIndex += entries.size();
     }

@@ -21,6 +21,19 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
     return body instanceof Append;
   }
 
+  /** Returns an equivalent message that borrows no array; see {@link Entry}. */
+  public Message copy() {
+    if (!(body instanceof Append append)) {
+      return this;
+    }
+    List<Entry> entries = append.entries().stream().map(Entry::copy).toList();
+    return new Message(
+        senderBootId,
+        receiverBootId,
+        term,
+        new Append(append.previousIndex(), append.previousTerm(), append.commitIndex(), entries));
+  }
+
   /** Returns the sender's membership, if this kind of message carries it. */
   public @Nullable Membership findMembership() {
     if (body instanceof Heartbeat heartbeat) {

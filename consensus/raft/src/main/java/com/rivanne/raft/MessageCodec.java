@@ -55,7 +55,7 @@ public final class MessageCodec {
     writeBody(message.body(), writer);
   }
 
-  /** Returns a message that shares no bytes with {@code reader}. */
+  /** Returns a message whose entries borrow the array of {@code reader}. */
   public static Message readMessage(ByteReader reader) {
     return new Message(
         reader.readLong(), reader.readLong(), reader.readVarLong(), readBody(reader));
@@ -64,8 +64,11 @@ public final class MessageCodec {
   private static void writeBody(Body body, ByteWriter writer) {
     switch (body) {
       case Append(long previousIndex, long previousTerm, long commitIndex, List<Entry> entries) -> {
-        writeFields(writer, APPEND, previousIndex, previousTerm, commitIndex, entries.size());
-        entries.forEach(entry -> entry.writeTo(writer));
+        writeFields(writer, APPEND, previousIndex, previousTerm, commitIndex);
+        writer.writeVarInt(entries.size());
+        for (int offset = 0; offset < entries.size(); offset++) {
+          entries.get(offset).writeTo(writer);
+        }
       }
       case AppendAccepted(long matchIndex) -> writeFields(writer, APPEND_ACCEPTED, matchIndex);
       case CommitNotice(long commitIndex) -> writeFields(writer, COMMIT_NOTICE, commitIndex);
@@ -118,7 +121,7 @@ public final class MessageCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
-              ListCodec.readList(reader, Entry::readFrom));
+              readEntries(reader));
       case APPEND_ACCEPTED -> new AppendAccepted(reader.readVarLong());
       case COMMIT_NOTICE -> new CommitNotice(reader.readVarLong());
       case APPEND_REJECTED ->
@@ -152,11 +155,29 @@ public final class MessageCodec {
     };
   }
 
-  private static void writeFields(ByteWriter writer, int typeCode, long... fields) {
-    writer.writeByte(typeCode);
-    for (long field : fields) {
-      writer.writeVarLong(field);
+  private static List<Entry> readEntries(ByteReader reader) {
+    // Almost every append has one entry, whose list needs no array.
+    if (reader.peekByte() == 1) {
+      reader.skipBytes(1);
+      return List.of(Entry.readFrom(reader));
     }
+    return ListCodec.readList(reader, Entry::readFrom);
+  }
+
+  private static void writeFields(ByteWriter writer, int typeCode, long field) {
+    writer.writeByte(typeCode);
+    writer.writeVarLong(field);
+  }
+
+  private static void writeFields(ByteWriter writer, int typeCode, long first, long second) {
+    writeFields(writer, typeCode, first);
+    writer.writeVarLong(second);
+  }
+
+  private static void writeFields(
+      ByteWriter writer, int typeCode, long first, long second, long third) {
+    writeFields(writer, typeCode, first, second);
+    writer.writeVarLong(third);
   }
 
   private static void writeAttestation(Attestation attestation, ByteWriter writer) {

@@ -1,28 +1,22 @@
 package com.rivanne.raft;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * The storage of a {@link RaftLog}, which checks every index.
  *
  * <p>Entries live for seconds, so as separate objects each would be copied by the garbage collector
- * in a pause. Here they sit in pages that are too large to be moved. Only the newest entries, which
- * are about to be sent, written and applied, are also kept as objects.
+ * in a pause. Here they sit in pages that are too large to be moved. They are sent, written and
+ * applied from there.
  */
 final class PagedEntries {
   private static final int MIN_PAGE_BYTES = 256;
   // With its array header, a page fills one heap region of 1 MiB.
   private static final int MAX_PAGE_BYTES = (1 << 20) - 64;
-  private static final int CACHE_CAPACITY = 32;
-  private static final int MAX_CACHED_PAYLOAD_BYTES = 64 << 10;
 
   // Never empty. Together they hold consecutive indexes.
   private final List<LogPage> pages = new ArrayList<>();
-  // A direct-mapped cache by index. Index 0 marks an unused slot.
-  private final Entry[] cachedEntries = new Entry[CACHE_CAPACITY];
-  private final long[] cachedIndexes = new long[CACHE_CAPACITY];
   // The arrays that the last release freed. As garbage, each would wait for a marking cycle.
   private final List<byte[]> spareArrays = new ArrayList<>();
   private LogPage lastPage;
@@ -40,9 +34,9 @@ final class PagedEntries {
     return findPage(index).getTerm(index);
   }
 
+  /** The payload stays at its position until the entry is truncated or released. */
   Entry getEntry(long index) {
-    int slot = getCacheSlot(index);
-    return cachedIndexes[slot] == index ? cachedEntries[slot] : findPage(index).copyEntry(index);
+    return findPage(index).getEntry(index);
   }
 
   /** Also accepts the index before the first entry. */
@@ -63,17 +57,12 @@ final class PagedEntries {
       pages.add(lastPage);
     }
     lastPage.appendEntry(entry);
-    if (entry.payload().length <= MAX_CACHED_PAYLOAD_BYTES) {
-      cachedEntries[getCacheSlot(index)] = entry;
-      cachedIndexes[getCacheSlot(index)] = index;
-    }
   }
 
   void truncateAfter(long index) {
     pages.removeIf(page -> page.getFirstIndex() > index + 1);
     lastPage = pages.getLast();
     lastPage.truncateAfter(index);
-    Arrays.fill(cachedIndexes, 0);
   }
 
   /** Frees the pages that hold nothing after {@code index}. */
@@ -105,9 +94,5 @@ final class PagedEntries {
       }
     }
     return pages.get(low);
-  }
-
-  private static int getCacheSlot(long index) {
-    return (int) (index & (CACHE_CAPACITY - 1));
   }
 }

@@ -76,15 +76,18 @@ final class RaftLog {
   }
 
   /** Returns the entries after {@code afterIndex} that fit {@code maxBytes}, or else the first. */
-  List<Entry> copyEntries(long afterIndex, long maxBytes) {
-    List<Entry> copies = new ArrayList<>(1);
+  List<Entry> getEntries(long afterIndex, long maxBytes) {
+    if (afterIndex + 1 == getLastIndex()) {
+      return List.of(getEntry(afterIndex + 1));
+    }
+    List<Entry> selected = new ArrayList<>();
     for (long index = afterIndex + 1; index <= getLastIndex(); index++) {
-      if (!copies.isEmpty() && countBytes(afterIndex, index) > maxBytes) {
+      if (!selected.isEmpty() && countBytes(afterIndex, index) > maxBytes) {
         break;
       }
-      copies.add(getEntry(index));
+      selected.add(getEntry(index));
     }
-    return copies;
+    return selected;
   }
 
   /** Returns the highest index within both limits, or the base index if there is none above it. */

@@ -8,6 +8,8 @@ import java.util.List;
  * <p>Writes carry rising numbers and must become durable in that order. The host reports them with
  * {@link RaftReplica#onPersisted}. It has no other ordering duty, because the replica withholds
  * each message until the writes that it depends on are durable.
+ *
+ * <p>Each {@link Entry}, also within a message, is valid only during the call.
  */
 public interface RaftOutput {
   /** Sends {@code message} at once. It may be lost, duplicated, delayed or reordered. */

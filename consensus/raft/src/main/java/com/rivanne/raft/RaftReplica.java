@@ -99,14 +99,19 @@ public final class RaftReplica {
   }
 
   /**
-   * Appends a command. The host must bound how far it proposes beyond {@link #getCommitIndex}.
+   * Appends a copy of the first {@code length} bytes of {@code payload} as a command. The host must
+   * bound how far it proposes beyond {@link #getCommitIndex}.
    *
    * @return its index, or {@link #NOT_ACCEPTED} unless this replica leads and is not transferring
    *     leadership
    */
-  public long proposeEntry(byte[] payload) {
+  public long proposeEntry(byte[] payload, int length) {
     Leader leader = roles.getLeader();
-    return leader == null ? NOT_ACCEPTED : leader.proposeCommand(payload);
+    return leader == null ? NOT_ACCEPTED : leader.proposeCommand(payload, length);
+  }
+
+  public long proposeEntry(byte[] payload) {
+    return proposeEntry(payload, payload.length);
   }
 
   /**
@@ -263,7 +268,7 @@ public final class RaftReplica {
     return log.getLastIndex();
   }
 
-  /** Returns an entry after {@link #getBaseIndex}. */
+  /** Returns an entry after {@link #getBaseIndex}, which is valid while the log contains it. */
   public Entry getEntry(long index) {
     return log.getEntry(index);
   }

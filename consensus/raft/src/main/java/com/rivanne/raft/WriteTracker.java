@@ -38,7 +38,7 @@ final class WriteTracker {
   void writeNewEntries() {
     if (writtenIndex < log.getLastIndex()) {
       output.persistEntries(
-          ++lastWriteNumber, writtenIndex + 1, log.copyEntries(writtenIndex, Long.MAX_VALUE));
+          ++lastWriteNumber, writtenIndex + 1, log.getEntries(writtenIndex, Long.MAX_VALUE));
       writtenIndex = log.getLastIndex();
       pendingEntryWrites.add(new EntryWrite(lastWriteNumber, writtenIndex));
     }

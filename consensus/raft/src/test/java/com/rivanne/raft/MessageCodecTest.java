@@ -47,7 +47,9 @@ class MessageCodecTest {
   void shouldDecodeWhatItEncoded(Message message) {
     ByteReader reader = new ByteReader(encodeMessage(message));
 
-    assertThat(MessageCodec.readMessage(reader)).usingRecursiveComparison().isEqualTo(message);
+    assertThat(MessageCodec.readMessage(reader).copy())
+        .usingRecursiveComparison()
+        .isEqualTo(message);
     assertThat(reader.hasRemaining()).isFalse();
     assertThat(MessageCodec.readMessage(reader.wrap(reader.getArray())).body())
         .hasSameClassAs(message.body());

@@ -49,8 +49,8 @@ class PagedEntriesTest {
     long logBytes = entries.getLogBytesThrough(baseIndex);
     for (Entry entry : expected) {
       index++;
-      logBytes += entry.payload().length + 16;
-      assertThat(entries.getEntry(index).payload()).isEqualTo(entry.payload());
+      logBytes += entry.length() + 16;
+      assertThat(entries.getEntry(index).copyPayload()).isEqualTo(entry.copyPayload());
       assertThat(entries.getEntry(index).type()).isEqualTo(entry.type());
       assertThat(entries.getTerm(index)).isEqualTo(entry.term());
       assertThat(entries.getLogBytesThrough(index)).isEqualTo(logBytes);

@@ -27,7 +27,7 @@ final class SafetyChecker {
   List<String> getAppliedCommands(TestNode node) {
     return committedEntries.subList(0, (int) node.appliedIndex).stream()
         .filter(entry -> entry.type() == EntryType.COMMAND)
-        .map(entry -> new String(entry.payload(), StandardCharsets.UTF_8))
+        .map(entry -> new String(entry.copyPayload(), StandardCharsets.UTF_8))
         .toList();
   }
 
@@ -53,10 +53,11 @@ final class SafetyChecker {
   private void checkEntry(TestNode node, int index) {
     Entry entry = node.replica.getEntry(index);
     if (index > committedEntries.size()) {
-      committedEntries.add(entry);
+      committedEntries.add(entry.copy());
     }
     Entry expected = committedEntries.get(index - 1);
-    if (entry.term() != expected.term() || !Arrays.equals(entry.payload(), expected.payload())) {
+    if (entry.term() != expected.term()
+        || !Arrays.equals(entry.copyPayload(), expected.copyPayload())) {
       throw new AssertionError("node " + node.id + " committed another entry at index " + index);
     }
   }

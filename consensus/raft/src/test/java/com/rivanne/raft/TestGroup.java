@@ -3,6 +3,7 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -125,7 +126,12 @@ final class TestGroup {
   void deliverPacket(Packet packet) {
     TestNode receiver = getNode(packet.receiverId());
     if (receiver.isUp()) {
-      receiver.replica.onMessage(packet.senderId(), packet.message());
+      Message message = packet.message().copy();
+      receiver.replica.onMessage(packet.senderId(), message);
+      // A host reuses its receive buffer after the call.
+      if (message.body() instanceof Message.Append append) {
+        append.entries().forEach(entry -> Arrays.fill(entry.array(), (byte) -1));
+      }
     }
   }
 

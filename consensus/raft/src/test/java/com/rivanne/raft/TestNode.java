@@ -105,7 +105,7 @@ final class TestNode implements RaftOutput {
 
   @Override
   public void send(int receiverId, Message message) {
-    group.packets.add(new TestGroup.Packet(id, receiverId, message));
+    group.packets.add(new TestGroup.Packet(id, receiverId, message.copy()));
   }
 
   @Override
@@ -115,7 +115,8 @@ final class TestNode implements RaftOutput {
 
   @Override
   public void persistEntries(long writeNumber, long firstIndex, List<Entry> entries) {
-    unsyncedWrites.add(new Write(writeNumber, () -> disk.replaceSuffix(firstIndex, entries)));
+    List<Entry> copies = entries.stream().map(Entry::copy).toList();
+    unsyncedWrites.add(new Write(writeNumber, () -> disk.replaceSuffix(firstIndex, copies)));
   }
 
   @Override

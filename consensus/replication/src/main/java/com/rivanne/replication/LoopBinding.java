@@ -3,6 +3,7 @@ package com.rivanne.replication;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.MovableExecutor;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * The event loop that currently owns one replica. Any thread may submit tasks, which follow the
@@ -30,6 +31,18 @@ final class LoopBinding implements Executor {
   Runnable bindCallback(Runnable callback) {
     EventLoop loop = context.loop();
     return () -> executor.executeFrom(loop, callback);
+  }
+
+  /** As above, for a callback with one argument. Allocates one object unless the replica moves. */
+  Runnable bindCallback(LongConsumer callback, long argument) {
+    EventLoop loop = context.loop();
+    return () -> {
+      if (executor.isOwner(loop)) {
+        callback.accept(argument);
+      } else {
+        executor.execute(() -> callback.accept(argument));
+      }
+    };
   }
 
   void detach() {

@@ -10,7 +10,6 @@ import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WriteAheadLog;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -25,7 +24,7 @@ final class LoopDisk {
   private static final int EXHAUSTED_RESERVE_DIVISOR = 4;
   private static final long SPACE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private record Submission(long timeNs, List<Runnable> completions) {}
+  private record Submission(long timeNs, int completionCount) {}
 
   private final EventLoop loop;
   private final WriteAheadLog log;
@@ -33,7 +32,9 @@ final class LoopDisk {
   private final long stallTimeoutNs;
   private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
   private final DurationHistogram syncDurations = new DurationHistogram();
-  private List<Runnable> completions = new ArrayList<>();
+  // Those of unsyncedSubmissions, and then those of the next submission.
+  private final Queue<Runnable> completions = new ArrayDeque<>();
+  private int submittedCompletionCount;
   private boolean spaceLow;
   private boolean reserveExhausted;
 
@@ -68,7 +69,13 @@ final class LoopDisk {
   void appendEntries(int groupId, long firstIndex, List<Entry> entries, Runnable onSynced) {
     for (int offset = 0; offset < entries.size(); offset++) {
       Entry entry = entries.get(offset);
-      appender.appendEntry(groupId, firstIndex + offset, entry.term(), entry.payload());
+      appender.appendEntry(
+          groupId,
+          firstIndex + offset,
+          entry.term(),
+          entry.array(),
+          entry.offset(),
+          entry.length());
     }
     completions.add(onSynced);
   }
@@ -112,9 +119,10 @@ final class LoopDisk {
 
   /** Hands everything appended since the last call to the log's writer. */
   void submitWrites() {
-    if (!completions.isEmpty()) {
-      unsyncedSubmissions.add(new Submission(loop.getTimeNs(), completions));
-      completions = new ArrayList<>();
+    int completionCount = completions.size() - submittedCompletionCount;
+    if (completionCount > 0) {
+      unsyncedSubmissions.add(new Submission(loop.getTimeNs(), completionCount));
+      submittedCompletionCount += completionCount;
       appender.submitRecords(this::completeSubmission);
     }
   }
@@ -127,7 +135,10 @@ final class LoopDisk {
   private void completeSubmission() {
     Submission submission = unsyncedSubmissions.remove();
     syncDurations.recordDuration(loop.getTimeNs() - submission.timeNs(), 1);
-    submission.completions().forEach(Runnable::run);
+    for (int remainingCount = submission.completionCount(); remainingCount > 0; remainingCount--) {
+      submittedCompletionCount--;
+      completions.remove().run();
+    }
   }
 
   /** Returns whether so many bytes await a sync that no more entries may be appended. */

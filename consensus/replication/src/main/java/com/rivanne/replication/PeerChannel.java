@@ -35,6 +35,7 @@ final class PeerChannel implements ConnectionHandler {
 
   /** Receives the events of all channels. */
   interface Listener {
+    /** The entries of {@code message} are valid only during the call. */
     void onMessage(int peerId, int groupId, Message message);
 
     void onReport(int peerId, int groupId, ReplicaReport report);

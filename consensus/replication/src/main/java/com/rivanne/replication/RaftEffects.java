@@ -60,7 +60,7 @@ final class RaftEffects implements RaftOutput {
     recordSnapshotLoss();
     getDisk().appendEntries(groupId, firstIndex, entries, createCompletion(writeNumber));
     for (int offset = 0; offset < entries.size(); offset++) {
-      appendedBytes.setRelease(appendedBytes.getPlain() + entries.get(offset).payload().length);
+      appendedBytes.setRelease(appendedBytes.getPlain() + entries.get(offset).length());
     }
   }
 
@@ -93,6 +93,6 @@ final class RaftEffects implements RaftOutput {
   }
 
   private Runnable createCompletion(long writeNumber) {
-    return binding.bindCallback(() -> onPersisted.accept(writeNumber));
+    return binding.bindCallback(onPersisted, writeNumber);
   }
 }

@@ -27,12 +27,16 @@ public interface Replica {
   long getTerm();
 
   /**
-   * Appends a non-empty {@code payload}, which the caller must not change afterwards.
+   * Appends a copy of the first {@code length} bytes of {@code payload}, at least one.
    *
    * @return its log index, or {@link #NOT_PROPOSED} if this replica does not lead or is handing
    *     over leadership; a handover can fail, so the same term may accept proposals again
    */
-  long proposeEntry(byte[] payload);
+  long proposeEntry(byte[] payload, int length);
+
+  default long proposeEntry(byte[] payload) {
+    return proposeEntry(payload, payload.length);
+  }
 
   /** Calls back once the state machine reflects every entry committed before this call. */
   void confirmRead(ReadCallback callback);

@@ -123,16 +123,16 @@ final class ReplicaHandle implements Replica {
   }
 
   @Override
-  public long proposeEntry(byte[] payload) {
-    if (payload.length == 0 || payload.length > MAX_ENTRY_BYTES) {
+  public long proposeEntry(byte[] payload, int length) {
+    if (length == 0 || length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
-          "payload length " + payload.length + " is outside 1.." + MAX_ENTRY_BYTES);
+          "payload length " + length + " is outside 1.." + MAX_ENTRY_BYTES);
     }
     if (!isLeader() || proposalsPaused || binding.getContext().disk().isCongested()) {
       return NOT_PROPOSED;
     }
     requestFlush.run();
-    return raft.proposeEntry(payload);
+    return raft.proposeEntry(payload, length);
   }
 
   @Override

@@ -196,7 +196,8 @@ public final class ReplicaHost {
       if (replica != null) {
         replica.onMessage(peerId, message);
       } else {
-        nodeReplicas.runOnOwner(groupId, owned -> owned.onMessage(peerId, message));
+        Message copy = message.copy();
+        nodeReplicas.runOnOwner(groupId, owned -> owned.onMessage(peerId, copy));
         provisioner.createIfMember(context, groupId, message, ReplicaHost.this::startReplica);
       }
     }

@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import java.util.List;
 
@@ -23,10 +24,12 @@ public interface StateMachine {
    * Applies a committed entry. Indexes rise but skip Raft's own entries. An entry is the one that
    * this replica proposed at {@code index} only if {@code term} is the term of that proposal.
    *
+   * @param payload borrowed from the log; its bytes stay at their position until a call for this
+   *     entry returns true
    * @return false to suspend; the same entry is offered again after {@link Replica#resumeApply},
    *     and no snapshot is captured or read confirmed in between
    */
-  boolean applyEntry(long index, long term, byte[] payload);
+  boolean applyEntry(long index, long term, ByteReader payload);
 
   /**
    * Reports a change of {@link Replica#isLeader}, {@link Replica#getLeaderId} or {@link

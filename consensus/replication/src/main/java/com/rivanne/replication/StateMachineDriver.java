@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
@@ -16,6 +17,7 @@ final class StateMachineDriver {
   private final BackupPin backupPin;
   private final NavigableMap<Long, Long> firstIndexByOutputCount = new TreeMap<>();
   private final DigestComparator digests = new DigestComparator();
+  private final ByteReader payload = new ByteReader();
   private long appliedIndex;
   private boolean entryPartlyApplied;
   private boolean reportedLeader;
@@ -97,7 +99,8 @@ final class StateMachineDriver {
       if (entry.type() == EntryType.COMMAND) {
         // Set first, because the state machine may resume before apply returns.
         handle.setSuspended(true);
-        entryPartlyApplied = !machine.applyEntry(appliedIndex + 1, entry.term(), entry.payload());
+        payload.wrap(entry.array(), entry.offset(), entry.length());
+        entryPartlyApplied = !machine.applyEntry(appliedIndex + 1, entry.term(), payload);
         if (entryPartlyApplied) {
           break;
         }
@@ -112,7 +115,7 @@ final class StateMachineDriver {
         digests.recordDigest(appliedIndex, entry.term(), machine.getStateDigest());
       }
       recordOutputCount();
-      appliedBytes += entry.payload().length;
+      appliedBytes += entry.length();
       handle.getReads().serveReads(appliedIndex);
     }
     return appliedBytes;

@@ -44,10 +44,11 @@ final class ListMachine implements StateMachine {
   }
 
   @Override
-  public boolean applyEntry(long index, long term, byte[] payload) {
+  public boolean applyEntry(long index, long term, ByteReader entry) {
     if (suspended) {
       return false;
     }
+    byte[] payload = entry.readBytes(entry.getRemaining());
     long position = (long) values.size() * RECORD_BYTES;
     for (int offset = 0; offset < payload.length; offset += RECORD_BYTES) {
       values.add(new ByteReader(payload, offset, RECORD_BYTES).readInt() + addend);

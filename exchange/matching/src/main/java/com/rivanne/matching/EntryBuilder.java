@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.VerdictWriter;
@@ -21,6 +22,7 @@ public final class EntryBuilder {
   private final RecordWindow window;
   private final VerdictWriter verdicts;
   private final RecordPacker packer = new RecordPacker();
+  private final ByteWriter takenEntry = new ByteWriter();
 
   EntryBuilder(
       ShardHistory history,
@@ -94,13 +96,16 @@ public final class EntryBuilder {
     verdicts.discardPrefetches();
   }
 
-  /** Returns the open entry, and starts the next. See {@link ShardEntries#encodeRequests}. */
-  public byte[] takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
-    byte[] payload =
-        ShardEntries.encodeResolvedRequests(
-            verdicts, packer.getRecords(), fillEpoch, diskFull, timeUs);
+  /**
+   * Returns the open entry in a buffer that the next call overwrites, and starts the next entry.
+   * See {@link ShardEntries#encodeRequests}.
+   */
+  public ByteWriter takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
+    takenEntry.clear();
+    ShardEntries.writeResolvedRequests(
+        takenEntry, verdicts, packer.getRecords(), fillEpoch, diskFull, timeUs);
     packer.clear();
-    return payload;
+    return takenEntry;
   }
 
   /** Notes that the oldest result of {@link #takeEntry} has been applied. */

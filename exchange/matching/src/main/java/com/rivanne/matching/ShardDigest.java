@@ -21,7 +21,10 @@ final class ShardDigest implements ResultListener {
 
   /** Returns a listener that adds each result, and then passes it to {@code results}. */
   ResultListener wrapListener(ResultListener results) {
-    target = results;
+    // Skips the write barrier, since the listener rarely changes.
+    if (!results.equals(target)) {
+      target = results;
+    }
     return this;
   }
 

@@ -62,27 +62,31 @@ public final class ShardEntries {
    */
   public static byte[] encodeRequests(ByteWriter records, long fillEpoch, boolean diskFull) {
     ByteWriter entry = new ByteWriter(MAX_HEADER_BYTES + records.getLength());
-    return finishRequests(entry, records, fillEpoch, diskFull);
+    writeRequests(entry, records, fillEpoch, diskFull);
+    return entry.toByteArray();
   }
 
   /** As {@link #encodeRequests}, with the open entry of {@code verdicts}, which this finishes. */
-  static byte[] encodeResolvedRequests(
-      VerdictWriter verdicts, ByteWriter records, long fillEpoch, boolean diskFull, long timeUs) {
-    ByteWriter entry =
-        beginEntry(Type.TIME, verdicts.getLength() + MAX_HEADER_BYTES + records.getLength());
+  static void writeResolvedRequests(
+      ByteWriter entry,
+      VerdictWriter verdicts,
+      ByteWriter records,
+      long fillEpoch,
+      boolean diskFull,
+      long timeUs) {
+    entry.writeByte(Type.TIME.ordinal());
     entry.writeVarLong(timeUs);
     entry.writeByte(Type.VERDICTS.ordinal());
     verdicts.finishEntry(entry);
-    return finishRequests(entry, records, fillEpoch, diskFull);
+    writeRequests(entry, records, fillEpoch, diskFull);
   }
 
-  private static byte[] finishRequests(
+  private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
     entry.writeBoolean(diskFull);
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
-    return entry.toByteArray();
   }
 
   /** Encodes a seal that leaves the shard's schedule of trading days as it is. */

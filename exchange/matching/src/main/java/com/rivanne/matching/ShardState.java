@@ -40,7 +40,6 @@ public final class ShardState {
   private final SessionTable sessions;
   private final TradingDays days;
   private final BookPreloader bookPreloader;
-  private final ByteReader entry = new ByteReader();
   // Empty unless the current entry has verdicts.
   private final ByteReader verdicts = new ByteReader();
   private final ShardDigest digest = new ShardDigest();
@@ -160,7 +159,12 @@ public final class ShardState {
    *     the same entry, and continues it
    */
   public boolean applyEntry(byte[] payload, ResultListener results) {
-    history.advanceTime(ShardEntries.readTime(entry.wrap(payload)));
+    return applyEntry(new ByteReader(payload), results);
+  }
+
+  /** As above. A suspended entry must stay at its position in its array. */
+  public boolean applyEntry(ByteReader entry, ResultListener results) {
+    history.advanceTime(ShardEntries.readTime(entry));
     ShardEntries.readVerdicts(entry, verdicts);
     switch (ShardEntries.readType(entry)) {
       case VERDICTS, TIME -> throw new MalformedDataException("entry repeats its time or verdicts");
@@ -180,7 +184,7 @@ public final class ShardState {
         }
       }
       case REQUESTS -> {
-        if (!applyRequests(digest.wrapListener(results))) {
+        if (!applyRequests(entry, digest.wrapListener(results))) {
           return false;
         }
       }
@@ -245,7 +249,7 @@ public final class ShardState {
     }
   }
 
-  private boolean applyRequests(ResultListener results) {
+  private boolean applyRequests(ByteReader entry, ResultListener results) {
     boolean diskFull = entry.readBoolean();
     long fillEpoch = entry.readVarLong();
     // The causal cut: an order sent in response to a fill must not settle before that fill. If the

@@ -135,13 +135,13 @@ final class TestShard implements ReportSink {
     for (int index = 0; index < requests.size(); index++) {
       ByteReader batch = new ByteReader(encodeRecords(List.of(requests.get(index))).toByteArray());
       while (!tryAddRecord(batch)) {
-        entries.add(builder.takeEntry(0, false, 0));
+        entries.add(builder.takeEntry(0, false, 0).toByteArray());
         results.addAll(applyOwnEntries(entries));
         entries.clear();
         simulator.runFor(SEARCH_DURATION);
       }
       if (index % 3 == 2 || index == requests.size() - 1) {
-        entries.add(builder.takeEntry(0, false, 0));
+        entries.add(builder.takeEntry(0, false, 0).toByteArray());
       }
     }
     results.addAll(applyOwnEntries(entries));
@@ -154,7 +154,7 @@ final class TestShard implements ReportSink {
     while (!tryAddRecord(batch)) {
       simulator.runUntil(() -> searchFinished, TIMEOUT);
     }
-    return builder.takeEntry(0, false, 0);
+    return builder.takeEntry(0, false, 0).toByteArray();
   }
 
   List<Result> applyOwnEntries(List<byte[]> entries) {

@@ -42,7 +42,7 @@ public final class DeltaNetter {
       prices = new long[capacity];
       quantities = new long[capacity];
     }
-    ByteReader reader = new ByteReader(delta.fills());
+    ByteReader reader = new ByteReader(delta.fills().getArray(), 0, delta.fills().getLength());
     for (int fill = 0; fill < delta.fillCount(); fill++) {
       instrumentIds[fill] = reader.readVarInt();
       buyFirms[fill] = ByteReader.toInt(reader.readVarLongPair());

@@ -26,7 +26,11 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry fromPayload(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
+    return readFrom(new ByteReader(payload));
+  }
+
+  /** Returns an entry that shares no bytes with {@code reader}. */
+  static LedgerEntry readFrom(ByteReader reader) {
     FormatVersions.checkVersion(reader, VERSION, "ledger entry");
     int type = reader.readByte();
     return switch (type) {

@@ -9,16 +9,18 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param digest see {@link NetsDigest}
  * @param previousTotals the shard's totals before this epoch
- * @param fills five varints for each fill: instrument ID, buy firm, sell firm, price and quantity
+ * @param fills five varints for each fill: instrument ID, buy firm, sell firm, price and quantity.
+ *     Nobody may change it.
  */
 public record ShardDelta(
-    long epoch, int fillCount, long digest, FillTotals previousTotals, byte[] fills) {
+    long epoch, int fillCount, long digest, FillTotals previousTotals, ByteWriter fills) {
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(epoch);
     writer.writeVarInt(fillCount);
     writer.writeLong(digest);
     previousTotals.writeTo(writer);
-    writer.writeByteArray(fills);
+    writer.writeVarInt(fills.getLength());
+    writer.writeBytes(fills);
   }
 
   static ShardDelta readFrom(ByteReader reader) {
@@ -27,6 +29,13 @@ public record ShardDelta(
         reader.readVarInt(),
         reader.readLong(),
         FillTotals.readFrom(reader),
-        reader.readByteArray());
+        readFills(reader));
+  }
+
+  private static ByteWriter readFills(ByteReader reader) {
+    int byteCount = reader.readCount();
+    ByteWriter fills = new ByteWriter(byteCount);
+    fills.writeBytes(reader.getArray(), reader.skipBytes(byteCount), byteCount);
+    return fills;
   }
 }

@@ -5,8 +5,12 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Limits;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +22,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fill is only appended and digested here. Netting runs on a worker of the one replica that
  * exports the delta, so it costs the order path nothing.
+ *
+ * <p>The buffer of a settled delta is reused for a later epoch, unless the delta has ever left this
+ * class: a worker might then still read it.
  */
 public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
   public static final int MAX_LAG_EPOCHS = Limits.MAX_LAG_EPOCHS;
 
   private static final int SNAPSHOT_VERSION = 1;
+  private static final int MAX_SPARE_BUFFERS = 2;
 
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
-  private final ByteWriter openFills = new ByteWriter();
+  // The epochs of the unsettled deltas that have not left this class.
+  private final Set<Long> unsharedEpochs = new HashSet<>();
+  private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
+  private ByteWriter openFills = new ByteWriter();
   private int openFillCount;
   private long openDigest;
   private long entryTerm;
@@ -90,16 +101,19 @@ public final class ShardEpochs {
     long newSettledEpoch = Math.min(ledgerSettledEpoch, sealedEpoch);
     if (newSettledEpoch > settledEpoch) {
       settledEpoch = newSettledEpoch;
-      unsettledDeltas.headMap(settledEpoch, true).clear();
+      removeSettledDeltas();
     }
     long newSealedEpoch = Math.min(throughEpoch, settledEpoch + MAX_LAG_EPOCHS);
     if (newSealedEpoch <= sealedEpoch) {
       return;
     }
     if (openFillCount > 0) {
-      unsettledDeltas.put(getOpenEpoch(), copyOpenFills());
+      unsettledDeltas.put(getOpenEpoch(), createOpenDelta(openFills));
+      unsharedEpochs.add(getOpenEpoch());
       sealedTotals = sealedTotals.addFills(openFillCount, openDigest, lastFillTerm);
-      openFills.clear();
+      int expectedBytes = openFills.getLength() + openFills.getLength() / 8;
+      openFills =
+          spareBuffers.isEmpty() ? new ByteWriter(expectedBytes) : spareBuffers.removeLast();
       openFillCount = 0;
       openDigest = 0;
     }
@@ -108,6 +122,7 @@ public final class ShardEpochs {
 
   /** Returns the delta of {@code epoch}, or null if it is open, settled or without fills. */
   public @Nullable ShardDelta findDelta(long epoch) {
+    unsharedEpochs.remove(epoch);
     return unsettledDeltas.get(epoch);
   }
 
@@ -130,12 +145,15 @@ public final class ShardEpochs {
   }
 
   public Snapshot captureSnapshot() {
+    unsharedEpochs.clear();
+    ByteWriter fills = new ByteWriter(openFills.getLength());
+    fills.writeBytes(openFills);
     return new Snapshot(
         settledEpoch,
         lastFillTerm,
         sealedTotals,
         List.copyOf(unsettledDeltas.values()),
-        copyOpenFills());
+        createOpenDelta(fills));
   }
 
   /** Restores the output of {@link Snapshot#writeTo}. */
@@ -156,9 +174,18 @@ public final class ShardEpochs {
     return epochs;
   }
 
-  private ShardDelta copyOpenFills() {
-    return new ShardDelta(
-        getOpenEpoch(), openFillCount, openDigest, sealedTotals, openFills.toByteArray());
+  private void removeSettledDeltas() {
+    while (!unsettledDeltas.isEmpty() && unsettledDeltas.firstKey() <= settledEpoch) {
+      ShardDelta delta = unsettledDeltas.pollFirstEntry().getValue();
+      if (unsharedEpochs.remove(delta.epoch()) && spareBuffers.size() < MAX_SPARE_BUFFERS) {
+        delta.fills().clear();
+        spareBuffers.addLast(delta.fills());
+      }
+    }
+  }
+
+  private ShardDelta createOpenDelta(ByteWriter fills) {
+    return new ShardDelta(getOpenEpoch(), openFillCount, openDigest, sealedTotals, fills);
   }
 
   /** An immutable copy of the state, which any thread may encode. */

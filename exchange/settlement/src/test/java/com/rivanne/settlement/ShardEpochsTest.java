@@ -61,6 +61,25 @@ class ShardEpochsTest {
     assertThat(epochs.findDelta(1)).isNull();
   }
 
+  @Test
+  void shouldNotReuseTheFillsOfAnExportedOrCapturedDelta() {
+    epochs.addFill(0, 1, 2, 100, 5);
+    epochs.sealEpochs(1, 0);
+    ShardDelta captured = epochs.captureSnapshot().unsettledDeltas().getFirst();
+    epochs.addFill(0, 3, 4, 101, 6);
+    epochs.sealEpochs(2, 0);
+    ShardDelta exported = epochs.findDelta(2);
+
+    for (int epoch = 3; epoch <= 10; epoch++) {
+      epochs.addFill(7, 8, 9, 102, epoch);
+      epochs.sealEpochs(epoch, epoch - 1);
+    }
+
+    assertThat(captured.fills().toByteArray()).containsExactly(0, 1, 2, 100, 5);
+    assertThat(exported.fills().toByteArray()).containsExactly(0, 3, 4, 101, 6);
+    assertThat(epochs.findDelta(10).fills().toByteArray()).containsExactly(7, 8, 9, 102, 10);
+  }
+
   @Property(seed = "1", tries = 50)
   void shouldContinueIdenticallyFromSnapshot(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);

@@ -49,7 +49,7 @@ final class ShardGroup implements AutoCloseable {
       }
     }
     return new Round.Entry(
-        shard, builders[shard].takeEntry(0, false, ++timeUs), batch, requestCount);
+        shard, builders[shard].takeEntry(0, false, ++timeUs).toByteArray(), batch, requestCount);
   }
 
   /**

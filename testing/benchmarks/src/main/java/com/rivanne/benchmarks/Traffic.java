@@ -11,7 +11,9 @@ public enum Traffic {
   /** As {@link #OPEN}, but all firms are equally active and every client order ID is random. */
   RANDOM_IDS,
   /** As {@link #OPEN}, but client order IDs are text, and rise for nine requests in ten. */
-  TEXT_IDS;
+  TEXT_IDS,
+  /** Books of hundreds of levels a side, and sweeps of 60 times the usual quantity. */
+  DEEP_SWEEPS;
 
   Workload loadWorkload() {
     return switch (this) {
@@ -21,6 +23,16 @@ public enum Traffic {
       case RANDOM_IDS -> parseFlow("firm_skew = 0.0\nid_schemes = { sequential = 0, random = 1 }");
       case TEXT_IDS ->
           parseFlow("id_schemes = { sequential = 0, random = 0, prefixed = 90, text = 10 }");
+      case DEEP_SWEEPS ->
+          parseFlow(
+                  """
+              instrument_skew = 1.1
+              mix = { passive = 60.0, aggressive = 15.0, sweep = 0.4, cancel = 21.0, replace = 3.6 }
+              aggressive_types = { ioc = 55, market = 30, fok = 15 }
+              prices = { mean_passive_offset_ticks = 120.0, aggressive_offset_ticks = 900 }
+              sizes = { distribution = "log_uniform", min = 1, max = 5_000, sweep_factor = 60 }
+              """)
+              .withRestingOrders(4_000_000);
     };
   }
 

@@ -1,5 +1,6 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.StorageException;
@@ -21,6 +22,7 @@ final class BatchWriter implements AutoCloseable {
   private final SegmentPool pool;
   private final LiveSegments liveSegments;
   private final ByteWriter batch = new ByteWriter();
+  private final ByteReader recordReader = new ByteReader();
   private LogTail tail;
   private StorageFile file;
 
@@ -44,12 +46,16 @@ final class BatchWriter implements AutoCloseable {
     return batch.getLength();
   }
 
-  void addRecord(WalRecord record) {
-    if (batch.isEmpty()) {
+  /** Copies encoded {@link WalRecord}s into the batch. */
+  void addRecords(ByteWriter records) {
+    if (batch.isEmpty() && !records.isEmpty()) {
       startBatch();
     }
-    record.writeTo(batch);
-    liveSegments.applyRecord(record);
+    batch.writeBytes(records);
+    recordReader.wrap(records.getArray(), 0, records.getLength());
+    while (recordReader.hasRemaining()) {
+      WalRecord.applyNextRecord(recordReader, liveSegments);
+    }
   }
 
   /** Makes the added records durable, and then recycles the segments that they released. */

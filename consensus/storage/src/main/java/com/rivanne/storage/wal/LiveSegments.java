@@ -82,12 +82,7 @@ final class LiveSegments {
   void applyRecord(WalRecord record) {
     int groupId = record.groupId();
     switch (record.type()) {
-      case ENTRY -> {
-        if (record.index() <= lastIndexByGroup.get(groupId)) {
-          truncatePins(groupId, record.index() - 1);
-        }
-        pinNewestSegment(groupId, record.index());
-      }
+      case ENTRY -> applyEntry(groupId, record.index());
       case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX -> {
         // Replaces the record of the same group and type.
         retainedRecords.remove(record);
@@ -99,6 +94,13 @@ final class LiveSegments {
       }
       case RELEASE -> releasePins(groupId, record.index());
     }
+  }
+
+  void applyEntry(int groupId, long index) {
+    if (index <= lastIndexByGroup.get(groupId)) {
+      truncatePins(groupId, index - 1);
+    }
+    pinNewestSegment(groupId, index);
   }
 
   /** Removes and returns the oldest segments that no group pins. The newest always stays. */

@@ -1,26 +1,37 @@
 package com.rivanne.storage.wal;
 
-import java.util.ArrayList;
-import java.util.List;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.storage.wal.WriteAheadLog.Submission;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
  * One event loop's access to the {@link WriteAheadLog}. Owned by that loop, and never blocks. A
- * group may switch to another appender once its records are submitted. Arrays are not copied and
- * must not change afterwards.
+ * group may switch to another appender once its records are submitted. Records are encoded at once,
+ * so the caller keeps its arrays. A submission's buffer belongs to the writer until its completion,
+ * and is then reused.
  */
 public final class WalAppender {
   private static final byte[] NO_PAYLOAD = {};
+  private static final int MAX_SPARE_BYTES = 4 << 20;
 
   private final WriteAheadLog log;
   private final Executor loop;
-  private List<WalRecord> records = new ArrayList<>();
-  private long appendedBytes;
-  private long syncedBytes;
+  private final Runnable completion = this::completeOldestSubmission;
+  private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
+  // One for each of unsyncedSubmissions.
+  private final Queue<Runnable> callbacks = new ArrayDeque<>();
+  private final Deque<Submission> spareSubmissions = new ArrayDeque<>();
+  private Submission openSubmission;
+  private long submittedBytes;
+  private long spareBytes;
 
   WalAppender(WriteAheadLog log, Executor loop) {
     this.log = log;
     this.loop = loop;
+    openSubmission = takeSpareSubmission();
   }
 
   /**
@@ -28,7 +39,15 @@ public final class WalAppender {
    * leaves a gap, as the first after a snapshot may, replaces all of them.
    */
   public void appendEntry(int groupId, long index, long term, byte[] payload) {
-    appendRecord(new WalRecord(WalRecord.Type.ENTRY, groupId, index, term, payload));
+    appendEntry(groupId, index, term, payload, 0, payload.length);
+  }
+
+  /** As above, with a payload of {@code length} bytes of {@code array} from {@code offset}. */
+  public void appendEntry(
+      int groupId, long index, long term, byte[] array, int offset, int length) {
+    ByteWriter records = openSubmission.records();
+    WalRecord.writeHeader(records, WalRecord.Type.ENTRY, groupId, index, term, length);
+    records.writeBytes(array, offset, length);
   }
 
   /** Replaces the group's hard state, which is never recycled and pins no segment. */
@@ -70,24 +89,41 @@ public final class WalAppender {
    *     after a failed write
    */
   public void submitRecords(Runnable onSynced) {
-    long submittedBytes = appendedBytes;
-    List<WalRecord> submittedRecords = records;
-    records = new ArrayList<>();
-    Runnable completion =
-        () -> {
-          syncedBytes = submittedBytes;
-          onSynced.run();
-        };
-    log.enqueueSubmission(new WriteAheadLog.Submission(submittedRecords, loop, completion));
+    submittedBytes += openSubmission.records().getLength();
+    unsyncedSubmissions.add(openSubmission);
+    callbacks.add(onSynced);
+    Submission submission = openSubmission;
+    openSubmission = takeSpareSubmission();
+    log.enqueueSubmission(submission);
   }
 
-  /** Returns the payload bytes that are not durable yet. The caller must bound them. */
+  /** Returns the encoded bytes that are not durable yet. The caller must bound them. */
   public long getUnsyncedBytes() {
-    return appendedBytes - syncedBytes;
+    return submittedBytes + openSubmission.records().getLength();
   }
 
   private void appendRecord(WalRecord record) {
-    records.add(record);
-    appendedBytes += record.payload().length;
+    record.writeTo(openSubmission.records());
+  }
+
+  private Submission takeSpareSubmission() {
+    if (spareSubmissions.isEmpty()) {
+      return new Submission(new ByteWriter(), loop, completion);
+    }
+    Submission submission = spareSubmissions.removeLast();
+    spareBytes -= submission.records().getArray().length;
+    return submission;
+  }
+
+  private void completeOldestSubmission() {
+    Submission submission = unsyncedSubmissions.remove();
+    ByteWriter records = submission.records();
+    submittedBytes -= records.getLength();
+    if (spareBytes + records.getArray().length <= MAX_SPARE_BYTES) {
+      records.clear();
+      spareBytes += records.getArray().length;
+      spareSubmissions.addLast(submission);
+    }
+    callbacks.remove().run();
   }
 }

@@ -29,6 +29,18 @@ record WalRecord(Type type, int groupId, long index, long term, byte[] payload) 
     return record.groupId < 0 ? record.convertVersion1Index() : record;
   }
 
+  /** Applies the next record of {@code reader} to {@code segments}, without copying an entry. */
+  static void applyNextRecord(ByteReader reader, LiveSegments segments) {
+    if (reader.peekByte() != Type.ENTRY.ordinal()) {
+      segments.applyRecord(readFrom(reader));
+      return;
+    }
+    reader.skipBytes(1);
+    segments.applyEntry((int) reader.readSignedVarLong(), reader.readVarLong());
+    reader.readVarLong(); // The term.
+    reader.skipBytes(reader.readVarInt());
+  }
+
   /**
    * Version 1 stored indexes as the hard states of negative group IDs: counting down from -1, first
    * the snapshot index of each possible group, and then the commit index of each.
@@ -44,10 +56,17 @@ record WalRecord(Type type, int groupId, long index, long term, byte[] payload) 
   }
 
   void writeTo(ByteWriter writer) {
+    writeHeader(writer, type, groupId, index, term, payload.length);
+    writer.writeBytes(payload);
+  }
+
+  /** Writes the part of a record that precedes its payload. */
+  static void writeHeader(
+      ByteWriter writer, Type type, int groupId, long index, long term, int payloadLength) {
     writer.writeByte(type.ordinal());
     writer.writeSignedVarLong(groupId);
     writer.writeVarLong(index);
     writer.writeVarLong(term);
-    writer.writeByteArray(payload);
+    writer.writeVarInt(payloadLength);
   }
 }

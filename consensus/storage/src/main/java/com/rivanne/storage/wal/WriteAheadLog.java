@@ -1,5 +1,6 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class WriteAheadLog implements AutoCloseable {
     while (batchSubmissions.size() < availableCount
         && batchWriter.getBatchBytes() < MAX_BATCH_BYTES) {
       Submission submission = queuedSubmissions.remove();
-      submission.records().forEach(batchWriter::addRecord);
+      batchWriter.addRecords(submission.records());
       batchSubmissions.add(submission);
     }
     batchWriter.commitBatch();
@@ -112,5 +113,6 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  record Submission(List<WalRecord> records, Executor loop, Runnable completion) {}
+  /** The writer reads {@code records} only before it passes {@code completion} to {@code loop}. */
+  record Submission(ByteWriter records, Executor loop, Runnable completion) {}
 }

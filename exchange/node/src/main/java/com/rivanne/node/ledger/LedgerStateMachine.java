@@ -110,13 +110,13 @@ final class LedgerStateMachine implements StateMachine {
   }
 
   @Override
-  public boolean applyEntry(long index, long term, byte[] payload) {
+  public boolean applyEntry(long index, long term, ByteReader payload) {
     suspended = store.isWriteQueueFull();
     if (suspended) {
       return false;
     }
     long previousEpoch = ledger.getSettledEpoch();
-    String violation = ledger.applyEntry(term, LedgerEntry.fromPayload(payload));
+    String violation = ledger.applyEntry(term, LedgerEntry.readFrom(payload));
     if (violation != null) {
       // Only the proposer is at fault. It stops, and the next leader nets the epoch again.
       if (leader != null && leader.getTerm() == term) {

@@ -119,7 +119,7 @@ final class RequestPipeline implements ResultListener {
     // seen. They are applied once an empty entry behind them is.
     if (replica.hasUnappliedEntries()) {
       admission.pause();
-      addEntry(takeOpenEntry());
+      addEntry(takeOpenEntry().toByteArray());
     }
   }
 
@@ -130,7 +130,7 @@ final class RequestPipeline implements ResultListener {
             channel, batch.number, requestCount, batch.requestCount == 0, batch.arrivalTimeNs));
     pendingRequestCount += requestCount;
     if (openEntry.getLength() >= config.targetEntryBytes()) {
-      addEntry(takeOpenEntry());
+      addEntry(takeOpenEntry().toByteArray());
     } else if (proposals.size() < config.maxEntriesInFlight()) {
       proposeTask.requestRun();
     }
@@ -200,9 +200,9 @@ final class RequestPipeline implements ResultListener {
     stopped = true;
   }
 
-  private byte[] takeOpenEntry() {
+  private ByteWriter takeOpenEntry() {
     boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
-    byte[] payload = openEntry.takeEntry(openFillEpoch, diskFull, loop.getWallTimeUs());
+    ByteWriter payload = openEntry.takeEntry(openFillEpoch, diskFull, loop.getWallTimeUs());
     openFillEpoch = 0;
     return payload;
   }
@@ -213,24 +213,34 @@ final class RequestPipeline implements ResultListener {
     }
     if (!openEntry.isEmpty()
         && proposals.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
-      unproposedEntries.add(takeOpenEntry());
+      ByteWriter entry = takeOpenEntry();
+      if (!unproposedEntries.isEmpty() || !tryPropose(entry.getArray(), entry.getLength())) {
+        unproposedEntries.add(entry.toByteArray());
+      }
     }
-    long nowNs = loop.getTimeNs();
     while (!unproposedEntries.isEmpty()) {
-      long index =
-          flowControl.canPropose()
-              ? replica.proposeEntry(unproposedEntries.getFirst())
-              : Replica.NOT_PROPOSED;
-      if (index == Replica.NOT_PROPOSED) {
+      byte[] payload = unproposedEntries.getFirst();
+      if (!tryPropose(payload, payload.length)) {
         scheduleRetry();
         return;
       }
-      flowControl.recordProposal(unproposedEntries.removeFirst().length);
-      if (proposals.isEmpty()) {
-        progressTimeNs = nowNs;
-      }
-      proposals.add(new Proposal(index, nowNs));
+      unproposedEntries.removeFirst();
     }
+  }
+
+  private boolean tryPropose(byte[] payload, int length) {
+    long index =
+        flowControl.canPropose() ? replica.proposeEntry(payload, length) : Replica.NOT_PROPOSED;
+    if (index == Replica.NOT_PROPOSED) {
+      return false;
+    }
+    flowControl.recordProposal(length);
+    long nowNs = loop.getTimeNs();
+    if (proposals.isEmpty()) {
+      progressTimeNs = nowNs;
+    }
+    proposals.add(new Proposal(index, nowNs));
+    return true;
   }
 
   /** Polls during a leadership transfer, whose failure no callback reports. */

@@ -1,6 +1,7 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
@@ -126,7 +127,7 @@ final class ShardLeader {
   }
 
   /** Applies a committed entry as {@link ShardState#applyEntry} does, and sends its output. */
-  boolean applyEntry(long index, long entryTerm, byte[] payload) {
+  boolean applyEntry(long index, long entryTerm, ByteReader payload) {
     boolean awaited = entryTerm == term && pipeline.isOldestProposal(index);
     if (awaited) {
       pipeline.onApplyAttempt();

@@ -2,6 +2,7 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
@@ -62,7 +63,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public boolean applyEntry(long index, long term, byte[] payload) {
+  public boolean applyEntry(long index, long term, ByteReader payload) {
     long openEpoch = getEpochs().getOpenEpoch();
     long settledEpoch = getEpochs().getSettledEpoch();
     getEpochs().setEntryTerm(term);

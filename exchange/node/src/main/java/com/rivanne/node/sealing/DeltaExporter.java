@@ -49,7 +49,7 @@ final class DeltaExporter {
     int offset = 0;
     do {
       int endOffset = Math.min(rows.length, offset + PART_BYTES);
-      byte[] bytes = Arrays.copyOfRange(rows, offset, endOffset);
+      byte[] bytes = rows.length <= PART_BYTES ? rows : Arrays.copyOfRange(rows, offset, endOffset);
       new DeltaPart(shard, epoch, endOffset == rows.length, bytes).send(connection);
       offset = endOffset;
     } while (offset < rows.length);

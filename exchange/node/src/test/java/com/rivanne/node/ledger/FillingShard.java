@@ -63,8 +63,7 @@ final class FillingShard implements StateMachine, SealableShard {
   }
 
   @Override
-  public boolean applyEntry(long index, long term, byte[] payload) {
-    ByteReader entry = new ByteReader(payload);
+  public boolean applyEntry(long index, long term, ByteReader entry) {
     boolean isSeal = entry.readBoolean();
     if (isSeal) {
       epochs.sealEpochs(entry.readVarLong(), entry.readVarLong());

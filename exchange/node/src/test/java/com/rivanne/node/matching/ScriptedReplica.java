@@ -7,6 +7,7 @@ import com.rivanne.replication.testkit.FollowerReplica;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 
@@ -38,7 +39,8 @@ final class ScriptedReplica extends FollowerReplica {
   /** Applies entries until none is left or one is suspended. */
   void applyEntries(StateMachine machine) {
     for (Entry entry = unappliedEntries.peek();
-        entry != null && machine.applyEntry(appliedIndex + 1, entry.term(), entry.payload());
+        entry != null
+            && machine.applyEntry(appliedIndex + 1, entry.term(), new ByteReader(entry.payload()));
         entry = unappliedEntries.peek()) {
       unappliedEntries.remove();
       appliedIndex++;
@@ -77,7 +79,8 @@ final class ScriptedReplica extends FollowerReplica {
   }
 
   @Override
-  public long proposeEntry(byte[] payload) {
+  public long proposeEntry(byte[] buffer, int length) {
+    byte[] payload = Arrays.copyOf(buffer, length);
     // Without a ledger the shard would seal by its own clock, so only the test appends seals.
     if (!leading || transferring || readEntryType(payload) == SEAL_ENTRY_TYPE) {
       return NOT_PROPOSED;

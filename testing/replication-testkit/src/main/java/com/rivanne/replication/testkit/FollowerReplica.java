@@ -36,7 +36,7 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
-  public long proposeEntry(byte[] payload) {
+  public long proposeEntry(byte[] payload, int length) {
     return NOT_PROPOSED;
   }
 

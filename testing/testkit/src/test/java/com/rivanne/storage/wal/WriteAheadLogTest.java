@@ -39,12 +39,33 @@ class WriteAheadLogTest {
     otherAppender.appendEntry(2, 1, 1, new byte[1]);
     otherAppender.submitRecords(() -> completedGroups.add(2));
     assertThat(completedGroups).isEmpty();
-    assertThat(appender.getUnsyncedBytes()).isEqualTo(2);
+    assertThat(appender.getUnsyncedBytes()).as("header and payload").isEqualTo(5 + 2);
     runTasks();
 
     assertThat(completedGroups).containsExactly(1, 2);
     assertThat(appender.getUnsyncedBytes()).isZero();
     assertThat(disk.getOperationCount() - operationCount).as("one write and its sync").isEqualTo(2);
+  }
+
+  @Test
+  void shouldStoreEachPayloadAsItWasAppendedAlthoughBuffersAreReused() {
+    byte[] array = new byte[3];
+    List<byte[]> expected = new ArrayList<>();
+    for (int index = 1; index <= 20; index++) {
+      array[1] = (byte) index;
+      appender.appendEntry(1, index, 1, array, 1, 1);
+      expected.add(new byte[] {(byte) index});
+      appender.submitRecords(() -> {});
+      if (index % 4 == 0) {
+        runTasks();
+      }
+    }
+
+    restartLog();
+
+    assertThat(wal.getGroup(1).getEntries())
+        .extracting(WalEntry::payload)
+        .containsExactlyElementsOf(expected);
   }
 
   @Test
