@@ -425,7 +425,7 @@ components:
           type: array
           items:
             type: object
-            required: [instrument, order_id, status, reason, filled_quantity, trading_day, side, price, remaining_quantity]
+            required: [instrument, order_id, status, reason, filled_quantity, trading_day, side, price, remaining_quantity, time]
             properties:
               instrument: { type: string }
               order_id: { $ref: "#/components/schemas/OrderId" }
@@ -436,6 +436,7 @@ components:
               price: { type: [string, "null"], description: The latest limit. Null for a market order or a rejected request. }
               remaining_quantity: { $ref: "#/components/schemas/Count" }
               trading_day: { type: integer, minimum: 1 }
+              time: { $ref: "#/components/schemas/Time" }
 
     LiveOrders:
       type: object

@@ -105,6 +105,7 @@ test("shows a healthy cluster, and looks up a firm and an order", async () => {
   await saveScreenshot(page, "healthy");
   await submitLookup(page, "2", MARKUP_ID);
   await waitForText(page, "td", "filled");
+  await waitForText(page, "td", /T[\d:]{8}\.\d{6}Z$/);
   await submitLookup(page, "3");
   await waitForText(page, "td", "resting");
   await submitLookup(page, "3", "resting ");

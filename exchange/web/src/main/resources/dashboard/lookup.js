@@ -54,6 +54,7 @@ async function describeOrders(query) {
     price: "Price",
     filled_quantity: "Filled",
     remaining_quantity: "Remaining",
+    time: "Accepted",
   };
   const id = query.client_order_id || query.order_id;
   const table = createTable(`Order “${id}” of firm ${query.firm}`, columns, orders);
@@ -111,6 +112,7 @@ async function describeLiveOrders(query) {
     side: "Side",
     price: "Price",
     remaining_quantity: "Remaining",
+    time: "Accepted",
   };
   const title =
     orders.length > MAX_LIVE_ORDER_ROWS
@@ -132,6 +134,7 @@ async function describeFills(query, { from_epoch, to_epoch }) {
     side: "Side",
     price: "Price",
     quantity: "Quantity",
+    time: "Time",
   };
   const { fills, timeoutEpoch } = await findLatestFills(
     (parameters) => fetchResource("fills", { ...query, ...parameters }),

@@ -12,6 +12,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.Query;
@@ -259,7 +260,8 @@ final class FutureAdapter implements SessionListener {
         match.tradingDay(),
         terms == null ? null : terms.side(),
         terms == null || terms.price() == Prices.NONE ? null : Prices.toDecimal(terms.price()),
-        terms == null ? 0 : terms.remainingQuantity());
+        terms == null ? 0 : terms.remainingQuantity(),
+        terms == null ? null : Timestamps.toInstant(terms.timeUs()));
   }
 
   private void callListener(Consumer<ReportCursor> call) {

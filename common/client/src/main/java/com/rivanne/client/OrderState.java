@@ -4,6 +4,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param side null for a rejected request
  * @param price the latest limit; null for a market order or a rejected request
  * @param remainingQuantity 0 unless the order is live
+ * @param time when the order was accepted, which a replace does not change; null for a rejected
+ *     request, and before cluster version 2
  */
 public record OrderState(
     String instrument,
@@ -25,4 +28,5 @@ public record OrderState(
     int tradingDay,
     @Nullable Side side,
     @Nullable BigDecimal price,
-    long remainingQuantity) {}
+    long remainingQuantity,
+    @Nullable Instant time) {}

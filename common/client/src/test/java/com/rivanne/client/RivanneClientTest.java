@@ -104,7 +104,8 @@ class RivanneClientTest {
 
     assertThat(fixture.awaitValue(matches))
         .containsExactly(
-            new OrderState("BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1, null, null, 0));
+            new OrderState(
+                "BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1, null, null, 0, null));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -223,6 +224,21 @@ public final class OrderQueries {
     }
 
     private void addMatch(Match match) {
+      if (match.status() == OrderStatus.REJECTED) {
+        matches.add(match);
+        return;
+      }
+      // Only the history has the time of an order's acceptance, also while the order is live.
+      pendingLookupCount++;
+      history.queryOrderTimes(
+          LongStream.of(match.orderId()),
+          timeUsByOrderId -> {
+            addOrder(match.withTime(timeUsByOrderId.applyAsLong(match.orderId())));
+            finishLookup();
+          });
+    }
+
+    private void addOrder(Match match) {
       if (query.detailSequence() == Query.NO_DETAILS) {
         matches.add(match);
         return;

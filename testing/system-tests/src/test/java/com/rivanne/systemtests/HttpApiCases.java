@@ -52,7 +52,7 @@ abstract class HttpApiCases {
         seller.sendGet("/v1/orders/live?instrument=RV0001").assertStatus(200).get("orders");
     assertThat(listRows(live, "client_order_id", "side", "price", "remaining_quantity"))
         .containsExactly("secret id sell 10.2500 40");
-    assertThat(parseTime(live.get(0))).isBetween(start, afterSell);
+    assertThat(parseTime(live.get(0))).isBetween(start, afterSell).isEqualTo(parseTime(order));
     assertThat(seller.sendGet("/v1/instruments").body().at("/instruments/0/state").textValue())
         .isEqualTo("trading");
     JsonNode fills = buyer.sendGet("/v1/fills").assertStatus(200).get("fills");

@@ -12,6 +12,7 @@ import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.web.server.WebException;
 import com.rivanne.web.server.WebResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -51,7 +52,8 @@ final class OrderRoutes {
       int tradingDay,
       @Nullable String side,
       @Nullable String price,
-      long remainingQuantity) {}
+      long remainingQuantity,
+      @Nullable String time) {}
 
   private record OrdersBody(List<OrderBody> orders, @Nullable Integer archivedThroughDay) {}
 
@@ -178,7 +180,8 @@ final class OrderRoutes {
         order.tradingDay(),
         order.side() == null ? null : order.side().getLabel(),
         order.price() == null ? null : order.price().toPlainString(),
-        order.remainingQuantity());
+        order.remainingQuantity(),
+        Timestamps.formatTime(order.time()));
   }
 
   private static @Nullable Integer formatDay(int day) {

@@ -129,7 +129,7 @@ final class AnswerRules {
                 reason ->
                     List.of(
                         new OrderState(
-                            symbol, 0, OrderStatus.REJECTED, reason, 0, 0, null, null, 0)))
+                            symbol, 0, OrderStatus.REJECTED, reason, 0, 0, null, null, 0, null)))
             .anyMatch(matches::equals);
   }
 
@@ -147,7 +147,8 @@ final class AnswerRules {
                     0,
                     match.side(),
                     match.price(),
-                    match.remainingQuantity()))
+                    match.remainingQuantity(),
+                    null))
         .toList();
   }
 

@@ -28,6 +28,7 @@ public final class Checker {
     new StreamCheck(index, findings).checkStreams();
     new SettlementCheck(index, findings).checkSettlement();
     new DayCheck(index, findings).checkCloses();
+    new TimeCheck(index, findings).checkTimes();
     AdditionCheck.checkAdditions(index, findings);
     new CredentialCheck(events, findings).checkLogons();
     new ProgressCheck(index, findings).checkProgress();

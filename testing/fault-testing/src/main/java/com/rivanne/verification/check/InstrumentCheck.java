@@ -120,7 +120,7 @@ final class InstrumentCheck {
     Report expected = book.cancelOrder(order, report.epoch(), report.cancelCause());
     return findings.checkThat(
         Promise.MATCHING,
-        expected.equals(report),
+        expected.equals(report.withTime(null)),
         () -> "expected " + expected + " but found " + report);
   }
 
@@ -238,7 +238,7 @@ final class InstrumentCheck {
         && findings.checkThat(
             Promise.MATCHING,
             firstOwnReport.orderId() == orderId
-                && groupBySide(expected).equals(groupBySide(actual)),
+                && groupBySide(expected).equals(groupBySide(removeTimes(actual))),
             () -> "expected " + expected + " but found " + actual + " for " + history);
   }
 
@@ -296,5 +296,10 @@ final class InstrumentCheck {
         Promise.DURABILITY,
         isApplied(history),
         () -> "no report exists for the accepted " + history);
+  }
+
+  /** The model has no clock, and {@link TimeCheck} checks the times. */
+  private static List<Report> removeTimes(List<Report> reports) {
+    return reports.stream().map(report -> report.withTime(null)).toList();
   }
 }

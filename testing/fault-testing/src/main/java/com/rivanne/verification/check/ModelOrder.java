@@ -36,7 +36,7 @@ final class ModelOrder {
     return status == OrderStatus.LIVE ? terms.quantity() - filledQuantity : 0;
   }
 
-  /** Returns the state without its trading day, which {@link DayCheck} checks. */
+  /** Returns the state without its day and time; see {@link DayCheck} and {@link TimeCheck}. */
   OrderState getState() {
     return new OrderState(
         terms.instrument(),
@@ -47,7 +47,8 @@ final class ModelOrder {
         0,
         terms.side(),
         terms.price() == null ? null : getPrice(),
-        getOpenQuantity());
+        getOpenQuantity(),
+        null);
   }
 
   Report reportTerms(ReportKind kind, long epoch) {

@@ -22,6 +22,8 @@ public enum Promise {
   SEND_ORDER,
   /** An order sent after a fill was received never has an earlier epoch. */
   CAUSAL_EPOCHS,
+  /** An instrument's reports have times that never fall, and a query has that of the acceptance. */
+  TIMES,
   /** The venue cancels an order only for a cause that covers it, and that has not ended before. */
   CANCELLATIONS,
   /**

@@ -140,9 +140,7 @@ final class RecordedClient implements ReportListener {
 
   @Override
   public void onReport(Report report, ReportCursor cursor) {
-    // The checker compares reports with those of a model, which has no clock.
-    Report untimed = report.withTime(null);
-    context.recordEvent(timeNs -> new Event.ReportReceived(timeNs, clientId, untimed));
+    context.recordEvent(timeNs -> new Event.ReportReceived(timeNs, clientId, report));
     storedCursor = cursor;
     missingReportCount--;
     reportHandler.accept(report);

@@ -46,7 +46,8 @@ class CheckerTest {
           1,
           Side.SELL,
           SELL.price().setScale(4),
-          SELL.quantity());
+          SELL.quantity(),
+          RecordBuilder.START_TIME);
 
   private static final MassCancel MASS_CANCEL = MassCancel.forFirm(1, "all");
   private static final Restriction HALT = new Restriction(Reason.INSTRUMENT_HALTED, SYMBOL, 0, 0);
@@ -113,7 +114,8 @@ class CheckerTest {
             2,
             Side.SELL,
             SELL.price().setScale(4),
-            0));
+            0,
+            RecordBuilder.START_TIME));
     assertViolated(Promise.LINEARIZABILITY);
   }
 
@@ -122,6 +124,29 @@ class CheckerTest {
     record.epoch = epoch;
     record.reportCancellation(SELL, CancelCause.DAY_CLOSED);
     record.addEvent(now -> new Event.DayClosed(now, /* sentNs= */ now - 2, /* closeEpoch= */ 5));
+  }
+
+  @Test
+  void shouldDetectFallingTime() {
+    record.acceptOrder(SELL);
+    record.reportTime = RecordBuilder.START_TIME.minusMillis(1);
+    record.acceptOrder(LATER_SELL);
+    assertViolated(Promise.TIMES);
+  }
+
+  @Test
+  void shouldDetectReportWithoutTime() {
+    record.reportTime = null;
+    record.acceptOrder(SELL);
+    assertViolated(Promise.TIMES);
+  }
+
+  @Test
+  void shouldDetectQueryWithAnotherTimeThanTheAcceptance() {
+    record.reportTime = RecordBuilder.START_TIME.plusMillis(1);
+    record.acceptOrder(SELL);
+    record.queryOrders(SELL_QUERY, SELL_LIVE);
+    assertViolated(Promise.TIMES);
   }
 
   @Test
@@ -339,7 +364,8 @@ class CheckerTest {
     long sentNs = record.sendRequest(createOrder(1, Side.SELL, 0));
     record.queryOrders(
         SELL_QUERY,
-        new OrderState(SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0, 1, null, null, 0));
+        new OrderState(
+            SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0, 1, null, null, 0, null));
     record.queryOrders(SELL_QUERY);
     record.answerRequest(sentNs, Reason.INVALID_PRICE, 0);
     assertViolated(Promise.LINEARIZABILITY);

@@ -18,20 +18,24 @@ import com.rivanne.verification.event.Participant;
 import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Scripts a record of one instrument. Order number n has firm n, order ID n and quantity 5. */
 final class RecordBuilder {
   static final String SYMBOL = "ABC";
   static final int QUANTITY = 5;
+  static final Instant START_TIME = Instant.parse("2027-01-04T09:30:00.000001Z");
   static final String MONITORED_NAME = "cancel-on-disconnect";
 
   final List<Event> events = new ArrayList<>();
-  // The client and the epoch of the next events.
+  // The client, the epoch and the report time of the next events.
   int clientId;
   long epoch = 1;
+  @Nullable Instant reportTime = START_TIME;
   private long timeNs;
 
   RecordBuilder() {
@@ -143,7 +147,7 @@ final class RecordBuilder {
             0,
             false,
             cause,
-            null));
+            reportTime));
   }
 
   void reportFill(Request resting, Request aggressor, long quantity, long fillSequence) {
@@ -163,7 +167,7 @@ final class RecordBuilder {
               fillSequence,
               order.equals(aggressor),
               CancelCause.NONE,
-              null));
+              reportTime));
     }
   }
 

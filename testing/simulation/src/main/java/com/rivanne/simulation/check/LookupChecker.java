@@ -5,6 +5,7 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.QueryResult.Match;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Lookup;
@@ -46,6 +47,12 @@ final class LookupChecker {
           match.status() == OrderStatus.REJECTED
               || isRecentState(match, reports, lookup.seenSequence()),
           "P5: a query returns a state that the order had after the query started",
+          lookup,
+          reports);
+      OrderTerms terms = match.terms();
+      checkRule(
+          terms == null || terms.timeUs() == reports.getFirst().timeUs(),
+          "a query returns the time of the order's acceptance",
           lookup,
           reports);
     }

@@ -12,6 +12,7 @@ import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.wire.Query;
 import java.io.IOException;
 import java.util.List;
@@ -109,6 +110,7 @@ final class QueryCommand extends ClusterCommand {
             "side",
             "price",
             "remaining_quantity",
+            "time",
             "trading_day")) {
       for (OrderState match : matches) {
         writer.writeRow(
@@ -120,6 +122,7 @@ final class QueryCommand extends ClusterCommand {
             match.side() == null ? null : match.side().getLabel(),
             match.price(),
             match.remainingQuantity(),
+            Timestamps.formatTime(match.time()),
             match.tradingDay());
       }
     }
