@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-fault-testing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
       <artifactId>rivanne-operator</artifactId>
     </dependency>
     <dependency>

@@ -3,7 +3,7 @@ package com.rivanne.verification.check;
 import com.rivanne.client.Net;
 import com.rivanne.client.Report;
 import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.Side;
+import com.rivanne.verification.check.ExpectedNets.Account;
 import com.rivanne.verification.event.Event;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -19,8 +19,6 @@ final class SettlementCheck {
   private final Map<ReceivedStream, Long> settledEpochsByStream = new HashMap<>();
   private final RunningMaximum settledEpoch = new RunningMaximum();
   private final RunningMaximum admittedEpoch = new RunningMaximum();
-
-  private record Row(long epoch, int firm, String asset) {}
 
   private record EpochAsset(long epoch, String asset) {}
 
@@ -75,11 +73,11 @@ final class SettlementCheck {
   }
 
   private void checkNets(ReceivedStream reference, long lastCompleteEpoch) {
-    Map<Row, BigDecimal> expectedChanges = computeChanges(reference);
+    Map<Account, BigDecimal> expectedChanges = computeChanges(reference);
     Map<EpochAsset, BigDecimal> sums = new LinkedHashMap<>();
     for (Net net : reference.getNets()) {
       sums.merge(new EpochAsset(net.epoch(), net.asset()), net.change(), BigDecimal::add);
-      BigDecimal expected = expectedChanges.remove(new Row(net.epoch(), net.firm(), net.asset()));
+      BigDecimal expected = expectedChanges.remove(Account.of(net));
       // Nets can precede their fills, so an unfinished record may lack the fills.
       if (index.isFinished()) {
         findings.checkThat(
@@ -93,11 +91,11 @@ final class SettlementCheck {
       }
     }
     expectedChanges.forEach(
-        (row, change) ->
+        (account, change) ->
             findings.checkThat(
                 Promise.SETTLEMENT,
-                change.signum() == 0 || row.epoch() > lastCompleteEpoch,
-                () -> "the change of " + change + " is missing for " + row));
+                change.signum() == 0 || account.epoch() > lastCompleteEpoch,
+                () -> "the change of " + change + " is missing for " + account));
     sums.forEach(
         (key, sum) ->
             findings.checkThat(
@@ -106,20 +104,19 @@ final class SettlementCheck {
                 () -> "the nets of " + key + " sum to " + sum));
   }
 
-  private static Map<Row, BigDecimal> computeChanges(ReceivedStream stream) {
-    Map<Row, BigDecimal> changes = new LinkedHashMap<>();
+  private static Map<Account, BigDecimal> computeChanges(ReceivedStream stream) {
+    ExpectedNets nets = new ExpectedNets();
     for (String symbol : stream.getSymbols()) {
       for (Report report : stream.getReports(symbol)) {
         if (report.kind() == ReportKind.FILL) {
-          var position =
-              BigDecimal.valueOf(
-                  report.side() == Side.BUY ? report.quantity() : -report.quantity());
-          BigDecimal cash = position.multiply(report.price()).negate();
-          changes.merge(new Row(report.epoch(), report.firm(), symbol), position, BigDecimal::add);
-          changes.merge(new Row(report.epoch(), report.firm(), Net.CASH), cash, BigDecimal::add);
+          nets.addFill(
+              new Account(report.epoch(), report.firm(), symbol),
+              report.side(),
+              report.quantity(),
+              report.price());
         }
       }
     }
-    return changes;
+    return nets.copyChanges();
   }
 }

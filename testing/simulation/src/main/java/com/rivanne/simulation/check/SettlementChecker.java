@@ -1,13 +1,15 @@
 package com.rivanne.simulation.check;
 
+import static com.rivanne.client.Net.CASH;
 import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.Side;
 import com.rivanne.simulation.history.Net;
 import com.rivanne.simulation.history.Report;
-import java.util.HashMap;
+import com.rivanne.verification.check.ExpectedNets;
+import com.rivanne.verification.check.ExpectedNets.Account;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 
@@ -16,30 +18,34 @@ import java.util.Map;
  * so equality also shows that each epoch sums to zero.
  */
 final class SettlementChecker {
-  private record Account(long epoch, int firm, int asset) {}
 
   private SettlementChecker() {}
 
   static void checkNets(List<Report> reports, List<Net> nets, long lastEpoch) {
-    Map<Account, Long> differences = new HashMap<>();
+    ExpectedNets expected = new ExpectedNets();
     for (Report report : reports) {
       if (report.kind() == ReportKind.FILL) {
-        long position = report.side() == Side.BUY ? report.quantity() : -report.quantity();
-        differences.merge(
-            new Account(report.epoch(), report.firm(), report.instrumentId()), position, Long::sum);
-        differences.merge(
-            new Account(report.epoch(), report.firm(), NetChange.CASH),
-            -position * report.price(),
-            Long::sum);
+        expected.addFill(
+            createAccount(report.epoch(), report.firm(), report.instrumentId()),
+            report.side(),
+            report.quantity(),
+            BigDecimal.valueOf(report.price()));
       }
     }
+    Map<Account, BigDecimal> differences = expected.copyChanges();
     for (Net net : nets) {
       if (net.epoch() <= lastEpoch) {
         differences.merge(
-            new Account(net.epoch(), net.firm(), net.asset()), -net.change(), Long::sum);
+            createAccount(net.epoch(), net.firm(), net.asset()),
+            BigDecimal.valueOf(-net.change()),
+            BigDecimal::add);
       }
     }
-    differences.values().removeIf(difference -> difference == 0);
+    differences.values().removeIf(difference -> difference.signum() == 0);
     checkRule(differences.isEmpty(), "P3: each fill settles once, in its epoch", differences);
+  }
+
+  private static Account createAccount(long epoch, int firm, int asset) {
+    return new Account(epoch, firm, asset == NetChange.CASH ? CASH : "instrument " + asset);
   }
 }
