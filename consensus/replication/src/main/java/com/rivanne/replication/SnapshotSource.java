@@ -9,6 +9,7 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.RateLimiter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,9 @@ import java.util.function.Consumer;
  * the event loop.
  */
 final class SnapshotSource implements ConnectionHandler {
-  private static final long MAX_BYTES_PER_SECOND = 100L << 20;
+  private static final int MAX_BYTES_PER_SECOND = 100 << 20;
+  // A fetch is charged after it has arrived, so the bucket must be able to refill during it.
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(80);
   private static final int RESPONSE_TIMEOUT_IN_ELECTION_TIMEOUTS = 8;
 
   /** Creates the request for a part of a range. */
@@ -40,15 +43,15 @@ final class SnapshotSource implements ConnectionHandler {
   private final Queue<Exchange> unansweredExchanges = new ArrayDeque<>();
   // Reused by each fetch, because the heap grows for large arrays and never shrinks.
   private final ByteWriter received = new ByteWriter();
+  private final RateLimiter byteLimiter;
   private long progressTimeNs;
-  private long fetchTimeNs;
   private boolean closed;
 
   SnapshotSource(LoopContext context, int groupId, Endpoint.Service peer) {
     this.context = context;
     this.loop = context.loop();
     this.groupId = groupId;
-    fetchTimeNs = loop.getTimeNs();
+    byteLimiter = new RateLimiter(MAX_BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
     connection = loop.connect(peer, this);
   }
 
@@ -160,10 +163,7 @@ final class SnapshotSource implements ConnectionHandler {
 
   /** Sends the queued reads once the rate limit has covered the previous fetch. */
   private void startFetch() {
-    long nowNs = loop.getTimeNs();
-    fetchTimeNs += TimeUnit.SECONDS.toNanos(received.getLength()) / MAX_BYTES_PER_SECOND;
-    long delayNs = Math.max(0, fetchTimeNs - nowNs);
-    fetchTimeNs = nowNs + delayNs;
+    long delayNs = byteLimiter.acquireUnits(received.getLength(), loop.getTimeNs());
     received.clear();
     loop.schedule(delayNs, this::sendQueuedRequests);
   }

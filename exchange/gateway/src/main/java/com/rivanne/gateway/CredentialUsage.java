@@ -1,6 +1,7 @@
 package com.rivanne.gateway;
 
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.transport.RateLimiter;
 import java.util.concurrent.TimeUnit;
 
 /**

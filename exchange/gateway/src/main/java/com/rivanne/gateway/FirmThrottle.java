@@ -3,6 +3,7 @@ package com.rivanne.gateway;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.cluster.shard.ControlsNotice;
+import com.rivanne.transport.RateLimiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +59,7 @@ final class FirmThrottle {
     long newFullTimeNs;
     do {
       fullTimeNs = buckets.get(getFullTimeIndex(firm));
-      newFullTimeNs = Math.max(fullTimeNs, nowNs) + costNs;
+      newFullTimeNs = RateLimiter.computeFullTimeNs(fullTimeNs, costNs, nowNs);
       if (newFullTimeNs - nowNs > BURST_NS) {
         return 0;
       }
@@ -95,7 +96,9 @@ final class FirmThrottle {
       buckets.updateAndGet(
           getFullTimeIndex(usage.firm()),
           fullTimeNs ->
-              Math.min(Math.max(fullTimeNs, nowNs) + usage.costNs(), nowNs + BURST_NS + maxDebtNs));
+              Math.min(
+                  RateLimiter.computeFullTimeNs(fullTimeNs, usage.costNs(), nowNs),
+                  nowNs + BURST_NS + maxDebtNs));
     }
   }
 

@@ -1,6 +1,7 @@
 package com.rivanne.server;
 
 import com.rivanne.transport.NodeEvent;
+import com.rivanne.transport.RateLimiter;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -14,9 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -44,7 +43,33 @@ final class NodeEventLog {
 
   private record Entry(Instant time, NodeEvent event, List<Object> fields) {}
 
-  private record Allowance(int factor, Semaphore permits, AtomicLong droppedCount) {}
+  /** The limit of one kind. Its clock advances only by {@link #renewAllowance}. */
+  private static final class Allowance {
+    private final RateLimiter limiter;
+    private long timeNs;
+    private long droppedCount;
+
+    Allowance(int eventsPerSecond) {
+      limiter =
+          new RateLimiter(eventsPerSecond, TimeUnit.SECONDS.toNanos(BURST) / RATE_PER_SECOND, 0);
+    }
+
+    synchronized boolean admitEvent() {
+      if (limiter.tryAcquireUnit(timeNs)) {
+        return true;
+      }
+      droppedCount++;
+      return false;
+    }
+
+    /** Adds one second's events, and returns how many were dropped since the previous call. */
+    synchronized long renewAllowance() {
+      timeNs += TimeUnit.SECONDS.toNanos(1);
+      long count = droppedCount;
+      droppedCount = 0;
+      return count;
+    }
+  }
 
   NodeEventLog(String nodeName, Clock clock, Consumer<String> output) {
     this.nodeName = nodeName;
@@ -52,7 +77,7 @@ final class NodeEventLog {
     this.output = output;
     for (NodeEvent event : NodeEvent.values()) {
       int factor = event == NodeEvent.OPERATOR_ACTION ? OPERATOR_FACTOR : 1;
-      allowances.put(event, new Allowance(factor, new Semaphore(factor * BURST), new AtomicLong()));
+      allowances.put(event, new Allowance(factor * RATE_PER_SECOND));
     }
     renewalSecond = clock.instant().getEpochSecond();
   }
@@ -75,10 +100,8 @@ final class NodeEventLog {
 
   void offerEvent(NodeEvent event, Object... fields) {
     Allowance allowance = Objects.requireNonNull(allowances.get(event));
-    if (allowance.permits().tryAcquire()) {
+    if (allowance.admitEvent()) {
       queue.add(new Entry(clock.instant(), event, Arrays.asList(fields)));
-    } else {
-      allowance.droppedCount().incrementAndGet();
     }
   }
 
@@ -94,9 +117,7 @@ final class NodeEventLog {
   }
 
   private void renewAllowance(NodeEvent event, Allowance allowance, Instant now) {
-    int missingCount = allowance.factor() * BURST - allowance.permits().availablePermits();
-    allowance.permits().release(Math.min(missingCount, allowance.factor() * RATE_PER_SECOND));
-    long droppedCount = allowance.droppedCount().getAndSet(0);
+    long droppedCount = allowance.renewAllowance();
     if (droppedCount > 0) {
       writeLine(now, "events_dropped", List.of("kind", event.getLabel(), "count", droppedCount));
     }

@@ -6,6 +6,7 @@ import com.rivanne.replication.NodeReplicas;
 import com.rivanne.replication.ReplicaLoad;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
+import com.rivanne.transport.RateLimiter;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,8 +32,8 @@ public final class LoadBalancer {
   // Long enough for a change to show in the reports of both nodes.
   private static final long TRANSFER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(350);
   // A token bucket for new assignments. Overload distorts the shares, and moves cannot remove it.
-  private static final long PLAN_REFILL_NS = TimeUnit.SECONDS.toNanos(5);
-  private static final int MAX_PLAN_BURST = 4;
+  private static final double PLANS_PER_SECOND = 0.2;
+  private static final long PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(20);
   // After this long without load, leaders return to their preferred replicas.
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -43,9 +44,9 @@ public final class LoadBalancer {
   private final LoadMeter meter;
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
+  private final RateLimiter planLimiter;
   private long unreadyTimeNs;
   private long changeTimeNs;
-  private long planBucketFullTimeNs;
   private OptionalLong loadedTimeNs = OptionalLong.empty();
 
   private LoadBalancer(
@@ -58,7 +59,7 @@ public final class LoadBalancer {
     exchange = new LoadExchange(host);
     unreadyTimeNs = loop.getTimeNs();
     changeTimeNs = unreadyTimeNs;
-    planBucketFullTimeNs = unreadyTimeNs;
+    planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, unreadyTimeNs);
   }
 
   /** Balances whenever the node's logs grow by at least {@code minBytesPerSecond}. */
@@ -107,13 +108,12 @@ public final class LoadBalancer {
   }
 
   private List<ShardLoad> planAssignment(NodeLoad local) {
-    long deficitNs = Math.max(0, planBucketFullTimeNs - loop.getTimeNs());
-    if (deficitNs > (MAX_PLAN_BURST - 1) * PLAN_REFILL_NS) {
+    if (!planLimiter.hasUnit(loop.getTimeNs())) {
       return local.shards();
     }
     List<ShardLoad> assignment = LoopPlanner.assignLoops(local);
     if (!assignment.equals(local.shards())) {
-      planBucketFullTimeNs = loop.getTimeNs() + deficitNs + PLAN_REFILL_NS;
+      planLimiter.acquireUnits(1, loop.getTimeNs());
     }
     return assignment;
   }

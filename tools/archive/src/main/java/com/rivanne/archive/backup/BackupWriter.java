@@ -7,6 +7,7 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.RateLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +35,8 @@ public final class BackupWriter {
   private final Directory root;
   private final Executor executor;
   private final Duration timeout;
-  private final long maxBytesPerSecond;
+  private final RateLimiter byteLimiter;
   private final Map<Integer, Integer> failureCountByNodeId = new ConcurrentHashMap<>();
-  private long nextReadTimeNs;
 
   /** {@code executor} accesses files, and {@code timeout} applies to each step of a replica. */
   public BackupWriter(
@@ -50,8 +49,9 @@ public final class BackupWriter {
     this.root = root;
     this.executor = executor;
     this.timeout = timeout;
-    this.maxBytesPerSecond = maxBytesPerSecond;
-    nextReadTimeNs = session.getEventLoop().getTimeNs();
+    byteLimiter =
+        new RateLimiter(
+            (double) maxBytesPerSecond, /* burstNs= */ 0, session.getEventLoop().getTimeNs());
   }
 
   /** Completes once the backup is durable. Blocks while it reads the previous manifest. */
@@ -166,8 +166,8 @@ public final class BackupWriter {
 
   private synchronized CompletableFuture<Void> awaitBandwidth(int byteCount) {
     long nowNs = session.getEventLoop().getTimeNs();
-    long delayNs = Math.max(0, nextReadTimeNs - nowNs);
-    nextReadTimeNs = nowNs + delayNs + TimeUnit.SECONDS.toNanos(byteCount) / maxBytesPerSecond;
+    long delayNs = byteLimiter.getDelayNs(nowNs);
+    byteLimiter.acquireUnits(byteCount, nowNs);
     return AsyncLoop.waitFor(session.getEventLoop(), Duration.ofNanos(delayNs));
   }
 }
