@@ -96,7 +96,8 @@ final class CompatibilityMonitor {
       halted = true;
       LOGGER.error(
           "Halting {}: {}", GroupNames.getDirectoryName(groupId), getStatus().describeHalt());
-      binding.getContext().nodeReplicas().reportHaltedReplica();
+      // The cause lies in the build or the machine, so the node's other replicas should not lead.
+      binding.getContext().leadershipFlags().avoidLeadership();
     }
     if (halted && lifecycle.canStopReplica()) {
       lifecycle.stopReplica(() -> {});

@@ -14,6 +14,7 @@ import com.rivanne.replication.DataDirectory.StoredReplica;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica on its event loop: Raft, its state machine, and flow control between them. */
@@ -38,6 +39,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private final SnapshotRequests snapshotRequests;
   private final CompatibilityMonitor compatibility;
   private final LeaderLog leaderLog = new LeaderLog();
+  private Consumer<HostedReplica> flushQueue;
   private boolean flushRequested;
   private boolean stopped;
   private boolean workerStalled;
@@ -52,8 +54,9 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private volatile boolean leading;
   private volatile boolean ready;
 
-  HostedReplica(LoopContext context, StoredReplica stored) {
+  HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.groupId = stored.groupId();
+    this.flushQueue = flushQueue;
     binding = new LoopBinding(context);
     loopIndex = context.loopIndex();
     effects = new RaftEffects(binding, groupId, this::onPersisted, this::onSnapshotNeeded);
@@ -189,7 +192,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
     StateMachineDriver driver = lifecycle.getDriver();
     workerStalled = driver != null && driver.getHandle().detectStall();
     boolean healthy =
-        !binding.getContext().nodeReplicas().isAvoidingLeadership()
+        !binding.getContext().leadershipFlags().isAvoidingLeadership()
             && isCaughtUp()
             && getDiskCondition() == DiskCondition.HEALTHY;
     boolean loopCaughtUp = loopBacklogBytes <= MAX_CAUGHT_UP_BACKLOG_BYTES;
@@ -199,7 +202,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             loopCaughtUp,
             isNewLeader(),
             driver == null ? 0 : driver.getMachine().getConnectivity(),
-            binding.getContext().nodeReplicas().areLeadersBalanced()));
+            binding.getContext().leadershipFlags().areLeadersBalanced()));
     leaderLog.logChange(binding.getContext().getCluster(), groupId, raft);
     leading = raft.isLeader();
     ready = healthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
@@ -244,7 +247,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     flushRequested = false;
   }
 
-  void attachToLoop(LoopContext newContext) {
+  void attachToLoop(LoopContext newContext, Consumer<HostedReplica> newFlushQueue) {
+    flushQueue = newFlushQueue;
     binding.attach(newContext);
     loopIndex = newContext.loopIndex();
     StateMachineDriver driver = Objects.requireNonNull(lifecycle.getDriver());
@@ -308,7 +312,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   void requestFlush() {
     if (!flushRequested && !stopped) {
       flushRequested = true;
-      binding.getContext().flushQueue().accept(this);
+      flushQueue.accept(this);
     }
   }
 

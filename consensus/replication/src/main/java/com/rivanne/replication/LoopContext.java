@@ -5,7 +5,6 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** What the replicas of one event loop share. */
 record LoopContext(
@@ -18,8 +17,7 @@ record LoopContext(
     LoopDisk disk,
     PeerNetwork network,
     StateMachineFactory factory,
-    NodeReplicas nodeReplicas,
-    Consumer<HostedReplica> flushQueue) {
+    LeadershipFlags leadershipFlags) {
   ClusterConfig getCluster() {
     return view.getConfig();
   }

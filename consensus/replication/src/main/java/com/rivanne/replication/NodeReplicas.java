@@ -11,8 +11,7 @@ public final class NodeReplicas {
   private final Map<Integer, HostedReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
-  private volatile boolean leadersBalanced;
-  private volatile boolean avoidingLeadership;
+  private final LeadershipFlags leadershipFlags = new LeadershipFlags();
 
   NodeReplicas(ReplicaProvisioner provisioner) {
     this.provisioner = provisioner;
@@ -46,25 +45,16 @@ public final class NodeReplicas {
 
   /** While a load balancer places the leaders, they do not return to their preferred replicas. */
   public void setLeadersBalanced(boolean balanced) {
-    leadersBalanced = balanced;
+    leadershipFlags.setLeadersBalanced(balanced);
   }
 
   /** Makes every replica hand over its leadership, and campaign only if no other replica can. */
   public void prepareShutdown() {
-    avoidingLeadership = true;
+    leadershipFlags.avoidLeadership();
   }
 
-  /** The cause lies in the build or the machine, so the node's other replicas should not lead. */
-  void reportHaltedReplica() {
-    avoidingLeadership = true;
-  }
-
-  boolean isAvoidingLeadership() {
-    return avoidingLeadership;
-  }
-
-  boolean areLeadersBalanced() {
-    return leadersBalanced;
+  LeadershipFlags getLeadershipFlags() {
+    return leadershipFlags;
   }
 
   void addHost(int loopIndex, ReplicaHost host) {

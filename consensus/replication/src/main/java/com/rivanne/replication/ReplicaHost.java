@@ -61,14 +61,13 @@ public final class ReplicaHost {
             disk,
             network,
             factory,
-            node.getReplicas(),
-            this::markReplica);
+            node.getReplicas().getLeadershipFlags());
     nodeReplicas = node.getReplicas();
     provisioner = node.getProvisioner();
     applyScheduler = new ApplyScheduler(loop);
     flushTask = new DeferredTask(loop, this::flushReplicas);
     for (StoredReplica stored : node.takeReplicas(loopIndex)) {
-      startReplica(new HostedReplica(context, stored));
+      startReplica(stored);
     }
     snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
     new Scrubber(context, replicas).startScrubbing();
@@ -110,7 +109,8 @@ public final class ReplicaHost {
     return context.loopIndex();
   }
 
-  private void startReplica(HostedReplica replica) {
+  private void startReplica(StoredReplica stored) {
+    var replica = new HostedReplica(context, stored, this::markReplica);
     addReplica(replica);
     nodeReplicas.addReplica(replica);
   }
@@ -150,7 +150,7 @@ public final class ReplicaHost {
     Runnable attach =
         () -> {
           addReplica(replica);
-          replica.attachToLoop(context);
+          replica.attachToLoop(context, this::markReplica);
         };
     context.loop().execute(attach);
   }

@@ -61,7 +61,7 @@ final class ReplicaProvisioner {
    * passes it to {@code onCreated} on the calling loop.
    */
   void createIfMember(
-      LoopContext context, int groupId, Message message, Consumer<HostedReplica> onCreated) {
+      LoopContext context, int groupId, Message message, Consumer<StoredReplica> onCreated) {
     Membership membership = message.findMembership();
     if (membership == null
         || !membership.isMember(context.nodeId())
@@ -86,7 +86,7 @@ final class ReplicaProvisioner {
           Runnable start =
               () -> {
                 context.disk().replaceState(groupId, state, () -> {});
-                onCreated.accept(new HostedReplica(context, stored));
+                onCreated.accept(stored);
               };
           context.loop().execute(start);
         });

@@ -87,11 +87,11 @@ final class FirmThrottle {
   }
 
   /** Charges another gateway's {@code usage}, which can overdraw the bucket. */
-  void chargeUsage(Usage usage, long timeNs, int gatewayCount) {
+  void chargeUsage(Usage usage, long timeNs, int gatewayCount, long reportIntervalNs) {
     long rate = maxRates.getValue(usage.firm());
     if (rate != 0) {
       // What all can admit between two reports. More would come from reports that were delayed.
-      long maxDebtNs = gatewayCount * Math.max(LoopContext.TICK_NS, BURST_NS / rate);
+      long maxDebtNs = gatewayCount * Math.max(reportIntervalNs, BURST_NS / rate);
       long nowNs = timeNs - originNs;
       buckets.updateAndGet(
           getFullTimeIndex(usage.firm()),

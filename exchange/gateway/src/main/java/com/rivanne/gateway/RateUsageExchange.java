@@ -87,7 +87,7 @@ final class RateUsageExchange {
     long nowNs = loop.getTimeNs();
     while (frame.hasRemaining()) {
       var usage = new Usage(frame.readVarInt(), TimeUnit.MICROSECONDS.toNanos(frame.readVarInt()));
-      throttle.chargeUsage(usage, nowNs, gateways.size());
+      throttle.chargeUsage(usage, nowNs, gateways.size(), LoopContext.TICK_NS);
     }
   }
 }
