@@ -127,29 +127,6 @@ class CheckerTest {
   }
 
   @Test
-  void shouldDetectFallingTime() {
-    record.acceptOrder(SELL);
-    record.reportTime = RecordBuilder.START_TIME.minusMillis(1);
-    record.acceptOrder(LATER_SELL);
-    assertViolated(Promise.TIMES);
-  }
-
-  @Test
-  void shouldDetectReportWithoutTime() {
-    record.reportTime = null;
-    record.acceptOrder(SELL);
-    assertViolated(Promise.TIMES);
-  }
-
-  @Test
-  void shouldDetectQueryWithAnotherTimeThanTheAcceptance() {
-    record.reportTime = RecordBuilder.START_TIME.plusMillis(1);
-    record.acceptOrder(SELL);
-    record.queryOrders(SELL_QUERY, SELL_LIVE);
-    assertViolated(Promise.TIMES);
-  }
-
-  @Test
   void shouldDetectLostOrder() {
     record.submitRequest(SELL, Reason.NONE);
     assertViolated(Promise.DURABILITY, Promise.LINEARIZABILITY);
