@@ -5,10 +5,11 @@ import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -130,21 +131,18 @@ final class NetsFeed {
           pollHead(NetsPosition.atStartOf(archivedEpoch + 1));
           skipArchivedEpochs(archivedEpoch);
         },
-        page -> {
-          int partBytes =
-              Math.max(
-                  context.limits().pageBytes() / PARTS_PER_PAGE,
-                  MIN_PART_BYTES_PER_CURSOR * cursors.size());
-          deliverHeadParts(
-              from, NetsPagePart.splitPage(page, partBytes).iterator(), coveredVersion);
-        });
+        page ->
+            deliverHeadParts(from, new ArrayDeque<>(NetsPagePart.splitPage(page)), coveredVersion));
   }
 
   /** Delivers one part in each loop iteration, so that requests and results pass in between. */
-  private void deliverHeadParts(
-      NetsPosition from, Iterator<NetsPagePart> parts, long coveredVersion) {
-    NetsPagePart part = parts.next();
-    if (parts.hasNext()) {
+  private void deliverHeadParts(NetsPosition from, Deque<NetsPagePart> parts, long coveredVersion) {
+    int partBytes =
+        Math.max(
+            context.limits().pageBytes() / PARTS_PER_PAGE,
+            MIN_PART_BYTES_PER_CURSOR * cursors.size());
+    NetsPagePart part = NetsPagePart.removePrefix(parts, partBytes);
+    if (!parts.isEmpty()) {
       head = part.next();
       context.loop().execute(() -> deliverHeadParts(part.next(), parts, coveredVersion));
     } else {
@@ -172,8 +170,7 @@ final class NetsFeed {
         context.limits().pageBytes(),
         this::skipArchivedEpochs,
         page ->
-            pageScheduler.chargePage(
-                deliverParts(from, NetsPagePart.splitPage(page, Integer.MAX_VALUE), members)));
+            pageScheduler.chargePage(deliverParts(from, NetsPagePart.splitPage(page), members)));
   }
 
   private void skipArchivedEpochs(long archivedEpoch) {
