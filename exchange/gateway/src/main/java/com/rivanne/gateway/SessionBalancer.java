@@ -3,13 +3,16 @@ package com.rivanne.gateway;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Evens out the messages that the event loops of a gateway handle. In each round it pairs the
- * busiest loops with the idlest ones, and moves half of the difference. Owned by the first loop.
- * See journal/session-balancing.md.
+ * busiest loops with the idlest ones, and moves half of a difference that has lasted two rounds. A
+ * shorter one comes from a stall, which a move would prolong. Owned by the first loop. See
+ * journal/session-balancing.md.
  */
 final class SessionBalancer {
   private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(1);
@@ -20,6 +23,8 @@ final class SessionBalancer {
   private final int minDifference;
   private final List<SessionMover> movers = new ArrayList<>();
   private final List<LoopLoad> loads = new ArrayList<>();
+  // Those whose loop was too busy in the last round, and moved nothing.
+  private final Set<SessionMover> overloadedMovers = new HashSet<>();
   private int expectedLoadCount;
 
   private record LoopLoad(SessionMover mover, long messageCount, boolean acceptsSessions) {}
@@ -60,6 +65,8 @@ final class SessionBalancer {
       return;
     }
     loads.sort(Comparator.comparingLong(LoopLoad::messageCount));
+    Set<SessionMover> previousOverloadedMovers = Set.copyOf(overloadedMovers);
+    overloadedMovers.clear();
     while (loads.size() >= 2) {
       LoopLoad idlest = loads.removeFirst();
       LoopLoad busiest = loads.removeLast();
@@ -68,7 +75,11 @@ final class SessionBalancer {
           && difference >= minDifference
           && difference >= MIN_DIFFERENCE_SHARE * (double) busiest.messageCount()) {
         SessionMover source = busiest.mover();
-        source.getLoop().execute(() -> source.moveLoad(idlest.mover(), difference / 2));
+        if (previousOverloadedMovers.contains(source)) {
+          source.getLoop().execute(() -> source.moveLoad(idlest.mover(), difference / 2));
+        } else {
+          overloadedMovers.add(source);
+        }
       }
     }
     loop.schedule(ROUND_NS, this::startRound);

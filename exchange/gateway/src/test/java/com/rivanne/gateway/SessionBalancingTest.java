@@ -100,6 +100,16 @@ class SessionBalancingTest {
     assertThat(countSessions(1)).isZero();
   }
 
+  @Test
+  void shouldNotMoveSessionsForOneShortBurst() {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      clients.get(index).sendOrders(index + 1, 0, 1, 20);
+    }
+    fixture.runForMs(3_500);
+
+    assertThat(countSessions(1)).isZero();
+  }
+
   private void sendOrders(int senderCount) {
     for (int number = 1; number <= ORDER_COUNT; number++) {
       for (int firm = 1; firm <= senderCount; firm++) {
