@@ -16,7 +16,7 @@ final class RunCoordinator {
   private static final int EPOCH_MARGIN = 3;
   // Filling is not measured, so a small window adapts it to a slow cluster.
   private static final int MAX_PENDING_WHILE_FILLING = 4096;
-  private static final int MAX_PENDING = Integer.getInteger("load.maxPending", 4_000_000);
+  private static final int MAX_PENDING = 4_000_000;
 
   private final List<WorkerGroup> groups;
   private final TrafficPlan plan;
