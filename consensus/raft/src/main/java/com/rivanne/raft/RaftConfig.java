@@ -5,8 +5,8 @@ package com.rivanne.raft;
  *
  * @param localId this replica's node ID
  * @param heartbeatTicks the interval between heartbeats, and between retransmissions
- * @param electionTicks the silence after which a leader counts as lost. A campaign that fails is
- *     repeated after one to two times this.
+ * @param electionTicks the silence after which a leader counts as lost, unless {@link
+ *     LeaderTimeout} shortens it. A campaign that fails is repeated after one to two times this.
  * @param staggerTicks the interval between members' campaigns when the group is known to have no
  *     leader; should exceed a round trip plus a sync
  * @param maxAppendBytes the size limit of one append, which a single entry may exceed

@@ -34,6 +34,7 @@ final class RoleMachine {
   private final LocalState local;
   private final RandomGenerator random;
   private final Handshaker handshaker;
+  private final LeaderTimeout leaderTimeout;
   private Elector elector;
   private @Nullable Leader leader;
   private @Nullable LogReceiver receiver;
@@ -52,6 +53,7 @@ final class RoleMachine {
     this.random = random;
     config = context.config();
     local = context.local();
+    leaderTimeout = new LeaderTimeout(config.electionTicks());
     elector = new Elector(context);
   }
 
@@ -254,7 +256,7 @@ final class RoleMachine {
       receiver = new LogReceiver(peerId, context);
     }
     elector.abandonCampaign();
-    leaderExpiryTick = currentTick + config.electionTicks();
+    leaderExpiryTick = leaderTimeout.recordMessage(currentTick);
     resetElectionTimer();
     return receiver;
   }
