@@ -172,10 +172,7 @@ final class GatewayLink {
     // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
     boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && !readingPaused;
     silence.countTick(
-        mayLeaveEarly
-            && hadPendingMessages
-            && hasPendingMessages
-            && frameCount == checkedFrameCount);
+        mayLeaveEarly && hadPendingMessages && hasPendingMessages, frameCount > checkedFrameCount);
     hadPendingMessages = hasPendingMessages;
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
@@ -183,6 +180,8 @@ final class GatewayLink {
     }
     if (silence.checkTimeout()
         || (awaitingFrame && !readingPaused && nowNs - responseDeadlineNs >= 0)) {
+      // The requests are sent again, so a gateway that resumes must not forward its old copies.
+      getConnection().abort();
       reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
     } else if (loggedOn
         && (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages))) {

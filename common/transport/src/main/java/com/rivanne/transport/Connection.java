@@ -79,4 +79,9 @@ public interface Connection {
    * delivered; {@code onClose} follows later, never during this call. Idempotent.
    */
   void close();
+
+  /** As {@link #close}, but lets both ends discard the frames that the peer has not yet read. */
+  default void abort() {
+    close();
+  }
 }

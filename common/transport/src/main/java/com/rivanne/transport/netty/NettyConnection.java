@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,6 +130,16 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   public void close() {
     flushFrames();
     closeWithReason("closed locally");
+  }
+
+  @Override
+  public void abort() {
+    if (state == State.OPEN) {
+      markClosed("aborted locally");
+      Sockets.resetChannel(channel);
+    } else {
+      close();
+    }
   }
 
   @Override
@@ -359,7 +370,11 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     private static final int SOCKETS_PER_EXTRA_READ = 2;
     private static final int MAX_EXTRA_READS = 128;
 
+    // Shorter than any client waits for a silent gateway. Busy connections skip the system call.
+    private static final long STALE_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private int extraReadCount;
+    private long lastReadTimeNs = loop.getTimeNs();
 
     /**
      * A busy peer gets more reads when many sockets lengthen the iterations, or it would starve.
@@ -378,6 +393,9 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf received = (ByteBuf) message;
       try {
+        if (peerKind == PeerKind.CLIENT) {
+          closeIfAborted();
+        }
         if (state == State.OPEN) {
           loop.beginStep(handler);
           receiveBytes(received);
@@ -397,6 +415,15 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       } finally {
         received.release();
       }
+    }
+
+    /** Linux delivers the bytes that preceded a reset, however long this process was paused. */
+    private void closeIfAborted() {
+      long nowNs = loop.getTimeNs();
+      if (nowNs - lastReadTimeNs > STALE_INPUT_NS && Sockets.isAbandoned(channel, STALE_INPUT_NS)) {
+        closeWithReason("aborted by peer");
+      }
+      lastReadTimeNs = nowNs;
     }
 
     @Override

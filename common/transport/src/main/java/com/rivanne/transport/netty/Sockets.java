@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -22,6 +23,7 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Selects epoll where it is available and NIO elsewhere, and sets socket options. */
@@ -34,6 +36,8 @@ final class Sockets {
   // After a longer partition, reconnecting is quicker than TCP's retransmission backoff.
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 10_000;
 
+  // TCP_CLOSE in netinet/tcp.h.
+  private static final int TCP_STATE_CLOSE = 7;
   private static final boolean USES_EPOLL = NativeAccess.IS_PERMITTED && Epoll.isAvailable();
 
   private Sockets() {}
@@ -83,6 +87,28 @@ final class Sockets {
   @SuppressWarnings("FutureReturnValueIgnored")
   static void closeChannel(Channel channel) {
     channel.close();
+  }
+
+  /** Closes {@code channel} with a TCP reset, and without the closing message of TLS. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void resetChannel(Channel channel) {
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.pipeline().firstContext().close();
+    }
+  }
+
+  /**
+   * Returns whether the peer has reset the connection, and its last bytes arrived over {@code
+   * minAgeNs} ago. Always false without epoll.
+   */
+  static boolean isAbandoned(Channel channel, long minAgeNs) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return false;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return info.state() == TCP_STATE_CLOSE
+        && TimeUnit.MILLISECONDS.toNanos(info.lastDataRecv()) > minAgeNs;
   }
 
   /** Returns the message of the root cause of {@code failure}. */

@@ -3,6 +3,7 @@ package com.rivanne.transport.netty;
 import static com.rivanne.transport.netty.RecordingHandler.TIMEOUT_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.LittleEndian;
@@ -12,6 +13,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyHostTest implements NodeResolver {
   private static final InetSocketAddress ANY_PORT =
@@ -373,6 +376,40 @@ class NettyHostTest implements NodeResolver {
     Connection connection = complete.awaitOpen();
     clientLoop.execute(() -> sendFrame(connection, PAYLOAD));
     assertThat(complete.awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDiscardUnreadFramesAfterAStallOnlyIfTheClientAborted(boolean aborts) throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    RecordingHandler accepted = new RecordingHandler();
+    server.listenForClients(0, _ -> accepted);
+    EventLoop clientLoop = startClientLoop();
+    RecordingHandler client = connectAndSend(clientLoop, toClientPort(server.getClientAddress()));
+    Connection connection = client.awaitOpen();
+    // A socket with unread bytes, such as a session ticket, is reset by any close.
+    Connection serverConnection = accepted.awaitOpen();
+    getFirstLoop(server).execute(() -> sendFrame(serverConnection, PAYLOAD));
+    client.awaitFrame();
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    long stepNs = TimeUnit.MILLISECONDS.toNanos(100);
+    Runnable disconnect = aborts ? connection::abort : connection::close;
+    Runnable leave =
+        () -> {
+          disconnect.run();
+          clientLoop.schedule(stepNs, () -> stallEnd.complete(null));
+        };
+
+    getFirstLoop(server)
+        .execute(
+            () -> {
+              clientLoop.execute(() -> sendFrame(connection, PAYLOAD));
+              clientLoop.execute(() -> clientLoop.schedule(stepNs, leave));
+              stallEnd.join();
+            });
+
+    accepted.awaitCloseReason();
+    assertThat(accepted.getFrameCount()).isEqualTo(aborts ? 0 : 1);
   }
 
   @Test

@@ -33,6 +33,10 @@ final class RecordingHandler implements ConnectionHandler {
     assertThat(closeReason.complete(reason)).as("first onClose call").isTrue();
   }
 
+  int getFrameCount() {
+    return frames.size();
+  }
+
   boolean wasOpened() {
     return opened.isDone();
   }
