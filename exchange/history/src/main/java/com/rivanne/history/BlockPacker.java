@@ -97,7 +97,8 @@ final class BlockPacker {
     earlierOrderIds.drainIds(columnPacker, block);
     block.writeVarInt(orders.getCount());
     for (ColumnWriter column : columns) {
-      columnPacker.drainColumn(column, block);
+      columnPacker.packColumn(column, block);
+      column.clear();
     }
     return block.toByteArray();
   }

@@ -35,7 +35,15 @@ final class BlockCodecBenchmark {
     long endBlock = log.getLastKey() + 1;
     BlockRange range =
         new BlockRange(log, Math.max(0, endBlock - MAX_BLOCK_COUNT), endBlock, List.of());
-    range.visitBlocks(block -> packedBlocks.add(encodeBlock(block, rows).copyBlock()));
+    range.visitBlocks(
+        block -> {
+          byte[] packed = encodeBlock(block, rows).copyBlock();
+          if (new EventDecoder(block).isPacked() && !Arrays.equals(packed, block)) {
+            throw new IllegalStateException(
+                "block " + packedBlocks.size() + " was packed differently");
+          }
+          return packedBlocks.add(packed);
+        });
     range.visitBlocks(block -> varintBlocks.add(encodeBlock(block, varints).copyBlock()));
     range.visitEvents(
         event -> {

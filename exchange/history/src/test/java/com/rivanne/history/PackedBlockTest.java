@@ -9,6 +9,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
@@ -29,6 +30,17 @@ class PackedBlockTest {
 
     assertThat(packedBlocks).hasSizeGreaterThan(2).allMatch(block -> block[0] == 2);
     assertThat(formatEvents(packedBlocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
+  }
+
+  /** Replicas compare their stored bytes, so the choice of links is part of the format. */
+  @Test
+  void shouldKeepTheBytesOfVersion2() {
+    CRC32C checksum = new CRC32C();
+    for (int seed = 0; seed < 10; seed++) {
+      recordBlocks(new HistoryModel(seed, STEP_COUNT), 2).forEach(checksum::update);
+    }
+
+    assertThat(checksum.getValue()).isEqualTo(1_128_097_501L);
   }
 
   @Property(seed = "2")

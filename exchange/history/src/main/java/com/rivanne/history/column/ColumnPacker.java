@@ -2,6 +2,7 @@ package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
+import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
@@ -14,49 +15,94 @@ public final class ColumnPacker {
   private static final int PATCH_GAP_BITS = 6;
   private static final int PATCH_HEADER_BITS = 64;
 
+  // This many values fill whole bytes at any width.
+  private static final int GROUP_SIZE = Byte.SIZE;
+  // Half a group of such values is less than a word.
+  private static final int MAX_NARROW_WIDTH = 15;
+
+  // SCALE is an odd number times a power of two. The odd number has an inverse modulo 2^64.
+  private static final int SCALE_SHIFT = Long.numberOfTrailingZeros(ColumnFormat.SCALE);
+  private static final long SCALE_INVERSE =
+      BigInteger.valueOf(ColumnFormat.SCALE >> SCALE_SHIFT)
+          .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
+          .longValue();
+  private static final int MAX_QUOTIENT_WIDTH = getWidth(Long.MAX_VALUE / ColumnFormat.SCALE);
+
   private final int[] sampleCountByWidth = new int[Long.SIZE + 1];
   private final ColumnWriter[] gapsByDepth = createColumns();
   private final ColumnWriter[] highBitsByDepth = createColumns();
+  private final ColumnWriter quotients = new ColumnWriter();
+  // One bit for each value of the current column, which is set if the value needs a patch.
+  private final ByteWriter patchFlags = new ByteWriter();
 
-  /** Appends {@code column} to {@code target}, and empties it. */
-  public void drainColumn(ColumnWriter column, ByteWriter target) {
-    drainColumn(column, 0, target);
+  /** Appends {@code column}, which keeps its values, to {@code target}. */
+  public void packColumn(ColumnWriter column, ByteWriter target) {
+    packColumn(column, 0, target);
   }
 
-  private void drainColumn(ColumnWriter column, int depth, ByteWriter target) {
-    long[] values = column.values;
+  private void packColumn(ColumnWriter column, int depth, ByteWriter target) {
     int count = column.count;
-    column.count = 0;
     target.writeVarInt(count);
     if (count == 0) {
       return;
     }
-    long minimum = findMinimum(values, count);
-    long usedBits = subtractMinimum(values, count, minimum);
-    boolean scaled = usedBits > 0 && areMultiples(values, count);
-    int maxWidth = getWidth(scaled ? divideByScale(values, count) : usedBits);
-    int width = maxWidth > ColumnFormat.MAX_UNALIGNED_WIDTH ? Long.SIZE : maxWidth;
-    if (depth < ColumnFormat.MAX_PATCH_DEPTH && width * count > PATCH_HEADER_BITS) {
-      width = chooseWidth(values, count, width);
+    long[] values = column.ensureCapacity(count + GROUP_SIZE);
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
     }
     target.writeSignedVarLong(minimum);
-    target.writeByte(width | (scaled ? ColumnFormat.SCALED_FLAG : 0));
-    writeLowBits(values, count, width, target);
-    if (width >= maxWidth) {
-      target.writeVarInt(0);
+    // Unsigned, as all differences are.
+    long range = maximum - minimum;
+    if (range > 0 && range % ColumnFormat.SCALE == 0 && divideByScale(values, count, minimum)) {
+      int maxWidth = getWidth(range / ColumnFormat.SCALE);
+      packDifferences(quotients, 0, maxWidth, ColumnFormat.SCALED_FLAG, depth, target);
     } else {
-      collectPatches(values, count, width, gapsByDepth[depth], highBitsByDepth[depth]);
-      drainColumn(gapsByDepth[depth], depth + 1, target);
-      drainColumn(highBitsByDepth[depth], depth + 1, target);
+      packDifferences(column, minimum, getWidth(range), 0, depth, target);
+    }
+  }
+
+  private void packDifferences(
+      ColumnWriter column, long minimum, int maxWidth, int flags, int depth, ByteWriter target) {
+    long[] values = column.values;
+    int count = column.count;
+    int width = maxWidth > ColumnFormat.MAX_UNALIGNED_WIDTH ? Long.SIZE : maxWidth;
+    if (depth < ColumnFormat.MAX_PATCH_DEPTH && width * count > PATCH_HEADER_BITS) {
+      width = chooseWidth(values, count, minimum, width);
+    }
+    target.writeByte(width | flags);
+    if (maxWidth > 0) {
+      int byteCount = ColumnFormat.getByteCount(count, width);
+      target.ensureWritable(byteCount + (GROUP_SIZE + 1) * Long.BYTES);
+      int offset = target.reserveBytes(byteCount);
+      patchFlags.ensureWritable(count / GROUP_SIZE + 1 + Long.BYTES);
+      // The last group is padded with differences of 0.
+      for (int index = 0; index < GROUP_SIZE; index++) {
+        values[count + index] = minimum;
+      }
+      if (width <= MAX_NARROW_WIDTH && maxWidth < Long.SIZE) {
+        writeNarrowGroups(values, count, minimum, width, target.getArray(), offset);
+      } else {
+        writeWideGroups(values, count, minimum, width, target.getArray(), offset);
+      }
+    }
+    if (width >= maxWidth) {
+      target.writeByte(0);
+    } else {
+      collectPatches(column, minimum, width, gapsByDepth[depth], highBitsByDepth[depth]);
+      packColumn(gapsByDepth[depth], depth + 1, target);
+      packColumn(highBitsByDepth[depth], depth + 1, target);
     }
   }
 
   /** Minimizes the column's size as estimated from evenly spaced samples. */
-  private int chooseWidth(long[] values, int count, int fullWidth) {
-    Arrays.fill(sampleCountByWidth, 0, fullWidth + 1, 0);
+  private int chooseWidth(long[] values, int count, long minimum, int fullWidth) {
+    Arrays.fill(sampleCountByWidth, 0);
     int step = Math.max(1, count / SAMPLE_COUNT);
     for (int index = 0; index < count; index += step) {
-      sampleCountByWidth[getWidth(values[index])]++;
+      sampleCountByWidth[getWidth(values[index] - minimum)]++;
     }
     // The width is in the low bits, so that the minimum needs no branch.
     long best = (((long) fullWidth * count) << Byte.SIZE) | fullWidth;
@@ -71,100 +117,92 @@ public final class ColumnPacker {
     return (int) best & 0xFF;
   }
 
-  private static long findMinimum(long[] values, int count) {
-    // Two independent chains without branches.
-    long first = values[0];
-    long second = values[count - 1];
-    for (int index = 0; index + 1 < count; index += 2) {
-      first = Math.min(first, values[index]);
-      second = Math.min(second, values[index + 1]);
-    }
-    return Math.min(first, second);
-  }
-
-  /** Returns the bitwise OR of the differences, which are unsigned. */
-  private static long subtractMinimum(long[] values, int count, long minimum) {
+  /**
+   * Fills {@link #quotients}, and returns whether no division has a remainder. The differences must
+   * be below 2^63. Multiplying by the inverse gives the quotient of a multiple, and a wider number
+   * for any other difference.
+   */
+  private boolean divideByScale(long[] values, int count, long minimum) {
+    long[] target = quotients.ensureCapacity(count + GROUP_SIZE);
+    quotients.count = count;
     long usedBits = 0;
     for (int index = 0; index < count; index++) {
-      values[index] -= minimum;
-      usedBits |= values[index];
+      long quotient = Long.rotateRight((values[index] - minimum) * SCALE_INVERSE, SCALE_SHIFT);
+      target[index] = quotient;
+      usedBits |= quotient;
     }
-    return usedBits;
+    return getWidth(usedBits) <= MAX_QUOTIENT_WIDTH;
   }
 
-  private static boolean areMultiples(long[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      if (values[index] % ColumnFormat.SCALE != 0) {
-        return false;
+  /** Writes the low bits and the patch flags of differences below 2^63, two stores a group. */
+  private void writeNarrowGroups(
+      long[] values, int count, long minimum, int width, byte[] target, int firstOffset) {
+    byte[] flagBytes = patchFlags.getArray();
+    long mask = ColumnFormat.getMask(width);
+    int halfBits = GROUP_SIZE / 2 * width;
+    int offset = firstOffset;
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      long flags = 0;
+      long secondHalf = 0;
+      for (int index = GROUP_SIZE - 1; index >= GROUP_SIZE / 2; index--) {
+        long difference = values[start + index] - minimum;
+        secondHalf = (secondHalf << width) | (difference & mask);
+        flags = 2 * flags + ((mask - difference) >>> (Long.SIZE - 1));
       }
-    }
-    return true;
-  }
-
-  /** Returns the bitwise OR of the quotients. */
-  private static long divideByScale(long[] values, int count) {
-    long usedBits = 0;
-    for (int index = 0; index < count; index++) {
-      values[index] /= ColumnFormat.SCALE;
-      usedBits |= values[index];
-    }
-    return usedBits;
-  }
-
-  private static void writeLowBits(long[] values, int count, int width, ByteWriter target) {
-    if (width == Long.SIZE) {
-      for (int index = 0; index < count; index++) {
-        target.writeLong(values[index]);
+      long firstHalf = 0;
+      for (int index = GROUP_SIZE / 2 - 1; index >= 0; index--) {
+        long difference = values[start + index] - minimum;
+        firstHalf = (firstHalf << width) | (difference & mask);
+        flags = 2 * flags + ((mask - difference) >>> (Long.SIZE - 1));
       }
-    } else if (width > 0) {
-      int byteCount = ColumnFormat.getByteCount(count, width);
-      target.ensureWritable(byteCount + Long.BYTES);
-      int offset = target.reserveBytes(byteCount);
-      byte[] bytes = target.getArray();
-      long mask = ColumnFormat.getMask(width);
+      LittleEndian.putLong(target, offset, firstHalf | (secondHalf << halfBits));
+      LittleEndian.putLong(target, offset + Long.BYTES, secondHalf >>> (Long.SIZE - halfBits));
+      flagBytes[start / GROUP_SIZE] = (byte) flags;
+      offset += width;
+    }
+  }
+
+  /** As {@link #writeNarrowGroups} for any width and differences, with a store for each value. */
+  private void writeWideGroups(
+      long[] values, int count, long minimum, int width, byte[] target, int firstOffset) {
+    byte[] flagBytes = patchFlags.getArray();
+    long mask = ColumnFormat.getMask(width);
+    int offset = firstOffset;
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      long flags = 0;
       long pendingBits = 0;
       int pendingCount = 0;
-      // Each store depends on the one before, so narrow values are stored four at a time.
-      int groupedCount = width <= ColumnFormat.MAX_UNALIGNED_WIDTH / 4 ? count & ~3 : 0;
-      for (int index = 0; index < groupedCount; index += 4) {
-        long firstPair = (values[index] & mask) | ((values[index + 1] & mask) << width);
-        long secondPair = (values[index + 2] & mask) | ((values[index + 3] & mask) << width);
-        pendingBits |= (firstPair | (secondPair << (2 * width))) << pendingCount;
-        LittleEndian.putLong(bytes, offset, pendingBits);
-        pendingCount += 4 * width;
-        offset += pendingCount >>> 3;
-        pendingBits >>>= pendingCount & ~7;
-        pendingCount &= 7;
-      }
-      for (int index = groupedCount; index < count; index++) {
-        pendingBits |= (values[index] & mask) << pendingCount;
-        LittleEndian.putLong(bytes, offset, pendingBits);
+      for (int index = 0; index < GROUP_SIZE; index++) {
+        long difference = values[start + index] - minimum;
+        flags |= (((mask - difference) | difference) >>> (Long.SIZE - 1)) << index;
+        pendingBits |= (difference & mask) << pendingCount;
+        LittleEndian.putLong(target, offset, pendingBits);
         pendingCount += width;
         offset += pendingCount >>> 3;
-        pendingBits >>>= pendingCount & ~7;
+        pendingBits = width == Long.SIZE ? 0 : pendingBits >>> (pendingCount & ~7);
         pendingCount &= 7;
       }
-      LittleEndian.putLong(bytes, offset, pendingBits);
+      flagBytes[start / GROUP_SIZE] = (byte) flags;
     }
   }
 
-  private static void collectPatches(
-      long[] values, int count, int width, ColumnWriter gaps, ColumnWriter highBits) {
-    gaps.ensureCapacity(count);
-    highBits.ensureCapacity(count);
-    long[] indexes = gaps.values;
+  private void collectPatches(
+      ColumnWriter column, long minimum, int width, ColumnWriter gaps, ColumnWriter highBits) {
+    long[] values = column.values;
+    long[] gapValues = gaps.ensureCapacity(column.count);
+    long[] highValues = highBits.ensureCapacity(column.count);
+    byte[] flagBytes = patchFlags.getArray();
+    LittleEndian.putLong(flagBytes, Math.ceilDiv(column.count, GROUP_SIZE), 0);
     int patchCount = 0;
-    for (int index = 0; index < count; index++) {
-      long high = values[index] >>> width;
-      indexes[patchCount] = index;
-      patchCount += (int) ((high | -high) >>> (Long.SIZE - 1));
-    }
     long previousIndex = 0;
-    for (int patch = 0; patch < patchCount; patch++) {
-      long index = indexes[patch];
-      highBits.values[patch] = values[(int) index] >>> width;
-      indexes[patch] = index - previousIndex;
-      previousIndex = index;
+    for (int start = 0; start < column.count; start += Long.SIZE) {
+      long flags = LittleEndian.getLong(flagBytes, start / GROUP_SIZE);
+      for (; flags != 0; flags &= flags - 1) {
+        int index = start + Long.numberOfTrailingZeros(flags);
+        gapValues[patchCount] = index - previousIndex;
+        highValues[patchCount++] = (values[index] - minimum) >>> width;
+        previousIndex = index;
+      }
     }
     gaps.count = patchCount;
     highBits.count = patchCount;

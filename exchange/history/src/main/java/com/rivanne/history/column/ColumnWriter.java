@@ -2,7 +2,7 @@ package com.rivanne.history.column;
 
 import java.util.Arrays;
 
-/** The values of one column, until {@link ColumnPacker} drains them. Not thread-safe. */
+/** The values of one column, which {@link ColumnPacker} packs. Not thread-safe. */
 public final class ColumnWriter {
   // Holds a default block without growing. Not a power of two, so that columns differ in cache
   // sets.
@@ -10,6 +10,10 @@ public final class ColumnWriter {
 
   long[] values = new long[INITIAL_CAPACITY];
   int count;
+
+  public void clear() {
+    count = 0;
+  }
 
   public void addValue(long value) {
     addValueIf(value, 1);
@@ -24,9 +28,11 @@ public final class ColumnWriter {
     count += condition;
   }
 
-  void ensureCapacity(int capacity) {
+  /** Returns the array of values, which has at least {@code capacity} elements. */
+  long[] ensureCapacity(int capacity) {
     if (values.length < capacity) {
-      values = Arrays.copyOf(values, capacity);
+      values = Arrays.copyOf(values, capacity + capacity / 2);
     }
+    return values;
   }
 }

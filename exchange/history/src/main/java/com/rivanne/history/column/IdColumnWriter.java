@@ -16,6 +16,9 @@ public final class IdColumnWriter {
   private final ColumnWriter numberChanges = new ColumnWriter();
   private final ColumnWriter prefixLengths = new ColumnWriter();
   private final ColumnWriter suffixLengths = new ColumnWriter();
+  private final ColumnWriter[] columns = {
+    firms, firstNumbers, numberChanges, prefixLengths, suffixLengths
+  };
   private final ByteWriter suffixes = new ByteWriter();
   private final LatestIds latestIds = new LatestIds();
   private long previousText = IdWords.EMPTY;
@@ -39,11 +42,10 @@ public final class IdColumnWriter {
 
   /** Appends the list to {@code target}, and empties it. */
   public void drainIds(ColumnPacker packer, ByteWriter target) {
-    packer.drainColumn(firms, target);
-    packer.drainColumn(firstNumbers, target);
-    packer.drainColumn(numberChanges, target);
-    packer.drainColumn(prefixLengths, target);
-    packer.drainColumn(suffixLengths, target);
+    for (ColumnWriter column : columns) {
+      packer.packColumn(column, target);
+      column.clear();
+    }
     target.writeVarInt(suffixes.getLength());
     target.writeBytes(suffixes);
     suffixes.clear();

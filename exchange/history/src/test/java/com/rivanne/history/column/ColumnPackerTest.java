@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -14,18 +15,21 @@ import org.junit.jupiter.api.Test;
 class ColumnPackerTest {
   @Property(seed = "1", tries = 3000)
   void shouldReturnAnyValues(@ForAll long seed) {
-    RandomGenerator random = new SplittableRandom(seed);
-    long base = random.nextLong() >> random.nextInt(64);
-    long factor = random.nextBoolean() ? 1 : 100;
-    int[] shifts = random.ints(3, 0, 64).toArray();
-    int outlierPeriod = random.nextInt(1, 50);
-    long[] values = new long[random.nextInt(1 << random.nextInt(12))];
-    for (int index = 0; index < values.length; index++) {
-      int shift = shifts[random.nextInt(outlierPeriod) > 0 ? 0 : random.nextInt(1, 3)];
-      values[index] = base + factor * (random.nextLong() >>> shift);
+    packAndVerify(generateValues(seed));
+  }
+
+  /** Replicas compare their stored bytes, so the choice of widths is part of the format. */
+  @Test
+  void shouldKeepTheBytesOfVersion2() {
+    ColumnPacker packer = new ColumnPacker();
+    ByteWriter bytes = new ByteWriter();
+    for (int seed = 0; seed < 10_000; seed++) {
+      packer.packColumn(createColumn(generateValues(seed)), bytes);
     }
 
-    packAndVerify(values);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.toByteArray());
+    assertThat(checksum.getValue()).isEqualTo(1_929_703_722L);
   }
 
   @Test
@@ -42,19 +46,45 @@ class ColumnPackerTest {
   }
 
   @Test
+  void shouldNotDivideAColumnWithOneOddLot() {
+    for (long oddLot = 1; oddLot < 100; oddLot++) {
+      packAndVerify(new long[] {0, oddLot, 100});
+      packAndVerify(new long[] {0, Long.MAX_VALUE - 7 - oddLot, Long.MAX_VALUE - 7});
+    }
+  }
+
+  @Test
   void shouldStoreRoundLotsDivided() {
     long[] values = LongStream.range(0, 800).map(index -> 100 + 100 * (index % 8)).toArray();
 
     assertThat(packAndVerify(values)).isBetween(300, 310);
   }
 
-  /** Returns the length of the packed column. */
-  private static int packAndVerify(long[] values) {
+  private static long[] generateValues(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    long base = random.nextLong() >> random.nextInt(64);
+    long factor = random.nextBoolean() ? 1 : 100;
+    int[] shifts = random.ints(3, 0, 64).toArray();
+    int outlierPeriod = random.nextInt(1, 50);
+    long[] values = new long[random.nextInt(1 << random.nextInt(12))];
+    for (int index = 0; index < values.length; index++) {
+      int shift = shifts[random.nextInt(outlierPeriod) > 0 ? 0 : random.nextInt(1, 3)];
+      values[index] = base + factor * (random.nextLong() >>> shift);
+    }
+    return values;
+  }
+
+  private static ColumnWriter createColumn(long[] values) {
     ColumnWriter column = new ColumnWriter();
     LongStream.of(values).forEach(column::addValue);
+    return column;
+  }
+
+  /** Returns the length of the packed column. */
+  private static int packAndVerify(long[] values) {
     ByteWriter bytes = new ByteWriter();
     bytes.writeLong(-1);
-    new ColumnPacker().drainColumn(column, bytes);
+    new ColumnPacker().packColumn(createColumn(values), bytes);
     ByteReader source = new ByteReader(bytes.toByteArray());
     source.readLong();
 
