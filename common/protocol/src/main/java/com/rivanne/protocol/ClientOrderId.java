@@ -107,6 +107,25 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     return this;
   }
 
+  /** Compares this text ID with the output of {@link #copyTextWords}, in the order of IDs. */
+  public int compareTextWords(long[] other, int offset) {
+    int lastWord = (textLength - 1) / Long.BYTES;
+    if (lastWord + 1 < TEXT_WORD_COUNT && other[offset + lastWord + 1] != 0) {
+      return -1;
+    }
+    int paddingLength = Long.numberOfLeadingZeros(other[offset + lastWord]) / Byte.SIZE;
+    int lengthOrder = textLength - ((lastWord + 1) * Long.BYTES - paddingLength);
+    if (lengthOrder != 0) {
+      return lengthOrder;
+    }
+    int word = 0;
+    while (word < lastWord && getTextWord(word) == other[offset + word]) {
+      word++;
+    }
+    return Long.compareUnsigned(
+        Long.reverseBytes(getTextWord(word)), Long.reverseBytes(other[offset + word]));
+  }
+
   public ClientOrderId clear() {
     number = 0;
     textLength = 0;

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -39,6 +41,24 @@ class ClientOrderIdTest {
         .isEqualTo(Integer.signum(LENGTH_THEN_BYTES.compare(left, right)));
     assertThat(leftId.equals(rightId)).isEqualTo(left.equals(right));
     assertThat(new ClientOrderId()).isLessThan(leftId);
+  }
+
+  @Test
+  void shouldOrderTextWordsAsIds() {
+    List<String> texts = new ArrayList<>();
+    for (int length = 1; length <= ClientOrderId.MAX_LENGTH; length++) {
+      for (int index = 0; index < length; index += 3) {
+        texts.add("a".repeat(index) + "~" + " ".repeat(length - index - 1));
+      }
+    }
+    long[] words = new long[1 + ClientOrderId.TEXT_WORD_COUNT];
+    for (String right : texts) {
+      ClientOrderId.of(right).copyTextWords(words, 1);
+      for (String left : texts) {
+        assertThat(Integer.signum(ClientOrderId.of(left).compareTextWords(words, 1)))
+            .isEqualTo(Integer.signum(LENGTH_THEN_BYTES.compare(left, right)));
+      }
+    }
   }
 
   @Property(seed = "2")

@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.pool.ClientOrderIdPool;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,6 +26,7 @@ final class FirmIdTable {
   private final ClientOrderIdPool pool;
   // For each kind of ID, the reference and then the word of each firm.
   private final long[][] rows;
+  private final BitSet[] markedFirms = {new BitSet(), new BitSet()};
   private final ClientOrderId storedId = new ClientOrderId();
 
   /** Receives a counter that has an ID. */
@@ -64,7 +66,7 @@ final class FirmIdTable {
     long reference = getReference(counter);
     return reference >= NO_ID
         ? Long.compare(id.isNumber() ? id.getNumber() : 1, reference)
-        : id.compareTo(pool.loadId(reference, storedId));
+        : pool.compareText(id, reference);
   }
 
   boolean isAbove(int counter, ClientOrderId id) {
@@ -83,8 +85,11 @@ final class FirmIdTable {
       row = Arrays.copyOf(row, offset + 2 + 2 * (offset / 16));
       rows[getKind(counter)] = row;
     }
-    pool.releaseId(row[offset]);
-    row[offset] = pool.storeId(id);
+    if (row[offset] < NO_ID) {
+      pool.replaceText(row[offset], id);
+    } else {
+      row[offset] = pool.storeId(id);
+    }
   }
 
   /** Returns the counter's word, which is 0 at first. */
@@ -107,6 +112,24 @@ final class FirmIdTable {
         }
       }
     }
+  }
+
+  void markCounter(int counter) {
+    markedFirms[getKind(counter)].set(getFirm(counter));
+  }
+
+  /** Unmarks all counters, and returns those that were marked, in the order of a visit. */
+  int[] drainMarkedCounters() {
+    int[] counters = new int[markedFirms[NUMBER].cardinality() + markedFirms[TEXT].cardinality()];
+    int count = 0;
+    for (int kind = NUMBER; kind <= TEXT; kind++) {
+      BitSet firms = markedFirms[kind];
+      for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+        counters[count++] = 2 * firm + kind;
+      }
+      firms.clear();
+    }
+    return counters;
   }
 
   /** Copies the table, and returns its encoder for any thread. */

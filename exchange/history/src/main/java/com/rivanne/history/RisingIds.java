@@ -30,6 +30,7 @@ final class RisingIds {
 
   private final EventLog log;
   private final SpanLog spans;
+  // The counters with an unindexed ID in the open span are marked.
   private final FirmIdTable highestIds = new FirmIdTable();
   // Each word is the last block with an unindexed ID before the open span.
   private final FirmIdTable lowestUnindexedIds = new FirmIdTable();
@@ -37,6 +38,10 @@ final class RisingIds {
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
   private long spanFirstBlock;
   private boolean enabled;
+
+  // Only written, so that the compiler cannot remove the loads of startNextSpan.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   RisingIds(EventLog log, SpanLog spans) {
     this.log = log;
@@ -82,6 +87,7 @@ final class RisingIds {
     }
     long blockOffset = log.getOpenBlockNumber() - spanFirstBlock;
     highestIds.setWord(counter, word | (1L << (BLOCKS_SHIFT + blockOffset)));
+    highestIds.markCounter(counter);
     return true;
   }
 
@@ -150,6 +156,12 @@ final class RisingIds {
       lowestUnindexedIds.restoreState(state, /* withWords= */ true);
       highestUnindexedIds.restoreState(state, /* withWords= */ false);
       spanFirstBlock = state.readVarLong();
+      highestIds.visitCounters(
+          (counter, word) -> {
+            if (word >>> BLOCKS_SHIFT != 0) {
+              highestIds.markCounter(counter);
+            }
+          });
     }
   }
 
@@ -180,16 +192,22 @@ final class RisingIds {
   }
 
   private void startNextSpan() {
-    Span.Builder span = new Span.Builder(spans.getPageCount());
-    highestIds.visitCounters(
-        (counter, word) -> {
-          long blockMask = word >>> BLOCKS_SHIFT;
-          if (blockMask != 0) {
-            span.addCounter(counter, highestIds.getId(counter), blockMask);
-            lowestUnindexedIds.setWord(counter, getLastBlock(counter, word));
-            highestIds.setWord(counter, word & UNINDEXED);
-          }
-        });
+    int[] counters = highestIds.drainMarkedCounters();
+    // These two loops have no unpredictable branch, so their cache misses overlap.
+    long sum = 0;
+    for (int counter : counters) {
+      sum += highestIds.preloadText(highestIds.preloadCounter(counter));
+    }
+    loadSink = sum;
+    for (int counter : counters) {
+      lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
+    }
+    Span.Builder span = new Span.Builder(spans.getPageCount(), counters.length);
+    for (int counter : counters) {
+      long word = highestIds.getWord(counter);
+      span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);
+      highestIds.setWord(counter, word & UNINDEXED);
+    }
     spans.appendSpan(span.build(spanFirstBlock));
     spanFirstBlock = log.getOpenBlockNumber();
   }

@@ -87,14 +87,16 @@ record Span(long firstBlock, List<byte[]> pages) {
 
   /** Collects the rows of one span. Not thread-safe. */
   static final class Builder {
+    private static final int TYPICAL_ROW_BYTES = 12;
+
     private final ByteWriter[] pages;
     private final int[] lastRanks;
 
-    Builder(int pageCount) {
+    Builder(int pageCount, int rowCount) {
       pages = new ByteWriter[pageCount];
       lastRanks = new int[pageCount];
       for (int page = 0; page < pageCount; page++) {
-        pages[page] = new ByteWriter();
+        pages[page] = new ByteWriter(TYPICAL_ROW_BYTES * rowCount / pageCount);
         pages[page].writeByte(VERSION);
       }
     }

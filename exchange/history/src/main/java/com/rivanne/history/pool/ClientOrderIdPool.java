@@ -36,6 +36,18 @@ public final class ClientOrderIdPool {
     }
   }
 
+  /** Overwrites the text behind {@code reference} with the text {@code id}. */
+  public void replaceText(long reference, ClientOrderId id) {
+    int index = (int) ~reference;
+    id.copyTextWords(texts.getWritablePage(index), texts.getOffset(index));
+  }
+
+  /** Compares the text {@code id} with the text behind {@code reference}. */
+  public int compareText(ClientOrderId id, long reference) {
+    int index = (int) ~reference;
+    return id.compareTextWords(texts.getPage(index), texts.getOffset(index));
+  }
+
   /** Copies the ID into {@code target}, and returns it. */
   public ClientOrderId loadId(long reference, ClientOrderId target) {
     if (reference > 0) {
