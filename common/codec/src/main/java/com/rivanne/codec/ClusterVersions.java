@@ -11,11 +11,14 @@ public final class ClusterVersions {
 
   public static final int V2 = 2;
 
+  /** A verdict of duplicate detection can refer to an earlier request of the log. */
+  public static final int V3 = 3;
+
   /** The lowest version under which this build leads a group. It only replays earlier ones. */
   public static final int MIN_WRITABLE = V2;
 
   /** The highest version that this build can run. */
-  public static final int LATEST = V2;
+  public static final int LATEST = V3;
 
   private ClusterVersions() {}
 }

@@ -26,6 +26,7 @@ final class DuplicateDetector {
   private final RisingIds risingIds;
   private final IdSearches searches;
   private final KeyHasher hasher;
+  private final RecentResults recentResults;
 
   private final OrderRequest undatedRequest = new OrderRequest();
   private FirstUse foundUse = new FirstUse();
@@ -57,11 +58,17 @@ final class DuplicateDetector {
     this.risingIds = risingIds;
     this.searches = searches;
     this.hasher = new KeyHasher(config.layout().hashSeed());
+    this.recentResults = new RecentResults(config.getCachedSequenceCount());
+  }
+
+  RecentResults getRecentResults() {
+    return recentResults;
   }
 
   void setDayEnds(DayEnds value) {
     dayEnds = value;
     searches.setDayEnds(value);
+    recentResults.clear();
   }
 
   /** Notes that the log has opened a block. */
@@ -141,6 +148,11 @@ final class DuplicateDetector {
         searches.releaseHash(hashId(request, request.getOriginalClientOrderId()));
       }
     }
+  }
+
+  /** Frees the searches for the IDs with {@code hash}. */
+  void releaseSearches(long hash) {
+    searches.releaseHash(hash);
   }
 
   void discardSearches() {

@@ -61,6 +61,11 @@ public record HistoryConfig(
     }
   }
 
+  /** Returns the number of sequences in the blocks that stay in memory. */
+  int getCachedSequenceCount() {
+    return cachedBlockCount << layout.sequencesPerBlockLog2();
+  }
+
   /** Returns these sizes with another {@link HistoryLayout#hashSeed}. */
   public HistoryConfig withHashSeed(long hashSeed) {
     return new HistoryConfig(

@@ -4,6 +4,7 @@ import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class IdSearches {
   // Other retries wait on the loop, where a block cached meanwhile can answer them.
   // Results return once in a loop iteration, so this also bounds the searches of an iteration.
   private static final int MAX_WORKER_TASKS = 128;
+  private static final int BUCKET_COUNT = 512;
 
   private final Workers workers;
   private final EventLog log;
@@ -29,6 +31,8 @@ final class IdSearches {
   private final LatestUses latestUses;
 
   private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
+  // A counting filter that stays in the CPU cache, while the map keeps the size of the last storm.
+  private final int[] searchCounts = new int[BUCKET_COUNT];
   // Not yet offered to a worker. May hold released searches.
   private final Deque<Search> queuedSearches = new ArrayDeque<>();
   private final FirstUse cachedUse = new FirstUse();
@@ -113,7 +117,11 @@ final class IdSearches {
   }
 
   void releaseHash(long hash) {
+    if (searchesByHash.isEmpty() || searchCounts[getBucket(hash)] == 0) {
+      return;
+    }
     for (Search search = searchesByHash.remove(hash); search != null; search = search.next) {
+      searchCounts[getBucket(hash)]--;
       // Keeps it from starting.
       search.started = true;
     }
@@ -121,6 +129,7 @@ final class IdSearches {
 
   void releaseAll() {
     searchesByHash.clear();
+    Arrays.fill(searchCounts, 0);
     queuedSearches.clear();
   }
 
@@ -172,7 +181,13 @@ final class IdSearches {
         new RequestSearch(request.getFirm(), request.getInstrumentId(), id, scope, dayEnds);
     Search search = new Search(hash, requestSearch, first);
     searchesByHash.put(hash, search);
+    searchCounts[getBucket(hash)]++;
     return search;
+  }
+
+  private static int getBucket(long hash) {
+    // The lowest bit is the kind of key.
+    return (int) (hash >>> 1) & (BUCKET_COUNT - 1);
   }
 
   private void startQueuedSearches() {

@@ -1,90 +1,124 @@
 package com.rivanne.history;
 
 /**
- * The hashes of the keys that a leader's unapplied requests may use. Keys are numbered as they are
- * added and released in that order, at no cost for each. Not thread-safe.
+ * Maps the hash of each key that a leader's latest requests may use to two request numbers: its
+ * last <i>user</i>, and its last <i>carrier</i>, which had it as its own. Requests are numbered
+ * from 1 and released in that order, at no cost for each. Not thread-safe.
  *
  * <p>This is a linear-probing table in which a newer key takes the slot of an older one and pushes
  * it on. So a probe meets only newer keys before its own, and can end at the first released one.
  */
 final class InFlightKeys {
-  static final long NOT_IN_FLIGHT = -1;
+  static final long NO_REQUEST = 0;
 
-  private static final int HASH = 0;
-  private static final int NUMBER = 1;
+  // The 40-bit hash, and below it the distance from the carrier to the user.
+  private static final int KEY = 0;
+  private static final int USER = 1;
   private static final int SLOT_WORDS = 2;
+  private static final int DISTANCE_BITS = 24;
+  private static final long NO_CARRIER = (1L << DISTANCE_BITS) - 1;
+  private static final int NO_SLOT = -1;
   private static final int MIN_SLOT_COUNT = 1024;
   // Few probes then have a second step, whose branch would be mispredicted.
-  private static final int MIN_SLOTS_PER_KEY = 4;
-  private static final int MAX_SLOTS_PER_KEY = 256;
+  private static final int MIN_SLOTS_PER_REQUEST = 4;
+  private static final int MAX_SLOTS_PER_REQUEST = 256;
 
-  // A slot is addressed by its first word. Keys are numbered from 1.
+  // A slot is addressed by its first word.
   private long[] slots = new long[MIN_SLOT_COUNT * SLOT_WORDS];
-  private long addedCount;
   private long releasedCount;
 
-  long getAddedCount() {
-    return addedCount;
+  // Only written, so that the compiler cannot remove the loads of preloadHashes.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
+  long getReleasedCount() {
+    return releasedCount;
   }
 
-  /** Returns the number of keys added after the last with {@code hash}, or NOT_IN_FLIGHT. */
-  long getAge(long hash) {
-    for (int slot = getHomeSlot(hash); isLive(slot); slot = getNextSlot(slot)) {
-      if (slots[slot + HASH] == hash) {
-        return addedCount - slots[slot + NUMBER];
-      }
+  /** Reads the slots of the first {@code hashCount} hashes into the CPU cache. */
+  void preloadHashes(long[] hashes, int hashCount) {
+    long sum = 0;
+    for (int index = 0; index < hashCount; index++) {
+      sum += slots[getHomeSlot(hashes[index]) + USER];
     }
-    return NOT_IN_FLIGHT;
+    loadSink = sum;
   }
 
-  void addKey(long hash) {
-    if ((addedCount - releasedCount) * MIN_SLOTS_PER_KEY * SLOT_WORDS >= slots.length) {
+  /** Returns the last user of {@code hash}, or NO_REQUEST if all are released. */
+  long getUser(long hash) {
+    int slot = findSlot(hash);
+    return slot == NO_SLOT ? NO_REQUEST : slots[slot + USER];
+  }
+
+  /** Returns the last carrier of {@code hash}, or NO_REQUEST if none is known. */
+  long getCarrier(long hash) {
+    int slot = findSlot(hash);
+    long distance = slot == NO_SLOT ? NO_CARRIER : slots[slot + KEY] & NO_CARRIER;
+    return distance == NO_CARRIER ? NO_REQUEST : slots[slot + USER] - distance;
+  }
+
+  /** Adds one of the at most two keys of {@code user}, which is the latest request. */
+  void addKey(long hash, long user, long carrier) {
+    if ((user - releasedCount) * MIN_SLOTS_PER_REQUEST * SLOT_WORDS > slots.length) {
       resizeTable(2 * slots.length);
     }
-    insertKey(hash, ++addedCount);
+    long distance = carrier == NO_REQUEST ? NO_CARRIER : Math.min(user - carrier, NO_CARRIER);
+    insertKey((hash << DISTANCE_BITS) | distance, user);
   }
 
-  /** Releases the first {@code count} keys that were ever added. */
-  void releaseKeys(long count) {
+  /** Releases the first {@code count} of {@code addedCount} requests, unless more are released. */
+  void releaseRequests(long count, long addedCount) {
     // Before the release, since the table is nearly empty after it at any load.
-    boolean sparse = (addedCount - releasedCount) * MAX_SLOTS_PER_KEY * SLOT_WORDS < slots.length;
-    releasedCount = count;
+    boolean sparse =
+        (addedCount - releasedCount) * MAX_SLOTS_PER_REQUEST * SLOT_WORDS < slots.length;
+    releasedCount = Math.max(releasedCount, count);
     if (sparse && slots.length > MIN_SLOT_COUNT * SLOT_WORDS) {
       resizeTable(slots.length / 2);
     }
   }
 
-  private void insertKey(long hash, long number) {
-    long carriedHash = hash;
-    long carriedNumber = number;
-    int slot = getHomeSlot(hash);
-    // Replacing an equal hash keeps the repeats of one key from forming a long chain.
-    for (; isLive(slot) && slots[slot + HASH] != carriedHash; slot = getNextSlot(slot)) {
-      long slotHash = slots[slot + HASH];
-      long slotNumber = slots[slot + NUMBER];
-      if (slotNumber < carriedNumber) {
-        slots[slot + HASH] = carriedHash;
-        slots[slot + NUMBER] = carriedNumber;
-        carriedHash = slotHash;
-        carriedNumber = slotNumber;
+  private int findSlot(long hash) {
+    for (int slot = getHomeSlot(hash); isLive(slot); slot = getNextSlot(slot)) {
+      if (slots[slot + KEY] >>> DISTANCE_BITS == hash) {
+        return slot;
       }
     }
-    slots[slot + HASH] = carriedHash;
-    slots[slot + NUMBER] = Math.max(carriedNumber, slots[slot + NUMBER]);
+    return NO_SLOT;
+  }
+
+  private void insertKey(long key, long user) {
+    long movingKey = key;
+    long movingUser = user;
+    for (int slot = getHomeSlot(key >>> DISTANCE_BITS); ; slot = getNextSlot(slot)) {
+      long slotKey = slots[slot + KEY];
+      long slotUser = slots[slot + USER];
+      // Dropping an equal hash keeps the repeats of one key from forming a long chain.
+      boolean isLastStep =
+          slotUser <= releasedCount || (slotKey ^ movingKey) >>> DISTANCE_BITS == 0;
+      if (slotUser < movingUser) {
+        slots[slot + KEY] = movingKey;
+        slots[slot + USER] = movingUser;
+        movingKey = slotKey;
+        movingUser = slotUser;
+      }
+      if (isLastStep) {
+        return;
+      }
+    }
   }
 
   private void resizeTable(int wordCount) {
     long[] oldSlots = slots;
     slots = new long[wordCount];
     for (int slot = 0; slot < oldSlots.length; slot += SLOT_WORDS) {
-      if (oldSlots[slot + NUMBER] > releasedCount) {
-        insertKey(oldSlots[slot + HASH], oldSlots[slot + NUMBER]);
+      if (oldSlots[slot + USER] > releasedCount) {
+        insertKey(oldSlots[slot + KEY], oldSlots[slot + USER]);
       }
     }
   }
 
   private boolean isLive(int slot) {
-    return slots[slot + NUMBER] > releasedCount;
+    return slots[slot + USER] > releasedCount;
   }
 
   private int getHomeSlot(long hash) {

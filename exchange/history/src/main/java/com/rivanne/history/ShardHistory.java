@@ -243,10 +243,16 @@ public final class ShardHistory {
 
   /** Ends the lookups of a request that the state machine has answered. */
   public void finishRequest(OrderRequest request) {
-    if (!loggedVerdicts.getVerdict().isDefault()) {
+    if (loggedVerdicts.getVerdict().needsLookup()) {
       duplicates.releaseSearches(request);
     }
+    duplicates.getRecentResults().finishRequest();
     loggedVerdicts.readNextVerdict();
+  }
+
+  /** Notes the result of the request that has just been recorded. */
+  public void noteResult(Reason reason, long resultValue) {
+    duplicates.getRecentResults().setResult(reason, resultValue);
   }
 
   /** Call after the last request of an entry. */
@@ -277,7 +283,11 @@ public final class ShardHistory {
     if (suspendIfBacklogged()) {
       return Lookup.PENDING;
     }
-    ownUseLogged = loggedVerdicts.getVerdict().ownUse != OwnUse.UNRESOLVED;
+    Verdict logged = loggedVerdicts.getVerdict();
+    if (!logged.isDefault()) {
+      logged.resolveReference(request, duplicates.getRecentResults(), days.getDayEnds());
+    }
+    ownUseLogged = logged.ownUse != OwnUse.UNRESOLVED;
     if (!ownUseLogged && !duplicates.resolveOwnId(request, Caller.APPLY, searchedVerdict)) {
       workers.suspendApply();
       return Lookup.PENDING;

@@ -11,7 +11,9 @@ import com.rivanne.protocol.Reason;
  * part of the log format.
  *
  * <pre>
- * verdict = ownUse:u8 (originalUse:u8 | reason:u8 resultValue day sendDay, for a repeat)
+ * verdict = ownUse:u8 (reason:u8 resultValue day sendDay, for a repeat
+ *                      | distance, for a reference
+ *                      | originalUse:u8 [distance, for a reference])
  * </pre>
  */
 final class Verdict {
@@ -23,7 +25,9 @@ final class Verdict {
     NEW,
     REPEAT,
     /** An earlier request may use the ID, so each replica looks it up when it applies this one. */
-    UNRESOLVED
+    UNRESOLVED,
+    /** Unresolved, but equal to the request {@link #distance} before it. Cluster version 3. */
+    REFERENCE
   }
 
   /** The use of the ID that a cancel or a replace names. The log holds the ordinal. */
@@ -34,11 +38,15 @@ final class Verdict {
     /** Only days before the one that the caller named have used the ID. */
     EARLIER_DAY,
     UNUSED,
-    UNRESOLVED
+    UNRESOLVED,
+    /** Unresolved, but the key of the request {@link #distance} before it. Cluster version 3. */
+    REFERENCE
   }
 
   OwnUse ownUse = OwnUse.UNRESOLVED;
   OriginalUse originalUse = OriginalUse.UNRESOLVED;
+  // Counts the requests of the log, whatever their results.
+  int distance;
   // The answer to a repeat. FirstUse describes the days.
   Reason reason = Reason.NONE;
   long resultValue;
@@ -48,6 +56,12 @@ final class Verdict {
   /** Returns whether this is what nearly all requests get, and the log therefore omits. */
   boolean isDefault() {
     return ownUse == OwnUse.NEW && originalUse == OriginalUse.USED;
+  }
+
+  /** Returns whether a replica may have to look an ID up. */
+  boolean needsLookup() {
+    return ownUse == OwnUse.UNRESOLVED
+        || (ownUse == OwnUse.NEW && originalUse == OriginalUse.UNRESOLVED);
   }
 
   void setDefault() {
@@ -69,10 +83,34 @@ final class Verdict {
     sendDay = use.getSendDay();
   }
 
+  /** Replaces a reference by what {@code results}, which are all of the open day, say. */
+  void resolveReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
+    if (originalUse == OriginalUse.REFERENCE) {
+      boolean used = results.hasResult(distance) && dayEnds.isOfOpenDay(request);
+      originalUse = used ? OriginalUse.USED : OriginalUse.UNRESOLVED;
+    }
+    if (ownUse == OwnUse.REFERENCE && results.hasResult(distance)) {
+      ownUse = OwnUse.REPEAT;
+      reason = results.getReason(distance);
+      resultValue = results.getValue(distance);
+      day = dayEnds.getOpenDay();
+      sendDay = dayEnds.getRequestDay(request);
+    } else if (ownUse == OwnUse.REFERENCE) {
+      ownUse = OwnUse.UNRESOLVED;
+    }
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeByte(ownUse.ordinal());
+    if (ownUse == OwnUse.REFERENCE) {
+      writer.writeVarInt(distance);
+      return;
+    }
     if (ownUse != OwnUse.REPEAT) {
       writer.writeByte(originalUse.ordinal());
+      if (originalUse == OriginalUse.REFERENCE) {
+        writer.writeVarInt(distance);
+      }
       return;
     }
     writer.writeByte(reason.getCode());
@@ -83,8 +121,14 @@ final class Verdict {
 
   void readFrom(ByteReader reader) {
     ownUse = reader.readEnum(OWN_USES);
+    if (ownUse == OwnUse.REFERENCE) {
+      originalUse = OriginalUse.UNRESOLVED;
+      distance = reader.readVarInt();
+      return;
+    }
     if (ownUse != OwnUse.REPEAT) {
       originalUse = reader.readEnum(ORIGINAL_USES);
+      distance = originalUse == OriginalUse.REFERENCE ? reader.readVarInt() : 0;
       return;
     }
     reason = Reason.fromCode(reader.readByte());

@@ -159,11 +159,10 @@ final class HistoryBenchmark {
       retries.add(new OrderRequest().copyFrom(request));
     }
     Collections.shuffle(retries, random);
-    VerdictWriter verdicts = replica.history.createVerdictWriter(() -> {});
     long startNs = System.nanoTime();
     for (int index = 0; index < RETRY_COUNT; index += REQUESTS_PER_ENTRY) {
       List<OrderRequest> entry = retries.subList(index, index + REQUESTS_PER_ENTRY);
-      entry.forEach(retry -> verdicts.prefetchRequest(retry, /* originalLive= */ false));
+      TestReplica.prefetchRequests(replica.history, entry.toArray(OrderRequest[]::new));
       for (OrderRequest retry : entry) {
         awaitLookup(replica.history, retry);
         replica.history.finishRequest(retry);

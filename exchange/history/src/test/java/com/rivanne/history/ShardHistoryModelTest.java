@@ -138,10 +138,7 @@ class ShardHistoryModelTest {
     int index = 0;
     while (index < model.steps.size()) {
       int laterIndex = Math.min(index + random.nextInt(40), model.steps.size() - 1);
-      replica
-          .history
-          .createVerdictWriter(() -> {})
-          .prefetchRequest(model.steps.get(laterIndex).request(), /* originalLive= */ false);
+      TestReplica.prefetchRequests(replica.history, model.steps.get(laterIndex).request());
       if (index == VERSION_1_STEP_COUNT) {
         replica.history.enableVersion2();
       }

@@ -230,7 +230,7 @@ class ShardHistoryTest {
   }
 
   private void prefetchOrder(long id) {
-    replica.history.createVerdictWriter(() -> {}).prefetchRequest(createOrder(id), false);
+    TestReplica.prefetchRequests(replica.history, createOrder(id));
   }
 
   private Lookup findOriginal(long id) {

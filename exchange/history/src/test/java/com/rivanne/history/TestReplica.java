@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.testkit.FollowerReplica;
 import com.rivanne.storage.CorruptDataException;
@@ -111,6 +112,16 @@ final class TestReplica extends FollowerReplica {
       result = lookup.get();
     }
     return result;
+  }
+
+  /** Queues the searches that a leader would need for {@code requests}. */
+  static void prefetchRequests(ShardHistory history, OrderRequest... requests) {
+    VerdictWriter verdicts = history.createVerdictWriter(() -> {});
+    PrefetchedRequests prefetched = new PrefetchedRequests();
+    verdicts.startWindow(requests, requests.length);
+    for (int index = 0; index < requests.length; index++) {
+      verdicts.prefetchRequest(index, requests[index], /* originalLive= */ false, prefetched);
+    }
   }
 
   /** Captures a snapshot, and runs {@code onSaved} when the writer has saved it. */

@@ -3,12 +3,15 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
+import java.util.function.IntSupplier;
 
 /**
  * Builds a leader's entries of requests, each request with the verdict of duplicate detection. No
@@ -23,13 +26,17 @@ public final class EntryBuilder {
   private final VerdictWriter verdicts;
   private final RecordPacker packer = new RecordPacker();
   private final ByteWriter takenEntry = new ByteWriter();
+  private final IntSupplier clusterVersion;
+  private int windowEndOffset;
 
   EntryBuilder(
       ShardHistory history,
       Markets markets,
       BookPreloader bookPreloader,
       RecordWindow window,
+      IntSupplier clusterVersion,
       Runnable searchListener) {
+    this.clusterVersion = clusterVersion;
     this.history = history;
     this.markets = markets;
     this.bookPreloader = bookPreloader;
@@ -51,12 +58,16 @@ public final class EntryBuilder {
    * leaves {@code batch} at that one. One call adds at most {@link RecordWindow#CAPACITY}.
    *
    * @param recordCount the number of records that remain in {@code batch}
+   * @param prefetched the first of these records, as far as they have been prefetched
    * @return the number of added records
    * @throws MalformedDataException without adding any; in the log, a record that cannot be decoded
    *     would stop every replica
    */
-  public int addRecords(ByteReader batch, int recordCount) {
-    readWindow(batch);
+  public int addRecords(ByteReader batch, int recordCount, PrefetchedRequests prefetched) {
+    if (clusterVersion.getAsInt() >= ClusterVersions.V3) {
+      verdicts.enableReferences();
+    }
+    readWindow(batch, prefetched.getCount());
     int windowCount = window.getCount();
     if (batch.hasRemaining() ? windowCount >= recordCount : windowCount != recordCount) {
       throw new MalformedDataException(
@@ -65,30 +76,32 @@ public final class EntryBuilder {
     }
     for (int index = 0; index < windowCount; index++) {
       OrderRequest request = window.getRequests()[index];
-      if (!verdicts.addRequest(request, isOriginalLive(request))) {
+      if (!verdicts.addRequest(index, request, isOriginalLive(request), prefetched)) {
         batch.setPosition(window.getOffset(index));
         return index;
       }
-      int endOffset = index + 1 < windowCount ? window.getOffset(index + 1) : batch.getPosition();
-      packer.addRecord(window.getRecord(index), batch.getArray(), endOffset);
+      packer.addRecord(window.getRecord(index), batch.getArray(), getEndOffset(index));
     }
     return windowCount;
   }
 
+  /** Returns the position after one of the records that {@link #addRecords} has just added. */
+  public int getEndOffset(int index) {
+    return index + 1 < window.getCount() ? window.getOffset(index + 1) : windowEndOffset;
+  }
+
   /**
-   * Starts the searches that {@link #addRecords} will probably need for {@code batch}.
-   *
-   * @return false if enough are queued; {@code batch} is then at the record to continue with
+   * Starts the searches that {@link #addRecords} will probably need for the next records of {@code
+   * batch}, until enough are queued or {@code prefetched} has {@code maxCount} records.
    */
-  public boolean prefetchRecords(ByteReader batch) {
-    while (batch.hasRemaining() && verdicts.canPrefetch()) {
-      readWindow(batch);
+  public void prefetchRecords(ByteReader batch, PrefetchedRequests prefetched, int maxCount) {
+    while (batch.hasRemaining() && verdicts.canPrefetch() && prefetched.getCount() < maxCount) {
+      readWindow(batch, 0);
       for (int index = 0; index < window.getCount(); index++) {
         OrderRequest request = window.getRequests()[index];
-        verdicts.prefetchRequest(request, isOriginalLive(request));
+        verdicts.prefetchRequest(index, request, isOriginalLive(request), prefetched);
       }
     }
-    return !batch.hasRemaining();
   }
 
   /** Call after dropping records that have been offered or prefetched, but not added. */
@@ -113,9 +126,13 @@ public final class EntryBuilder {
     verdicts.onEntryApplied();
   }
 
-  private void readWindow(ByteReader batch) {
+  private void readWindow(ByteReader batch, int prefetchedCount) {
     window.readRecords(batch);
-    history.preloadLookups(window.getRequests(), window.getCount());
+    windowEndOffset = batch.getPosition();
+    verdicts.startWindow(window.getRequests(), window.getCount());
+    if (prefetchedCount < window.getCount()) {
+      history.preloadLookups(window.getRequests(), window.getCount());
+    }
     bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
   }
 

@@ -264,6 +264,7 @@ final class MatchingEngine implements FillListener {
   }
 
   private void sendResult(ResultListener results, Reason reason, long orderId) {
+    history.noteResult(reason, orderId);
     results.onResult(reason, orderId, history.getDays().getOpenDay());
   }
 

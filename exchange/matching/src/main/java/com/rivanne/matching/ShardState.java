@@ -149,7 +149,8 @@ public final class ShardState {
    * @param searchListener runs whenever a search has finished
    */
   public EntryBuilder createEntryBuilder(Runnable searchListener) {
-    return new EntryBuilder(history, markets, bookPreloader, window, searchListener);
+    return new EntryBuilder(
+        history, markets, bookPreloader, window, this::getClusterVersion, searchListener);
   }
 
   /**

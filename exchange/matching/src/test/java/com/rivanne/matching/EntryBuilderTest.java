@@ -6,12 +6,17 @@ import static com.rivanne.matching.Requests.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.TestShard.Result;
 import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +96,111 @@ class EntryBuilderTest {
     assertThat(shard.applyOwnEntries(List.of(reuse)))
         .map(Result::reason)
         .containsExactly(Reason.NONE);
+  }
+
+  @Test
+  void shouldNotWaitForOriginalsThatAreFarBackInFlight() {
+    List<byte[]> entries = new ArrayList<>();
+    // Their fills push the first order's block out of memory.
+    for (int index = 0; index < 44; index++) {
+      entries.add(shard.buildEntry(createTradingOrder(index, -2)));
+    }
+    byte[] cancel = shard.buildEntry(createCancel("late", getId(0, -2)));
+    byte[] retry = shard.buildEntry(createTradingOrder(0, -2));
+    Result firstResult = shard.applyOwnEntries(entries).getFirst();
+    shard.awaitWorkers();
+    int suspensionCount = shard.getSuspensionCount();
+
+    assertThat(shard.applyOwnEntries(List.of(cancel, retry)))
+        .containsExactly(new Result(Reason.ORDER_NOT_LIVE, OrderIds.NONE), firstResult);
+    assertThat(shard.getSuspensionCount()).isEqualTo(suspensionCount);
+  }
+
+  @Test
+  void shouldLookUpReferencesToRequestsBeforeASnapshot() {
+    byte[] order = shard.buildEntry(createBuy("1", 1, 100).setTimeInForce(TimeInForce.IOC));
+    byte[] cancel = shard.buildEntry(createCancel("2", "1"));
+    byte[] retry = shard.buildEntry(createBuy("1", 1, 100).setTimeInForce(TimeInForce.IOC));
+    List<Result> firstResults = shard.applyEntry(order);
+
+    shard.restartFromSnapshot();
+
+    assertThat(shard.applyEntry(cancel)).map(Result::reason).containsExactly(Reason.ORDER_NOT_LIVE);
+    assertThat(shard.applyEntry(retry)).isEqualTo(firstResults);
+  }
+
+  @Test
+  void shouldTreatTheIdsOfRefusedRequestsInFlightAsUnused() {
+    ByteReader orders = encodeBatch(List.of(createBuy("1", 1, 100), createBuy("2", 1, 100)));
+    shard.getBuilder().addRecords(orders, 2, new PrefetchedRequests());
+    List<byte[]> entries =
+        List.of(
+            shard.getBuilder().takeEntry(0, /* diskFull= */ true, 0).toByteArray(),
+            shard.buildEntry(createCancel("3", "1")),
+            shard.buildEntry(createBuy("2", 1, 100)));
+    List<Result> results = shard.applyOwnEntries(entries.subList(0, 1));
+    byte[] cancelledRetry = shard.buildEntry(createBuy("1", 1, 100));
+    results.addAll(shard.applyOwnEntries(List.of(entries.get(1), entries.get(2), cancelledRetry)));
+
+    assertThat(results)
+        .map(Result::reason)
+        .containsExactly(
+            Reason.DISK_FULL,
+            Reason.DISK_FULL,
+            Reason.UNKNOWN_ORDER,
+            Reason.NONE,
+            Reason.CANCELLED_BEFORE_ARRIVAL);
+  }
+
+  @Test
+  void shouldNotReferToAnotherIdWithTheSameHash() {
+    List<byte[]> entries =
+        List.of(
+            shard.buildEntry(createBuy("599949", 1, 100)),
+            shard.buildEntry(createCancel("1", "662633")),
+            shard.buildEntry(createBuy("662633", 1, 100)));
+
+    assertThat(shard.applyOwnEntries(entries))
+        .map(Result::reason)
+        .containsExactly(Reason.NONE, Reason.UNKNOWN_ORDER, Reason.CANCELLED_BEFORE_ARRIVAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void shouldNotTrustAPrefetchFromBeforeTheIdWasUsed(int laterOrderCount) {
+    PrefetchedRequests prefetched = new PrefetchedRequests();
+    List<OrderRequest> order = List.of(createBuy("1", 1, 100));
+    shard.getBuilder().prefetchRecords(encodeBatch(order), prefetched, 1);
+    Result firstResult = submitAlone(order.getFirst());
+    IntStream.range(0, laterOrderCount).forEach(index -> submitAlone(createTradingOrder(index, 2)));
+
+    while (shard.getBuilder().addRecords(encodeBatch(order), 1, prefetched) == 0) {
+      shard.awaitWorkers();
+    }
+
+    assertThat(shard.applyEntry(shard.getBuilder().takeEntry(0, false, 0).toByteArray()))
+        .containsExactly(firstResult);
+  }
+
+  @Test
+  void shouldPrefetchOnlyTheRecordsThatAreNearAdmission() {
+    int maxCount = 2 * RecordWindow.CAPACITY;
+    List<OrderRequest> orders =
+        IntStream.range(0, 2 * maxCount).mapToObj(index -> createTradingOrder(index, 2)).toList();
+    ByteReader unprefetched = encodeBatch(orders);
+    ByteReader unadded = new ByteReader(unprefetched.getArray());
+    PrefetchedRequests prefetched = new PrefetchedRequests();
+
+    for (int remainingCount = orders.size(); remainingCount > 0; ) {
+      shard.getBuilder().prefetchRecords(unprefetched, prefetched, maxCount);
+      assertThat(prefetched.getCount()).isEqualTo(Math.min(maxCount, remainingCount));
+      assertThat(unprefetched.hasRemaining()).isEqualTo(remainingCount > maxCount);
+      remainingCount -= shard.getBuilder().addRecords(unadded, remainingCount, prefetched);
+    }
+  }
+
+  private ByteReader encodeBatch(List<OrderRequest> requests) {
+    return new ByteReader(shard.encodeRecords(requests).toByteArray());
   }
 
   private Result submitAlone(OrderRequest request) {

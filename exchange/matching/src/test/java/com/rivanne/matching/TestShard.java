@@ -8,6 +8,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryConfig;
+import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ReportSink;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
@@ -46,6 +47,7 @@ final class TestShard implements ReportSink {
   private final SimulatedHost host;
   private final SnapshotStore store;
   private final List<ExecutionReport> reports = new ArrayList<>();
+  private final PrefetchedRequests prefetched = new PrefetchedRequests();
   private StubReplica replica;
   private ShardState state;
   private EntryBuilder builder;
@@ -86,6 +88,10 @@ final class TestShard implements ReportSink {
 
   ShardState getState() {
     return state;
+  }
+
+  EntryBuilder getBuilder() {
+    return builder;
   }
 
   int getLastResultDay() {
@@ -132,8 +138,14 @@ final class TestShard implements ReportSink {
   List<Result> submitAsLeader(List<OrderRequest> requests) {
     List<Result> results = new ArrayList<>();
     List<byte[]> entries = new ArrayList<>();
+    List<byte[]> records =
+        requests.stream().map(request -> encodeRecords(List.of(request)).toByteArray()).toList();
+    if (submissionCount % 2 == 0) {
+      records.forEach(
+          record -> builder.prefetchRecords(new ByteReader(record), prefetched, records.size()));
+    }
     for (int index = 0; index < requests.size(); index++) {
-      ByteReader batch = new ByteReader(encodeRecords(List.of(requests.get(index))).toByteArray());
+      ByteReader batch = new ByteReader(records.get(index));
       while (!tryAddRecord(batch)) {
         entries.add(builder.takeEntry(0, false, 0).toByteArray());
         results.addAll(applyOwnEntries(entries));
@@ -246,7 +258,7 @@ final class TestShard implements ReportSink {
 
   private boolean tryAddRecord(ByteReader batch) {
     searchFinished = false;
-    return builder.addRecords(batch, 1) == 1;
+    return builder.addRecords(batch, 1, prefetched) == 1;
   }
 
   private List<Match> answerQuery(Query query) {

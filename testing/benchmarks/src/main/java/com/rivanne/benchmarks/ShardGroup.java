@@ -2,6 +2,7 @@ package com.rivanne.benchmarks;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ReportSink;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
@@ -17,6 +18,7 @@ final class ShardGroup implements AutoCloseable {
   private final ShardState[] shards;
   private long timeUs;
   private final EntryBuilder[] builders;
+  private final PrefetchedRequests prefetched = new PrefetchedRequests();
   private final ByteReader records = new ByteReader();
 
   ShardGroup(Venue venue) throws IOException {
@@ -42,7 +44,7 @@ final class ShardGroup implements AutoCloseable {
   Round.Entry buildEntry(int shard, byte[] batch, int requestCount) {
     records.wrap(batch);
     for (int remainingCount = requestCount; remainingCount > 0; ) {
-      int addedCount = builders[shard].addRecords(records, remainingCount);
+      int addedCount = builders[shard].addRecords(records, remainingCount, prefetched);
       remainingCount -= addedCount;
       if (addedCount == 0) {
         host.awaitCompletion();

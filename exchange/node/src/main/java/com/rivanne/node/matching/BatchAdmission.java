@@ -1,42 +1,37 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
-import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
-import com.rivanne.transport.DeferredTask;
-import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 
 /**
- * Passes the gateways' batches through duplicate detection into the open log entry. A request that
- * has to wait for a search holds only the later requests of its own channel, which keeps their
- * order. Owned by the shard's event loop.
+ * Queues the gateways' requests, and passes them through duplicate detection when an entry is due.
+ * A batch has too few requests for their cache misses to overlap, and an entry has enough. A
+ * request that has to wait for a search holds only the later requests of its own channel, which
+ * keeps their order. Owned by the shard's event loop.
  */
 final class BatchAdmission {
-  // Bounds the time for which a storm of retries keeps the loop from its other work.
-  private static final int MAX_REQUESTS_PER_TURN = 4096;
-
-  private final EventLoop loop;
   private final Listener listener;
-  private final DeferredTask resumeTask;
   private final EntryBuilder builder;
-  private final HeldBatches.Batch arrivedBatch = new HeldBatches.Batch();
-  private final ArrayDeque<GatewayChannel> heldChannels = new ArrayDeque<>();
+  // Exactly the channels with queued records, in round-robin order.
+  private final ArrayDeque<GatewayChannel> channels = new ArrayDeque<>();
+  private int queuedRequestCount;
+  private int queuedByteCount;
+  private boolean unblockDue;
   private boolean paused;
 
-  /** Learns which requests the open entry holds. */
+  /** Learns what the open entry holds, and when it could take more. */
   interface Listener {
-    /** {@code batch} has given the entry {@code requestCount} requests, and keeps the rest. */
-    void onRequestsAdded(GatewayChannel channel, HeldBatches.Batch batch, int requestCount);
+    /** The open entry has taken the next {@code requestCount} requests of {@code channel}. */
+    void onRequestsAdded(GatewayChannel channel, int requestCount);
+
+    void onResumeRequested();
   }
 
-  BatchAdmission(EventLoop loop, ShardState state, Listener listener) {
-    this.loop = loop;
+  BatchAdmission(ShardState state, Listener listener) {
     this.listener = listener;
-    resumeTask = new DeferredTask(loop, this::resumeChannels);
     builder = state.createEntryBuilder(this::requestResume);
   }
 
@@ -44,101 +39,91 @@ final class BatchAdmission {
     return builder;
   }
 
-  /** Holds all batches until the builder's next entry has been applied. */
+  int getQueuedRequestCount() {
+    return queuedRequestCount;
+  }
+
+  int getQueuedByteCount() {
+    return queuedByteCount;
+  }
+
+  /** Admits nothing until the builder's next entry has been applied. */
   void pause() {
     paused = true;
   }
 
-  /** Takes the next batch of {@code channel}, or throws {@link MalformedDataException}. */
-  void addBatch(GatewayChannel channel, RequestBatch header, ByteReader records) {
-    int firstOffset = records.getPosition();
-    HeldBatches.Batch batch = arrivedBatch;
-    batch.records.wrap(records.getArray(), firstOffset, records.getRemaining());
-    batch.number = header.getBatchNumber();
-    batch.fillEpoch = header.getFillEpoch();
-    batch.arrivalTimeNs = loop.getTimeNs();
-    batch.requestCount = header.getRequestCount();
-    HeldBatches held = channel.getHeldBatches();
-    if (held.isEmpty()) {
-      if (admitBatch(channel, batch)) {
-        return;
-      }
-      heldChannels.add(channel);
+  void addBatch(GatewayChannel channel, ByteReader records, int requestCount) {
+    if (channel.getRecords().isEmpty()) {
+      channels.add(channel);
     }
-    held.addCopy(batch, firstOffset);
-    held.prefetchBatches(builder::prefetchRecords);
+    channel.getRecords().addBatch(records, requestCount);
+    queuedRequestCount += requestCount;
+    queuedByteCount += records.getRemaining();
   }
 
-  /** Drops the held batches of a channel whose link has closed. Its gateway sends them again. */
+  /** Drops the queued requests of a channel whose link has closed. Its gateway sends them again. */
   void removeChannel(GatewayChannel channel) {
-    if (heldChannels.remove(channel)) {
-      channel.getHeldBatches().clear();
-      builder.discardSearches();
-      requestResume();
+    if (channels.remove(channel)) {
+      dropRecords(channel.getRecords());
     }
   }
 
   void onEntryApplied() {
     builder.onEntryApplied();
     paused = false;
+    unblockDue = true;
+  }
+
+  /** Admits requests until the open entry has {@code targetBytes}, or all others have to wait. */
+  void fillEntry(int targetBytes) {
+    if (unblockDue) {
+      unblockDue = false;
+      channels.forEach(channel -> channel.getRecords().unblock());
+    }
+    int blockedInRowCount = 0;
+    while (!paused && blockedInRowCount < channels.size() && builder.getLength() < targetBytes) {
+      GatewayChannel channel = channels.removeFirst();
+      RecordQueue records = channel.getRecords();
+      try {
+        admitWindow(channel, records);
+      } catch (MalformedDataException e) {
+        dropRecords(records);
+        channel.closeMalformed(e);
+      }
+      if (!records.isEmpty()) {
+        channels.add(channel);
+        blockedInRowCount = records.isBlocked() ? blockedInRowCount + 1 : 0;
+      }
+    }
+  }
+
+  private void admitWindow(GatewayChannel channel, RecordQueue records) {
+    if (!records.isBlocked()) {
+      int byteCount = records.getByteCount();
+      int movedCount = records.moveRecords(builder);
+      queuedRequestCount -= movedCount;
+      queuedByteCount -= byteCount - records.getByteCount();
+      if (movedCount > 0) {
+        listener.onRequestsAdded(channel, movedCount);
+      }
+      records.finishMove(builder, movedCount);
+    }
+    if (records.isBlocked()) {
+      records.prefetchRecords(builder);
+    }
+  }
+
+  private void dropRecords(RecordQueue records) {
+    queuedRequestCount -= records.getRecordCount();
+    queuedByteCount -= records.getByteCount();
+    records.clear();
+    builder.discardSearches();
     requestResume();
   }
 
+  /** Lets the blocked channels try again, after a search has finished or has been discarded. */
   void requestResume() {
-    if (!heldChannels.isEmpty()) {
-      resumeTask.requestRun();
-    }
-  }
-
-  private boolean admitBatch(GatewayChannel channel, HeldBatches.Batch batch) {
-    if (paused) {
-      return false;
-    }
-    int offeredCount = batch.requestCount;
-    try {
-      int addedCount;
-      do {
-        addedCount = builder.addRecords(batch.records, batch.requestCount);
-        batch.requestCount -= addedCount;
-      } while (addedCount == RecordWindow.CAPACITY && batch.requestCount > 0);
-    } finally {
-      // The entry keeps the windows before a malformed one, and will give their results.
-      if (batch.requestCount < offeredCount) {
-        listener.onRequestsAdded(channel, batch, offeredCount - batch.requestCount);
-      }
-    }
-    return batch.requestCount == 0;
-  }
-
-  private void resumeChannels() {
-    for (int turnCount = heldChannels.size(); turnCount > 0; turnCount--) {
-      GatewayChannel channel = heldChannels.removeFirst();
-      try {
-        resumeChannel(channel);
-      } catch (MalformedDataException e) {
-        channel.getHeldBatches().clear();
-        builder.discardSearches();
-        requestResume();
-        channel.closeMalformed(e);
-      }
-      if (!channel.getHeldBatches().isEmpty()) {
-        heldChannels.add(channel);
-      }
-    }
-  }
-
-  private void resumeChannel(GatewayChannel channel) {
-    HeldBatches held = channel.getHeldBatches();
-    for (int requestCount = 0; !held.isEmpty(); held.removeFirst()) {
-      if (requestCount >= MAX_REQUESTS_PER_TURN) {
-        loop.execute(this::requestResume);
-        return;
-      }
-      requestCount += held.getFirst().requestCount;
-      if (!admitBatch(channel, held.getFirst())) {
-        held.prefetchBatches(builder::prefetchRecords);
-        return;
-      }
-    }
+    unblockDue = true;
+    listener.onResumeRequested();
   }
 }

@@ -2,10 +2,14 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
+import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +20,14 @@ final class GatewayChannel {
   private final ShardLeader leader;
   private final Connection connection;
   private final ReportFeeds.Feed feed;
-  private final HeldBatches heldBatches = new HeldBatches();
-  // The results of the earlier parts of a batch that entered the log in several.
-  private final ByteWriter earlierResults = new ByteWriter(0);
+  private final RecordQueue records = new RecordQueue();
+  // For each unanswered batch, its request count and then its arrival time.
+  private final LongArrayQueue unansweredBatches = new LongArrayQueue();
+  // The results so far of the oldest unanswered batch.
+  private final ByteWriter results = new ByteWriter();
+  private int resultCount;
+  private long answeredBatchCount;
+  private long fillEpoch;
   private long nextBatchNumber = 1;
 
   GatewayChannel(ShardLeader leader, Connection connection, ReportFeeds.Feed feed) {
@@ -42,7 +51,7 @@ final class GatewayChannel {
   /**
    * Queues {@code batch} for the log, or returns false if it is not the next one of this tenure.
    */
-  boolean acceptBatch(RequestBatch batch, ByteReader records) {
+  boolean acceptBatch(RequestBatch batch, ByteReader batchRecords) {
     if (batch.getTenure() != leader.getTenure() || batch.getBatchNumber() != nextBatchNumber) {
       return false;
     }
@@ -52,13 +61,21 @@ final class GatewayChannel {
       connection.close();
       return false;
     }
-    leader.getPipeline().getAdmission().addBatch(this, batch, records);
+    unansweredBatches.addLong(batch.getRequestCount());
+    unansweredBatches.addLong(leader.getPipeline().getTimeNs());
+    fillEpoch = Math.max(fillEpoch, batch.getFillEpoch());
+    leader.getPipeline().addBatch(this, batchRecords, batch.getRequestCount());
     nextBatchNumber++;
     return true;
   }
 
-  HeldBatches getHeldBatches() {
-    return heldBatches;
+  RecordQueue getRecords() {
+    return records;
+  }
+
+  /** Returns the highest epoch of a fill that the gateway has reported, or 0. */
+  long getFillEpoch() {
+    return fillEpoch;
   }
 
   /** Closes the link, whose gateway has sent a batch that could not be decoded later. */
@@ -67,17 +84,23 @@ final class GatewayChannel {
     connection.close();
   }
 
-  /** Keeps the results of a part of a batch until {@link #sendResults} gets those of its last. */
-  void addEarlierResults(ByteWriter results) {
-    earlierResults.writeBytes(results);
+  /** Takes the next request's result, and returns whether {@link #sendResults} is due. */
+  boolean addResult(Reason reason, long orderId, int tradingDay) {
+    BatchReply.writeResult(results, reason, orderId, tradingDay);
+    return ++resultCount == unansweredBatches.elementLong();
   }
 
-  void sendResults(long batchNumber, ByteWriter results) {
+  /** Answers the oldest batch, whose last request was proposed at {@code proposalTimeNs}. */
+  void sendResults(Activity activity, long proposalTimeNs) {
     ByteWriter frame =
-        BatchReply.beginResults(connection, leader.getShard(), leader.getTenure(), batchNumber);
-    frame.writeBytes(earlierResults);
+        BatchReply.beginResults(
+            connection, leader.getShard(), leader.getTenure(), ++answeredBatchCount);
     frame.writeBytes(results);
-    earlierResults.clear();
     connection.endFrame();
+    unansweredBatches.removeLong();
+    long arrivalTimeNs = unansweredBatches.removeLong();
+    activity.recordHop(Hop.PROPOSAL_WAIT, proposalTimeNs - arrivalTimeNs, resultCount);
+    results.clear();
+    resultCount = 0;
   }
 }

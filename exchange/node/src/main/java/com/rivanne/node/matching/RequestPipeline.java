@@ -1,9 +1,9 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.Hop;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ResultListener;
@@ -15,6 +15,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * back into batches. Owned by the shard's event loop.
  *
  * <p>No timer delays a batch. An idle shard proposes at the end of the loop iteration; a busy one
- * accumulates batches until an earlier entry is applied, so entries grow with the load. Batches,
- * entries and results are all FIFO, so the next result always belongs to the oldest batch.
+ * accumulates batches until an earlier entry is applied, so entries grow with the load. A request
+ * is admitted only when its entry can be proposed, so the requests in flight stay bounded.
  */
-final class RequestPipeline implements ResultListener {
+final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   // Gateways limit their own requests in flight. This also bounds what closed links leave behind.
   private static final int MAX_PENDING_REQUESTS = 64 * RequestBatch.MAX_IN_FLIGHT_REQUESTS;
+  // Bounds the time for which a backlog keeps the loop from its other work.
+  private static final int MAX_ENTRIES_PER_TURN = 4;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -43,17 +46,20 @@ final class RequestPipeline implements ResultListener {
   // The entry under construction.
   private final EntryBuilder openEntry;
   private long openFillEpoch;
+  // A copy of its length, which saves each arriving batch several cache misses.
+  private int openEntryBytes;
 
   private final ArrayDeque<byte[]> unproposedEntries = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final FlowControl flowControl;
-  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  // The unanswered requests in log order, as runs of one channel each.
+  private final ArrayDeque<GatewayChannel> runChannels = new ArrayDeque<>();
+  private final IntArrayQueue runLengths = new IntArrayQueue();
   private int pendingRequestCount;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
-  // The results so far of the oldest pending batch.
-  private final ByteWriter results = new ByteWriter();
+  // The results so far of the oldest run.
   private int resultCount;
 
   // Of the oldest proposal.
@@ -67,14 +73,6 @@ final class RequestPipeline implements ResultListener {
 
   private record Proposal(long index, long timeNs) {}
 
-  /** The requests of a batch that one entry holds. */
-  private record PendingBatch(
-      GatewayChannel channel,
-      long batchNumber,
-      int requestCount,
-      boolean endsBatch,
-      long arrivalTimeNs) {}
-
   RequestPipeline(
       EventLoop loop,
       Activity activity,
@@ -87,7 +85,7 @@ final class RequestPipeline implements ResultListener {
     this.replica = replica;
     this.config = config;
     this.ledgerSpaceLow = ledgerSpaceLow;
-    this.admission = new BatchAdmission(loop, state, this::onRequestsAdded);
+    this.admission = new BatchAdmission(state, this);
     this.openEntry = admission.getBuilder();
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
@@ -95,7 +93,7 @@ final class RequestPipeline implements ResultListener {
   }
 
   boolean isFull() {
-    return pendingRequestCount >= MAX_PENDING_REQUESTS;
+    return pendingRequestCount + admission.getQueuedRequestCount() >= MAX_PENDING_REQUESTS;
   }
 
   /** Returns whether a proposal is overdue while every quorum lacks disk space. */
@@ -123,17 +121,26 @@ final class RequestPipeline implements ResultListener {
     }
   }
 
-  private void onRequestsAdded(GatewayChannel channel, HeldBatches.Batch batch, int requestCount) {
-    openFillEpoch = Math.max(openFillEpoch, batch.fillEpoch);
-    pendingBatches.add(
-        new PendingBatch(
-            channel, batch.number, requestCount, batch.requestCount == 0, batch.arrivalTimeNs));
+  long getTimeNs() {
+    return loop.getTimeNs();
+  }
+
+  void addBatch(GatewayChannel channel, ByteReader records, int requestCount) {
+    admission.addBatch(channel, records, requestCount);
+    scheduleDueEntry();
+  }
+
+  @Override
+  public void onRequestsAdded(GatewayChannel channel, int requestCount) {
+    openFillEpoch = Math.max(openFillEpoch, channel.getFillEpoch());
+    runChannels.add(channel);
+    runLengths.addInt(requestCount);
     pendingRequestCount += requestCount;
-    if (openEntry.getLength() >= config.targetEntryBytes()) {
-      addEntry(takeOpenEntry().toByteArray());
-    } else if (proposals.size() < config.maxEntriesInFlight()) {
-      proposeTask.requestRun();
-    }
+  }
+
+  @Override
+  public void onResumeRequested() {
+    scheduleDueEntry();
   }
 
   /** Queues a complete entry, to be proposed before any batch that is added later. */
@@ -156,20 +163,15 @@ final class RequestPipeline implements ResultListener {
 
   @Override
   public void onResult(Reason reason, long orderId, int tradingDay) {
-    BatchReply.writeResult(results, reason, orderId, tradingDay);
-    resultCount++;
-    if (resultCount == pendingBatches.getFirst().requestCount()) {
-      PendingBatch batch = pendingBatches.removeFirst();
-      if (batch.endsBatch()) {
-        batch.channel().sendResults(batch.batchNumber(), results);
-      } else {
-        batch.channel().addEarlierResults(results);
-      }
-      long proposalWaitNs = proposals.getFirst().timeNs() - batch.arrivalTimeNs();
-      activity.recordHop(Hop.PROPOSAL_WAIT, proposalWaitNs, resultCount);
+    GatewayChannel channel = runChannels.getFirst();
+    if (channel.addResult(reason, orderId, tradingDay)) {
+      channel.sendResults(activity, proposals.getFirst().timeNs());
+    }
+    if (++resultCount == runLengths.elementInt()) {
+      runChannels.removeFirst();
+      runLengths.removeInt();
       appliedRequestCount += resultCount;
       pendingRequestCount -= resultCount;
-      results.clear();
       resultCount = 0;
     }
   }
@@ -189,11 +191,9 @@ final class RequestPipeline implements ResultListener {
     }
     if (resultCount != 0) {
       throw new IllegalStateException(
-          "entry " + proposal.index() + " ended " + resultCount + " results into a batch");
+          "entry " + proposal.index() + " ended " + resultCount + " results into a run");
     }
-    if (!openEntry.isEmpty() || !unproposedEntries.isEmpty()) {
-      proposeTask.requestRun();
-    }
+    scheduleDueEntry();
   }
 
   void stop() {
@@ -204,33 +204,65 @@ final class RequestPipeline implements ResultListener {
     boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
     ByteWriter payload = openEntry.takeEntry(openFillEpoch, diskFull, loop.getWallTimeUs());
     openFillEpoch = 0;
+    openEntryBytes = 0;
     return payload;
+  }
+
+  /** Returns whether an entry of {@code byteCount} bytes should be proposed now. */
+  private boolean isEntryDue(int byteCount) {
+    return (proposals.size() < config.maxEntriesInFlight()
+            || byteCount >= config.targetEntryBytes())
+        && flowControl.canPropose();
+  }
+
+  private boolean isAdmissionDue() {
+    return (admission.getQueuedRequestCount() > 0 || !openEntry.isEmpty())
+        && isEntryDue(admission.getQueuedByteCount() + openEntryBytes);
+  }
+
+  private void scheduleDueEntry() {
+    // A search can finish after the shard has moved to another event loop.
+    if (!stopped && (isAdmissionDue() || !unproposedEntries.isEmpty())) {
+      proposeTask.requestRun();
+    }
   }
 
   private void proposeEntries() {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    if (!openEntry.isEmpty()
-        && proposals.size() + unproposedEntries.size() < config.maxEntriesInFlight()) {
+    for (int entryCount = 0; proposeQueuedEntries() && isAdmissionDue(); entryCount++) {
+      if (entryCount == MAX_ENTRIES_PER_TURN) {
+        loop.execute(this::scheduleDueEntry);
+        return;
+      }
+      admission.fillEntry(config.targetEntryBytes());
+      openEntryBytes = openEntry.getLength();
+      if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
+        return;
+      }
       ByteWriter entry = takeOpenEntry();
-      if (!unproposedEntries.isEmpty() || !tryPropose(entry.getArray(), entry.getLength())) {
+      if (!tryPropose(entry.getArray(), entry.getLength())) {
         unproposedEntries.add(entry.toByteArray());
       }
     }
+  }
+
+  /** Returns whether no entry is left to propose. */
+  private boolean proposeQueuedEntries() {
     while (!unproposedEntries.isEmpty()) {
       byte[] payload = unproposedEntries.getFirst();
       if (!tryPropose(payload, payload.length)) {
         scheduleRetry();
-        return;
+        return false;
       }
       unproposedEntries.removeFirst();
     }
+    return true;
   }
 
   private boolean tryPropose(byte[] payload, int length) {
-    long index =
-        flowControl.canPropose() ? replica.proposeEntry(payload, length) : Replica.NOT_PROPOSED;
+    long index = replica.proposeEntry(payload, length);
     if (index == Replica.NOT_PROPOSED) {
       return false;
     }

@@ -221,6 +221,22 @@ class MatchingRoleTest {
   }
 
   @Test
+  void shouldCloseLinkWhoseBatchesHaveWrongCountsWithTheRightSum() {
+    commitEntries();
+
+    runOnHost(
+        gatewayHost,
+        () -> {
+          RequestBatch.send(gateway.connection, 0, getTenure(1), 1, 0, 1, encodeOrders(1, 10, 11));
+          RequestBatch.send(gateway.connection, 0, getTenure(1), 2, 0, 2, encodeOrders(1, 12));
+        });
+    commitEntries();
+
+    assertThat(gateway.closed).isTrue();
+    assertThat(gateway.replies).isEmpty();
+  }
+
+  @Test
   void shouldServeOnlyGateways() {
     RecordingGateway ledger = openLink(simulator.startNode(2, 1));
 
@@ -242,6 +258,7 @@ class MatchingRoleTest {
   void shouldFeedSelectedFirmsInAdjacentRangesAndAnnounceSeals() {
     selectFirm1();
     sendBatch(gateway, 1, 1, 1, LongStream.rangeClosed(1, 100).toArray());
+    commitEntries();
     sendBatch(gateway, 1, 2, 2, 101);
     commitEntries();
     replica.unappliedEntries.add(new ScriptedReplica.Entry(1, ShardEntries.encodeSealEpoch(4, 0)));

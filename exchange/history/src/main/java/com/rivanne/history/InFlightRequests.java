@@ -1,0 +1,124 @@
+package com.rivanne.history;
+
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
+
+/**
+ * A ring buffer of a leader's latest requests, for exact comparisons. They are numbered from 1, and
+ * released in that order. Not thread-safe.
+ */
+final class InFlightRequests {
+  private static final int FIRM_AND_INSTRUMENT = 0;
+  private static final int DAY_AND_ATTRIBUTES = 1;
+  private static final int PRICE = 2;
+  private static final int QUANTITY = 3;
+  // The own and then the original ID: a number, or the negated length of a text.
+  private static final int IDS = 4;
+  private static final int ROW_WORDS = 6;
+  private static final int OWN = 0;
+  private static final int ORIGINAL = 1;
+  private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
+  private static final int MIN_CAPACITY = 128;
+  private static final int MAX_ROWS_PER_REQUEST = 64;
+
+  private final long[] scratchText = new long[TEXT_WORDS];
+  private int capacity = MIN_CAPACITY;
+  private long[] rows = new long[MIN_CAPACITY * ROW_WORDS];
+  // Apart from the rows, so that numeric IDs touch fewer cache lines.
+  private long[] texts = new long[MIN_CAPACITY * 2 * TEXT_WORDS];
+  private long addedCount;
+  private long releasedCount;
+
+  void addRequest(OrderRequest request) {
+    if (addedCount - releasedCount == capacity) {
+      resizeBuffer(2 * capacity);
+    }
+    int index = getIndex(++addedCount);
+    int row = index * ROW_WORDS;
+    rows[row + FIRM_AND_INSTRUMENT] = packFirmAndInstrument(request);
+    rows[row + DAY_AND_ATTRIBUTES] = packDayAndAttributes(request);
+    rows[row + PRICE] = request.getPrice();
+    rows[row + QUANTITY] = request.getQuantity();
+    storeId(index, OWN, request.getClientOrderId());
+    storeId(index, ORIGINAL, request.getOriginalClientOrderId());
+  }
+
+  /** Releases the first {@code count} requests that were ever added. */
+  void releaseRequests(long count) {
+    boolean sparse = (addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
+    releasedCount = count;
+    if (sparse && capacity > MIN_CAPACITY) {
+      resizeBuffer(capacity / 2);
+    }
+  }
+
+  /**
+   * Returns whether the own key of request {@code number} is {@code id}, an ID in {@code other}.
+   */
+  boolean hasOwnKey(long number, OrderRequest other, ClientOrderId id) {
+    int index = getIndex(number);
+    return rows[index * ROW_WORDS + FIRM_AND_INSTRUMENT] == packFirmAndInstrument(other)
+        && hasId(index, OWN, id);
+  }
+
+  /** Returns whether request {@code number} equals {@code other} in every field. */
+  boolean isEqual(long number, OrderRequest other) {
+    int row = getIndex(number) * ROW_WORDS;
+    return hasOwnKey(number, other, other.getClientOrderId())
+        && hasId(getIndex(number), ORIGINAL, other.getOriginalClientOrderId())
+        && rows[row + DAY_AND_ATTRIBUTES] == packDayAndAttributes(other)
+        && rows[row + PRICE] == other.getPrice()
+        && rows[row + QUANTITY] == other.getQuantity();
+  }
+
+  private void storeId(int index, int idIndex, ClientOrderId id) {
+    rows[index * ROW_WORDS + IDS + idIndex] = packId(id);
+    if (id.getTextLength() > 0) {
+      id.copyTextWords(texts, (2 * index + idIndex) * TEXT_WORDS);
+    }
+  }
+
+  private boolean hasId(int index, int idIndex, ClientOrderId id) {
+    boolean hasSameWord = rows[index * ROW_WORDS + IDS + idIndex] == packId(id);
+    if (!hasSameWord || id.getTextLength() == 0) {
+      return hasSameWord;
+    }
+    int offset = (2 * index + idIndex) * TEXT_WORDS;
+    id.copyTextWords(scratchText, 0);
+    return Arrays.equals(texts, offset, offset + TEXT_WORDS, scratchText, 0, TEXT_WORDS);
+  }
+
+  private int getIndex(long number) {
+    return (int) number & (capacity - 1);
+  }
+
+  private void resizeBuffer(int newCapacity) {
+    rows = copyUnreleased(rows, newCapacity);
+    texts = copyUnreleased(texts, newCapacity);
+    capacity = newCapacity;
+  }
+
+  private long[] copyUnreleased(long[] source, int newCapacity) {
+    int width = source.length / capacity;
+    long[] target = new long[newCapacity * width];
+    for (long number = releasedCount + 1; number <= addedCount; number++) {
+      int newIndex = (int) number & (newCapacity - 1);
+      System.arraycopy(source, getIndex(number) * width, target, newIndex * width, width);
+    }
+    return target;
+  }
+
+  private static long packId(ClientOrderId id) {
+    return id.getNumber() - id.getTextLength();
+  }
+
+  private static long packFirmAndInstrument(OrderRequest request) {
+    return ((long) request.getFirm() << Integer.SIZE) + request.getInstrumentId();
+  }
+
+  private static long packDayAndAttributes(OrderRequest request) {
+    int attributes = (request.getOptions() << Byte.SIZE) | request.getAttributes();
+    return ((long) request.getDayStamp() << Integer.SIZE) | attributes;
+  }
+}
