@@ -5,7 +5,6 @@ import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.sbe.ProgressDecoder;
 import com.rivanne.protocol.wire.Subscribe;
@@ -87,7 +86,7 @@ final class ReportStream {
 
   void onReport(ExecutionReport report) {
     if (advanceShard(OrderIds.getShard(report.getOrderId()), report.getSequence())) {
-      if (report.getKind() == ReportKind.FILL) {
+      if (report.isFill()) {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }
       listener.onReport(report);

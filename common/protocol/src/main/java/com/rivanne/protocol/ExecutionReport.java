@@ -42,6 +42,10 @@ public final class ExecutionReport {
     return (attributes & KIND_MASK) == FILL_CODE;
   }
 
+  public boolean isFill() {
+    return kindCode == FILL_CODE;
+  }
+
   public ReportKind getKind() {
     return ReportKind.fromCode(kindCode);
   }
@@ -110,6 +114,10 @@ public final class ExecutionReport {
 
   public Side getSide() {
     return Side.fromCode(sideCode);
+  }
+
+  public int getSideCode() {
+    return sideCode;
   }
 
   public ExecutionReport setSide(Side value) {
@@ -198,7 +206,9 @@ public final class ExecutionReport {
       aggressor = false;
       cancelCauseCode = PRICE_BAND_CODE;
     }
-    return setKind(ReportKind.fromCode(value & KIND_MASK));
+    // This field has unassigned codes, for which fromCode throws.
+    kindCode = isFill(value) ? FILL_CODE : ReportKind.fromCode(value & KIND_MASK).getCode();
+    return this;
   }
 
   public ExecutionReport copyFrom(ExecutionReport source) {

@@ -17,15 +17,14 @@ public final class PackedNets {
   }
 
   public static void writeNet(ByteWriter writer, long epoch, int firm, int asset, long change) {
-    writer.writeVarLong(epoch);
-    writer.writeVarInt(firm);
+    writer.writeVarLongPair(epoch, firm);
     writer.writeVarInt(asset - NetChange.CASH);
     writer.writeSignedVarLong(change);
   }
 
   public static NetChange readNet(ByteReader reader, NetChange net) {
-    long epoch = reader.readVarLong();
-    int firm = reader.readVarInt();
+    long epoch = reader.readVarLongPair();
+    int firm = ByteReader.toInt(reader.getSecondValue());
     int asset = reader.readVarInt() + NetChange.CASH;
     long change = reader.readSignedVarLong();
     net.setFields(epoch, firm, asset, change >> (Long.SIZE - 1), change);

@@ -65,7 +65,7 @@ public final class FillSequenceCheck {
     long sequenceHash = mixBits(sequence);
     // Arithmetic, because the CPU cannot predict a branch on the side.
     int aggressorBit = fill.isAggressor() ? 1 : 0;
-    int passiveSideCode = fill.getSide().getCode() ^ aggressorBit;
+    int passiveSideCode = fill.getSideCode() ^ aggressorBit;
     // The factors are odd, so that a change of any one term changes the hash.
     long termsHash =
         mixBits(

@@ -21,7 +21,7 @@ public final class NetsCheck {
 
   public void addFill(ExecutionReport fill) {
     // Arithmetic, because the CPU cannot predict a branch on the side. A sell has code 1.
-    long positionChange = (1L - 2L * fill.getSide().getCode()) * fill.getQuantity();
+    long positionChange = (1L - 2L * fill.getSideCode()) * fill.getQuantity();
     long cashChange = -positionChange * fill.getPrice();
     addDigest(
         fill.getEpoch(),
