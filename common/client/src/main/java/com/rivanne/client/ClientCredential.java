@@ -32,7 +32,8 @@ public record ClientCredential(
       throw new IllegalArgumentException("gateways is empty");
     }
     if (!token.matches("\\p{Graph}{1,254}")) {
-      throw new IllegalArgumentException("token is not 1 to 254 visible ASCII characters");
+      throw new IllegalArgumentException(
+          "token is not 1 to 254 visible ASCII characters; its length is " + token.length());
     }
   }
 

@@ -63,7 +63,8 @@ final class AppendChecksums {
     if (tailBytes > 0) {
       checksum.update(file.readBytes(length - tailBytes, tailBytes));
       if ((int) checksum.getValue() != checksums.getLast()) {
-        throw new CorruptDataException(fileName, "checksum mismatch in the last extent");
+        throw new CorruptDataException(
+            fileName, "checksum mismatch in the last extent, at offset " + (length - tailBytes));
       }
     }
     return checksum;

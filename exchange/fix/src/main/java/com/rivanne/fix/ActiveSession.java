@@ -125,7 +125,11 @@ final class ActiveSession implements FixEngine.Listener {
         dispatchMessage(message);
         repeatOverdueResendRequest(sequence);
       } else {
-        logOut("too many messages arrived ahead of a requested resend");
+        logOut(
+            "too many messages arrived ahead of a requested resend: expected MsgSeqNum "
+                + messages.getNextTargetMsgSeqNum()
+                + ", found "
+                + sequence);
       }
     } catch (InvalidMessage _) {
       // FIX ignores a garbled message. The next one shows the gap, and causes a ResendRequest.

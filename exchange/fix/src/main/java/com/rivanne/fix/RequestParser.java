@@ -95,7 +95,9 @@ final class RequestParser {
           case MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY ->
               parseInstrument(message).symbol();
           case MassCancelRequestType.CANCEL_ALL_ORDERS -> null;
-          default -> throw new InvalidFieldException("MassCancelRequestType (530) must be 1 or 7");
+          default ->
+              throw createValueError(
+                  message, "MassCancelRequestType", MassCancelRequestType.FIELD, "1 or 7");
         };
     String statedSymbol = Fields.getText(message, Symbol.FIELD, "");
     if (symbol == null && !isPlaceholder(statedSymbol)) {
@@ -177,7 +179,7 @@ final class RequestParser {
           case OrdType.MARKET -> OrderType.MARKET;
           case OrdType.LIMIT -> OrderType.LIMIT;
           default ->
-              throw new InvalidFieldException("OrdType (40) must be 1 (market) or 2 (limit)");
+              throw createValueError(message, "OrdType", OrdType.FIELD, "1 (market) or 2 (limit)");
         };
     request
         .setOrderType(type)
@@ -241,7 +243,7 @@ final class RequestParser {
   private static Side parseSide(Message message) throws InvalidFieldException {
     Side side = findSide(message);
     if (side == null) {
-      throw new InvalidFieldException("Side (54) must be 1 (buy) or 2 (sell)");
+      throw createValueError(message, "Side", quickfix.field.Side.FIELD, "1 (buy) or 2 (sell)");
     }
     return side;
   }
@@ -260,7 +262,24 @@ final class RequestParser {
       case "3" -> TimeInForce.IOC;
       case "4" -> TimeInForce.FOK;
       default ->
-          throw new InvalidFieldException("TimeInForce (59) must be 0 (day), 3 (IOC) or 4 (FOK)");
+          throw createValueError(
+              message,
+              "TimeInForce",
+              quickfix.field.TimeInForce.FIELD,
+              "0 (day), 3 (IOC) or 4 (FOK)");
     };
+  }
+
+  private static InvalidFieldException createValueError(
+      Message message, String fieldName, int tag, String expected) {
+    return new InvalidFieldException(
+        fieldName
+            + " ("
+            + tag
+            + ") must be "
+            + expected
+            + ", found '"
+            + Fields.getText(message, tag, "")
+            + "'");
   }
 }

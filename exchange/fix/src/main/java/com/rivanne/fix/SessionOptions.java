@@ -57,7 +57,12 @@ record SessionOptions(
     int sequence =
         Fields.getPositiveInt(logon.getHeader(), MsgSeqNum.FIELD, ActiveSession.MAX_SEQUENCE);
     if (!Fields.getMessageType(logon).equals(MsgType.LOGON) || sequence == 0) {
-      throw new InvalidFieldException("the first message must be a Logon with a MsgSeqNum");
+      throw new InvalidFieldException(
+          "the first message must be a Logon with a MsgSeqNum, found MsgType '"
+              + Fields.getMessageType(logon)
+              + "' and MsgSeqNum '"
+              + Fields.getText(logon.getHeader(), MsgSeqNum.FIELD, "")
+              + "'");
     }
     if (!target.equals(ORDER_ENTRY_COMP_ID) && !target.equals(DROP_COPY_COMP_ID)) {
       throw new InvalidFieldException(
@@ -65,14 +70,19 @@ record SessionOptions(
     }
     if (sender.isEmpty() || sender.length() > MAX_COMP_ID_LENGTH) {
       throw new InvalidFieldException(
-          "SenderCompID must have 1 to " + MAX_COMP_ID_LENGTH + " characters");
+          "SenderCompID must have 1 to "
+              + MAX_COMP_ID_LENGTH
+              + " characters, found "
+              + sender.length());
     }
     int tokenLength = Fields.getText(logon, Password.FIELD, "").length();
     if (tokenLength == 0 || tokenLength > Byte.MAX_VALUE) {
-      throw new InvalidFieldException("Password (554) must be the token of a credential");
+      throw new InvalidFieldException(
+          "Password (554) must be the token of a credential, found " + tokenLength + " characters");
     }
     if (Fields.getFlag(logon, ResetSeqNumFlag.FIELD) && sequence != 1) {
-      throw new InvalidFieldException("a Logon with ResetSeqNumFlag must have MsgSeqNum 1");
+      throw new InvalidFieldException(
+          "a Logon with ResetSeqNumFlag must have MsgSeqNum 1, found " + sequence);
     }
     String name = target + "/" + sender;
     int graceMs =
@@ -162,7 +172,7 @@ record SessionOptions(
       throw new InvalidFieldException("cancel-on-disconnect needs a HeartBtInt (108) above 0");
     }
     if (seconds < 0) {
-      throw new InvalidFieldException("HeartBtInt (108) must not be negative");
+      throw new InvalidFieldException("HeartBtInt (108) must not be negative, found " + seconds);
     }
   }
 

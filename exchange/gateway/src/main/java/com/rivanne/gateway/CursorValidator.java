@@ -53,7 +53,8 @@ final class CursorValidator {
       if (openEpoch > lastOpenEpoch && ++sealingTicks > MAX_SEALING_TICKS) {
         session.closeWithError(
             SessionError.Code.INVALID_CURSOR,
-            "the cursor is ahead of this cluster's reports or epochs");
+            "the cursor is ahead of this cluster's reports or epochs; the open epoch is "
+                + openEpoch);
       }
       lastOpenEpoch = openEpoch;
       return reached || session.isClosed();

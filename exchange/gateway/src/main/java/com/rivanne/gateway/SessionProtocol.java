@@ -338,13 +338,17 @@ final class SessionProtocol {
       if (!session.getPermittedFirms().containsAll(subscribe.firms())) {
         session.closeWithError(
             SessionError.Code.NOT_AUTHORIZED,
-            "the subscription names a firm that the credential may not act for");
+            "the subscription names a firm that the credential may not act for; it has "
+                + subscribe.firms().getFirmCount()
+                + " firms, and the credential "
+                + session.getPermittedFirms().getFirmCount());
       } else if (!subscribe
           .firms()
           .equals(subscribe.firms().limitTo(context.listing().getFirmCount()))) {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE,
-            "the subscription names a firm that is not in this gateway's listing");
+            "the subscription names a firm that is not in this gateway's listing of firms 1 to "
+                + context.listing().getFirmCount());
       } else if (subscribe.reportSequences().length != shardCount) {
         session.closeWithError(
             SessionError.Code.INVALID_CURSOR,

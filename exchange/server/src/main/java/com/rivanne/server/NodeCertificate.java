@@ -89,7 +89,11 @@ final class NodeCertificate {
               .getSubjectX500Principal()
               .equals(current.certificate().getSubjectX500Principal())
           || !hasMatchingKey(candidate)) {
-        throw new CertificateException("it certifies another name or key");
+        throw new CertificateException(
+            "it certifies another name or key: expected "
+                + current.certificate().getSubjectX500Principal()
+                + ", found "
+                + certificate.getSubjectX500Principal());
       }
     } catch (GeneralSecurityException exception) {
       throw new InputException(

@@ -126,9 +126,14 @@ public final class TopologyReplicator {
             throw new CommandException(node.name() + ": " + response.join().error());
           }
         });
-    if (2 * ledgerNodes.stream().filter(responses::containsKey).count() <= ledgerNodes.size()) {
+    long storedCount = ledgerNodes.stream().filter(responses::containsKey).count();
+    if (2 * storedCount <= ledgerNodes.size()) {
       throw new CommandException(
-          "no majority of the ledger nodes has stored the change, which may still take effect; run the command again");
+          "no majority of the ledger nodes ("
+              + storedCount
+              + " of "
+              + ledgerNodes.size()
+              + ") has stored the change, which may still take effect; run the command again");
     }
   }
 

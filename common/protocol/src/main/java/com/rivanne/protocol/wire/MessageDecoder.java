@@ -135,10 +135,11 @@ public final class MessageDecoder {
       sequence = decodeRequest(request);
     }
     if (request.getClientOrderId().isEmpty()) {
-      throw new MalformedDataException("request has no client order ID");
+      throw new MalformedDataException("request has no client order ID, at sequence " + sequence);
     }
     if (request.hasOriginalId() && request.getOriginalClientOrderId().isEmpty()) {
-      throw new MalformedDataException("cancel or replace has no original client order ID");
+      throw new MalformedDataException(
+          "cancel or replace has no original client order ID, at sequence " + sequence);
     }
     request.clearIgnoredFields();
     return checkMinimum("sequence", sequence, 1);
@@ -237,7 +238,12 @@ public final class MessageDecoder {
           .withQueryId(decoder.queryId());
     }
     if (id.isEmpty() == (orderId == OrderIds.NONE)) {
-      throw new MalformedDataException("query needs either an orderId or a client order ID");
+      throw new MalformedDataException(
+          "query needs either an orderId or a client order ID, found "
+              + orderId
+              + " and '"
+              + id
+              + "'");
     }
     return new Query(
         decoder.queryId(),

@@ -83,7 +83,8 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
 
   private static ByteReader verifyChecksum(StorageFile file, byte[] bytes, int offset, int length) {
     if (!Checksums.endsWithChecksum(bytes, offset, length)) {
-      throw new CorruptDataException(file.getName(), "checksum mismatch in an index run");
+      throw new CorruptDataException(
+          file.getName(), "checksum mismatch in an index run, in a part of " + length + " bytes");
     }
     return new ByteReader(bytes, offset, length - Checksums.BYTES);
   }

@@ -121,7 +121,9 @@ final class NetsService implements Acceptor {
           readingBalances = true;
           stateMachine.readBalances(request, this::onBalancesRead);
         }
-        default -> throw new MalformedDataException("expected a request, found a response");
+        case LedgerMessage other ->
+            throw new MalformedDataException(
+                "expected a request, found " + other.getClass().getSimpleName());
       }
     }
 

@@ -173,7 +173,8 @@ public final class ApiServer {
     if (!request.parameters().isEmpty()) {
       // An ignored parameter could widen a mass cancel.
       throw WebException.ofBadRequest(
-          "a POST request takes its fields in a JSON body, not in the URL");
+          "a POST request takes its fields in a JSON body, not in the URL; found "
+              + request.parameters().keySet());
     }
     return Fields.parseBody(request.body());
   }

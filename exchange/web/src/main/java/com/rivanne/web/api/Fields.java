@@ -43,7 +43,8 @@ final class Fields {
     try {
       JsonNode root = JSON.readTree(body);
       if (!root.isObject()) {
-        throw WebException.ofBadRequest("the body must be a JSON object");
+        throw WebException.ofBadRequest(
+            "the body must be a JSON object, found " + root.getNodeType());
       }
       return new Fields(root, "");
     } catch (JsonProcessingException exception) {

@@ -32,7 +32,11 @@ final class ReadQueue {
         || waitingReads.size() >= MAX_WAITING_READS) {
       throw new WebException(
           HttpResponseStatus.TOO_MANY_REQUESTS,
-          "too many reads of orders, fills or statements are in progress");
+          "too many reads of orders, fills or statements are in progress; the limits are "
+              + MAX_READS_PER_CREDENTIAL
+              + " for a credential and "
+              + MAX_WAITING_READS
+              + " waiting");
     }
     readCounts.merge(credential, 1, Integer::sum);
     if (runningCount < MAX_RUNNING_READS) {

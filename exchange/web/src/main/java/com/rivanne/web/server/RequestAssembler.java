@@ -84,7 +84,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private Exchange createExchange(HttpRequest request, byte[] bytes) {
     if (request.protocolVersion().equals(HttpVersion.HTTP_1_1)
         && request.headers().getAll(HttpHeaderNames.HOST).size() != 1) {
-      throw WebException.ofBadRequest("an HTTP/1.1 request must have exactly one Host header");
+      throw WebException.ofBadRequest(
+          "an HTTP/1.1 request must have exactly one Host header, found "
+              + request.headers().getAll(HttpHeaderNames.HOST).size());
     }
     String target =
         request.uri().startsWith("/")
@@ -113,7 +115,10 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (!bufferPermits.tryAcquire(byteCount)) {
       throw new WebException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE, "the server's request buffers are full");
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "the server's request buffers are full, and have no space for "
+              + byteCount
+              + " more bytes");
     }
     bufferedBytes += byteCount;
   }

@@ -130,7 +130,8 @@ public final class BackupWriter {
     if (pins.stream()
         .anyMatch(pin -> pin.settledEpoch() > settledEpoch || pin.sealedEpoch() < settledEpoch)) {
       throw new OperatorException(
-          "the shards and the ledger were not captured at one epoch, because settlement is irregular");
+          "the shards and the ledger were not captured at one epoch, because settlement is irregular; the ledger's snapshot has settled epoch "
+              + settledEpoch);
     }
     return settledEpoch;
   }

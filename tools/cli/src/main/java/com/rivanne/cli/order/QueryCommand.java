@@ -82,10 +82,13 @@ final class QueryCommand extends ClusterCommand {
     if (clientOrderId != null && orderId == null && firm != Query.ANY_FIRM) {
       return OrderQuery.ofClientOrderId(firm, clientOrderId);
     }
-    if (clientOrderId == null && orderId != null && orderId > 0) {
+    if (clientOrderId == null && orderId != null) {
+      if (orderId < 1) {
+        throw new InputException("--order-id must be positive, found " + orderId);
+      }
       return OrderQuery.ofOrderId(firm, orderId);
     }
-    throw new InputException("pass either --firm and --client-order-id, or a positive --order-id");
+    throw new InputException("pass either --firm and --client-order-id, or --order-id");
   }
 
   private OrderQuery addInstrument(OrderQuery query, ReferenceData referenceData) {

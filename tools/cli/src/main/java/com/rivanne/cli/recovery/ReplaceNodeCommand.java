@@ -90,7 +90,8 @@ public final class ReplaceNodeCommand extends ClusterCommand {
       NodeAddresses current = connection.getDeployment().getAddresses(node);
       if (node.role() == Role.GATEWAY) {
         throw new InputException(
-            "a gateway has no state; edit its addresses in cluster.toml and start it");
+            nodeName
+                + " is a gateway, and a gateway has no state; edit its addresses in cluster.toml and start it");
       }
       if (address == null) {
         if (current.incarnation() == 0 || listenAddress != null) {

@@ -122,7 +122,7 @@ public final class LedgerClient implements LedgerReader {
         new BalancesRequest(REQUEST_ID, epoch, firstFirm, lastFirm),
         BalancesPage.class,
         page -> page.nextFirm() > firstFirm,
-        "the replica has not caught up");
+        "the replica has not caught up with epoch " + epoch);
   }
 
   @Override
@@ -139,7 +139,7 @@ public final class LedgerClient implements LedgerReader {
             includeSummaries),
         NetsPage.class,
         page -> page.next().compareTo(from) > 0,
-        "the replica has not caught up");
+        "the replica has not caught up with " + from);
   }
 
   private CompletableFuture<CalendarResponse> requestCalendar(@Nullable DayCommand command) {

@@ -115,7 +115,7 @@ public final class ShardClient implements ShardReader {
           }
           T typedResponse = UnusableResponseException.requireType(response, responseType);
           if (!makesProgress.test(typedResponse)) {
-            throw new UnusableResponseException("the replica has not caught up");
+            throw new UnusableResponseException("the replica has not caught up with " + request);
           }
           return typedResponse;
         });
