@@ -1,6 +1,5 @@
 package com.rivanne.cluster.ledger;
 
-import java.math.BigInteger;
 
 /** Arithmetic on signed 128-bit integers that are held as a high and a low {@code long}. */
 public final class Int128 {
@@ -16,13 +15,5 @@ public final class Int128 {
   /** Returns the high half of {@code value} widened to 128 bits. */
   public static long extendSign(long value) {
     return value >> 63;
-  }
-
-  public static BigInteger toBigInteger(long high, long low) {
-    // The low half is added as a signed number, so its sign extension is taken out of the high one.
-    return BigInteger.valueOf(high)
-        .subtract(BigInteger.valueOf(extendSign(low)))
-        .shiftLeft(Long.SIZE)
-        .add(BigInteger.valueOf(low));
   }
 }

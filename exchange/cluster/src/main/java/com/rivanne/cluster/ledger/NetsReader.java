@@ -102,7 +102,7 @@ public final class NetsReader {
 
   /** Returns the change as a new object. */
   public BigInteger getChange() {
-    return Int128.toBigInteger(changeHigh, changeLow);
+    return NetChange.joinHalves(changeHigh, changeLow);
   }
 
   /** Returns the offset in the wrapped array at which the current firm's group starts. */

@@ -8,6 +8,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.NetChange;
 import java.math.BigInteger;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
@@ -45,9 +46,9 @@ class NetsEncodingTest {
       @ForAll int leftHigh, @ForAll long leftLow, @ForAll int rightHigh, @ForAll long rightLow) {
     long sumHigh = Int128.addHigh(leftHigh, leftLow, rightHigh, rightLow);
 
-    assertThat(Int128.toBigInteger(sumHigh, leftLow + rightLow))
+    assertThat(NetChange.joinHalves(sumHigh, leftLow + rightLow))
         .isEqualTo(
-            Int128.toBigInteger(leftHigh, leftLow).add(Int128.toBigInteger(rightHigh, rightLow)));
+            NetChange.joinHalves(leftHigh, leftLow).add(NetChange.joinHalves(rightHigh, rightLow)));
   }
 
   @Test
