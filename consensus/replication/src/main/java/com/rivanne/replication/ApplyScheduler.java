@@ -18,7 +18,7 @@ final class ApplyScheduler {
   static final long MAX_ITERATION_BYTES = 128 << 10;
   static final long MIN_LEADER_BYTES = 16 << 10;
 
-  /** A follower lets this much accumulate, to load its shard into the CPU cache once for all. */
+  /** A follower lets this much accumulate, to load its state into the CPU cache once for all. */
   static final long BATCH_BYTES = 128 << 10;
 
   // About 100 µs of work.

@@ -122,10 +122,10 @@ public final class DataDirectory {
   /** Returns the groups that {@code cluster} assigns to the node, and any others that it stores. */
   List<StoredReplica> recoverReplicas(ClusterConfig cluster, int nodeId) {
     Set<Integer> groupIds = new TreeSet<>(cluster.getGroupIds(nodeId));
-    groupIds.addAll(recoveredWal.groups().subMap(0, cluster.getShardCount()).keySet());
-    // A shard may have moved away while the log was lost, and its files must still be deleted.
-    IntStream.range(0, cluster.getShardCount())
-        .filter(shard -> root.hasSubdirectory(GroupNames.getDirectoryName(shard)))
+    groupIds.addAll(recoveredWal.groups().subMap(0, cluster.getMovableGroupCount()).keySet());
+    // A group may have moved away while the log was lost, and its files must still be deleted.
+    IntStream.range(0, cluster.getMovableGroupCount())
+        .filter(groupId -> root.hasSubdirectory(GroupNames.getDirectoryName(groupId)))
         .forEach(groupIds::add);
     return groupIds.stream()
         .map(groupId -> recoverReplica(groupId, cluster.getReplicaNodeIds(groupId)))

@@ -179,7 +179,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   }
 
   /**
-   * Called periodically. Moves leadership away from a replica that could not serve orders.
+   * Called periodically. Moves leadership away from a replica that could not serve requests.
    *
    * @param loopBacklogBytes the runnable backlog of all replicas of the event loop
    */
@@ -316,10 +316,10 @@ final class HostedReplica implements ApplyScheduler.Applier {
     }
   }
 
-  /** The ledger is one group on nodes of its own, so it neither moves nor has load to spread. */
+  /** A group that cannot move has nodes of its own, and so has no load to spread either. */
   private void followPlacement() {
-    if (groupId != ClusterConfig.LEDGER_GROUP_ID) {
-      ClusterConfig cluster = binding.getContext().getCluster();
+    ClusterConfig cluster = binding.getContext().getCluster();
+    if (groupId < cluster.getMovableGroupCount()) {
       List<Integer> nodeIds = cluster.getReplicaNodeIds(groupId);
       raft.requestPlacement(new Placement(cluster.revision(), nodeIds));
       leadership.setPreferredLeader(nodeIds.getFirst());

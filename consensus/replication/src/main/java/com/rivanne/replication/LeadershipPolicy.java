@@ -130,7 +130,7 @@ final class LeadershipPolicy {
     } else if (betterConnected) {
       FollowerStatus successor = best.orElseThrow();
       NodeEvent.LEADERSHIP_GIVEN_UP.logEvent(
-          "group", GroupNames.getDirectoryName(groupId), "cause", "fewer_gateways_connected");
+          "group", GroupNames.getDirectoryName(groupId), "cause", "lower_connectivity");
       betterConnectedSuccessor.reset();
       transferLeadership(successor);
     } else if (local.newLeader() && !local.loopCaughtUp()) {

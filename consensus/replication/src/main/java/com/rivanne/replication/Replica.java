@@ -44,7 +44,9 @@ public interface Replica {
   /** Offers the suspended entry again; see {@link StateMachine#applyEntry}. */
   void resumeApply();
 
-  /** Returns whether new orders must be refused, because every quorum needs a nearly full disk. */
+  /**
+   * Returns whether new requests must be refused, because every quorum needs a nearly full disk.
+   */
   boolean isDiskSpaceLow();
 
   /** Stops the state machine and restores it once its retained files are repaired. */

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates and deletes a node's shard replicas as their groups' memberships change. Thread-safe.
+ * Creates and deletes a node's replicas as their groups' memberships change. Thread-safe.
  *
  * <p>A deleted replica leaves a tombstone: a damaged hard state with the membership that excluded
  * it. Only a newer membership creates the replica again.
@@ -65,7 +65,7 @@ final class ReplicaProvisioner {
     Membership membership = message.findMembership();
     if (membership == null
         || !membership.isMember(context.nodeId())
-        || groupId >= context.getCluster().getShardCount()) {
+        || groupId >= context.getCluster().getMovableGroupCount()) {
       return;
     }
     Membership tombstone = tombstoneByGroupId.get(groupId);

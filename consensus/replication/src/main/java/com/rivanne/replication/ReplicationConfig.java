@@ -9,10 +9,10 @@ import com.rivanne.storage.wal.WalConfig;
  * @param snapshotLogBytes total log bytes of one event loop's groups above which the group with the
  *     most takes a snapshot, which bounds the replay after a restart
  * @param transferChunkBytes the size of one read of a snapshot download
- * @param minFreeDiskBytes free space below which a node refuses orders and gives up leadership
+ * @param minFreeDiskBytes free space below which a node refuses requests and gives up leadership
  * @param trustRestartedDisk whether to assume at every start that an intact disk is current. With
  *     it, a group recovers when one replica is dead and another restarts. It is off by default,
- *     because a disk restored from a backup could then lose acknowledged orders. Turn it on only
+ *     because a disk restored from a backup could then lose acknowledged entries. Turn it on only
  *     where disks are never rolled back; see journal/replica-hosting.md.
  * @param maxClusterVersion the highest cluster version that the node runs. Only tests that stand in
  *     for another release change it.

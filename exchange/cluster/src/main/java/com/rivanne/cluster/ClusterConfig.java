@@ -79,6 +79,11 @@ public record ClusterConfig(
     return shardReplicas.size();
   }
 
+  /** Returns the bound on the IDs of the groups whose replicas can move, which are the shards. */
+  public int getMovableGroupCount() {
+    return getShardCount();
+  }
+
   public NodeConfig getNode(int nodeId) {
     return findNode(nodeId)
         .orElseThrow(() -> new IllegalArgumentException("no node has the ID " + nodeId));

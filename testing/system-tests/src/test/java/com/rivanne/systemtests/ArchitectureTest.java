@@ -59,6 +59,25 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Consensus takes the topology from {@code cluster}, but no concept of the exchange. */
+  @Test
+  void shouldKeepTheExchangeOutOfConsensus() {
+    String conceptPattern =
+        "(?i).*(shard|ledger|gateway|(?<!con)firm|instrument|fill|epoch|settle).*";
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "com.rivanne.raft..", "com.rivanne.storage..", "com.rivanne.replication..")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "a member of the project whose full name matches " + conceptPattern,
+                access ->
+                    access.getTargetOwner().getName().startsWith("com.rivanne.")
+                        && access.getTarget().getFullName().matches(conceptPattern)))
+        .check(PRODUCT);
+  }
+
   /** In particular, the audit in {@code operator} can share no code with netting. */
   @ParameterizedTest
   @CsvSource(

@@ -1,6 +1,5 @@
 package com.rivanne.cluster.ledger;
 
-
 /** Arithmetic on signed 128-bit integers that are held as a high and a low {@code long}. */
 public final class Int128 {
   private Int128() {}
