@@ -38,7 +38,6 @@
     <module>testing/replication-testkit</module>
     <module>testing/simulation</module>
     <module>testing/fault-testing</module>
-    <module>testing/fuzz-tests</module>
     <module>testing/system-tests</module>
     <module>testing/benchmarks</module>
     <module>testing/peer-benchmarks</module>

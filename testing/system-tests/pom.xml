@@ -9,12 +9,23 @@
   </parent>
 
   <artifactId>rivanne-system-tests</artifactId>
-  <description>Tests of the guarantees on real node processes, and architecture rules</description>
+  <description>Tests of the guarantees on real node processes, fuzz targets and architecture rules</description>
 
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
       <artifactId>rivanne-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -53,6 +64,29 @@
             <RIVANNE_NODE_JAVA_OPTIONS>-Xms256m -Xmn128m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -Drivanne.warmUp=false</RIVANNE_NODE_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>jazzer</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- A JVM of its own, because Jazzer's instrumentation would slow the other tests' commands. -->
+          <execution>
+            <id>fuzz</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>jazzer</groups>
+              <systemPropertyVariables>
+                <jazzer.instrument>com.rivanne.**</jazzer.instrument>
+                <junit.jupiter.execution.parallel.enabled>false</junit.jupiter.execution.parallel.enabled>
+                <org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -19,7 +19,8 @@ class ArchitectureTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("com.rivanne");
+          .importPackages("com.rivanne")
+          .that(resideOutsideOfPackages("com.rivanne.testkit.."));
 
   /** Everything that a node runs, but for the real network and disk behind their interfaces. */
   private static final JavaClasses DETERMINISTIC =
