@@ -11,7 +11,7 @@ No record had a time, so nobody could write a regulatory trade report. It had to
 |---|---|---|
 | Who keeps time from falling? | The state machine takes the later of the stamp and its previous time. | The leader comparing with the log: a new leader may not have applied its tail, and four proposers would each need the rule. |
 | Where is the stamp? | A prefix of each entry that can cause reports | A Raft field, which the ledger does not need |
-| Where is a live order's time? | In the block that accepted it, which its ID locates. A listing reads those blocks on a worker. | A ninth word in the 64-byte order record, and about 8 more bytes for each order in every snapshot |
+| Where is a live order's time? | In the block that accepted it, which its ID locates. A listing or a query reads those blocks on a worker. | A ninth word in the 64-byte order record, and about 8 more bytes for each order in every snapshot |
 | How do packed reports carry it? | Seven last bytes, flagged in the length byte. A gateway cuts them off for schema version 0. | A clock element for each connection: the reports of 64 shards interleave, so it would precede most of them. |
 | FIX precision | Milliseconds, which is all that FIX 4.4 allows | |
 
@@ -28,5 +28,8 @@ measured alone.
 Simulated hosts' clocks differ by up to a second, and the checker requires a time on every report that never falls in a shard.
 Its comparison of readers found a bug at once. I kept the client's schema version in the session, and a session that moved
 to another event loop lost it, and with it the times. The flag is now part of the subscription, which moves.
+
+The recorder of the fault tests at first removed every time, because its model book has no clock. So no real failover was checked
+for them. It now keeps them: all readers must have equal times, and `TimeCheck` tests their order and the times in query answers.
 
 The load generator of `6b81d4e`, which takes packed reports of version 0, verified a short run against this release.

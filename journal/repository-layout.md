@@ -17,9 +17,9 @@ and work in flight rebases through it.
 | `orchestration` into `cli` | Done | Only `cli` and tests used it. `ArchitectureTest` still keeps picocli and the commands out of its package. |
 | `console` into `deployment` | Done | Every module that used it already depended on `deployment`. |
 | `verification` into `fault-testing` | Renamed | The code that injects faults stays in `cli`, because the checker must not depend on a server module. |
-| `node` into `server` | No | `server` depends on `deployment`, which depends on `node`, so this is a cycle. The simulation would also depend on the HTTP server. |
-| `replication-testkit` into `testkit` | No | The tests of `replication` use `testkit`, and Maven refuses the cycle. |
-| `fuzz-tests` into `system-tests` | No | Jazzer instruments `com.rivanne` in the whole test JVM, and the fuzz tests turn logging off. The system tests run commands and load in that JVM. |
+| `node` into `server` | No | The simulation, which runs `node`, would depend on the HTTP server, FIX and `deployment`, and the roles could call them. My first reason, a cycle through `deployment`, was weak: that is one method of `StorageOptions`. |
+| `replication-testkit` into `testkit` | No | The tests of `replication` use `testkit`, and Maven refuses the cycle. Moving those tests would avoid it, but the client's tests would then depend on all of consensus. |
+| `fuzz-tests` into `system-tests` | Done | I first declined it, because Jazzer instruments its whole JVM and the system tests run commands in theirs. A second Surefire execution, selected by the `jazzer` tag, separates them without a module. |
 
 The Maven version stays `0.1.0-SNAPSHOT`, because the client's documented coordinates contain it. A separate property names
 the release in `--version` and in the archive.
@@ -42,15 +42,30 @@ possible there, but it would not be a split by job.
 
 `StateMachine` had `getFillCount` and `getSettlementPosition`, and `replication` chose budgets and delays by asking whether a group
 was the ledger. It now sees a count of outputs, a cut number and a position as opaque bytes, and each role supplies a `GroupPolicy`.
-It still takes the topology and the operator's messages from `cluster`. Removing that needs those types split in two, and
-was not attempted.
+It also asked for the shard count and the ledger's group ID, where it needed only to know which groups can move.
+`ArchitectureTest` now refuses any access from the consensus modules to a member whose name has a concept of the exchange.
+
+`replication` still takes 15 types from `cluster`: the topology, service IDs, status values, and the backup and recovery
+messages. Removing that module dependency needs `ClusterConfig` split into a topology and a listing, and was not attempted.
 
 ## Two sets of checkers
 
-The simulation's checkers and those of `fault-testing` test the same promises, and both recompute nets from fills. They
-stay separate. One reads instrument IDs and integer prices in virtual time, and the other reads the public client's symbols and
-decimals from a record. The shared part is a sum of about ten lines, which an adapter for both types would exceed. An error
-in a shared checker would also blind both at once.
+The simulation's checkers and those of `fault-testing` test the same promises, and a scan for duplicates finds no
+six equal lines in them. Reading them side by side showed one repeated computation, the sum of fills into nets, of which the system
+tests had a third copy. All three now use `ExpectedNets`.
+
+The rest differs in method. The simulation rebuilds books from the reports and checks their invariants, with the simulator's
+knowledge of outages and of the ledger. `fault-testing` replays the requests on a model book and searches for a linearization,
+with only what clients saw. A common form would lose the first one's knowledge or the second one's independence.
+
+## Token buckets and workers
+
+`RateLimiter` in `transport` serves the credentials' limits, the firms' order rates, loop plans, snapshot downloads, backups and the
+event log. It had divided a second by the rate in whole nanoseconds, so the market event limit of a credential of weight 51 or more
+cost nothing. A unit's cost is now fractional. `FlushScheduler` keeps a count of tokens instead, because its rate and capacity change
+in every iteration, and a bucket that is stored as a time would revalue its content at each change.
+
+`Workers` and `LedgerWorkers` share `WorkerTasks`. What remains in each is its list of workers and their pacing.
 
 ## The manual
 
