@@ -72,8 +72,22 @@ My first simulation of a diverging replica changed its tick sizes under load, an
 Instead the ledger's leader stopped with `shard 0 has two histories`: it compares the fill totals of all replicas at
 every seal, which is sooner than two rounds of reports. That stop is deliberate, so the test now diverges in one
 result and no fill. But the ledger settles the *first* report of an epoch, so a faulty leader's fills can settle
-before anyone disagrees. Waiting for equal reports from a majority would close that, and would add the followers'
-apply delay to every settlement.
+before anyone disagrees. Waiting for equal reports from a majority would close that.
+
+I measured the cost of that wait with a temporary log line in `DeltaCollector.addReport`: the time from every shard's
+first report of an epoch to every shard's second. That was `open` at 300,000/s with 12 shards on 8 cores, 60 epochs in each run.
+
+| Run | Median | p90 | Longest |
+|---|---|---|---|
+| 1 | 72 ms | 84 ms | 112 ms |
+| 2 | 79 ms | 94 ms | 103 ms |
+| 3 | 77 ms | 93 ms | 105 ms |
+
+An epoch waits for its slowest shard, so the cost is nearly the followers' whole 100 ms, and not half of it. Only the
+fetch of the deltas would overlap it. The limit for settlement is 250 ms, of which the epoch takes 100, so **the wait
+was not built**. Followers could instead apply as soon as a seal commits. But all shards seal at the same moment, so each
+loop would do its followers' accumulated work at once, ten times a second, on the thread that serves its leaders' orders.
+That was not measured. Faults are crashes, and a build with other rules is what cluster versions exclude.
 
 ## The real upgrade
 
