@@ -51,6 +51,8 @@ final class GatewayLink {
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
   private @Nullable Attempt attempt;
+  // A connection to the next gateway, without a logon. Its TLS handshake overlaps a timeout.
+  private @Nullable Attempt standby;
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
@@ -137,7 +139,8 @@ final class GatewayLink {
 
   void connect() {
     if (!closed) {
-      attempt = new Attempt();
+      attempt = standby != null ? standby : new Attempt(gatewayIndex);
+      standby = null;
       awaitingFrame = true;
       responseDeadlineNs = resources.loop.getTimeNs() + LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
       handler.onConnect(getConnection());
@@ -187,6 +190,9 @@ final class GatewayLink {
         && (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages))) {
       sendHeartbeat(nowNs);
     }
+    if (attempt != null) {
+      updateStandby();
+    }
   }
 
   /** Drops the connection, if any, and connects to the next gateway after a jittered backoff. */
@@ -197,17 +203,45 @@ final class GatewayLink {
     boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
     backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
-    gatewayIndex = returning ? 0 : (gatewayIndex + 1) % gateways.size();
+    if (returning) {
+      dropStandby();
+    }
+    gatewayIndex = returning ? 0 : getNextGatewayIndex();
     dropConnection();
-    resources.loop.schedule(
-        resources.loop.getRandom().nextLong(backoffNs / 2, backoffNs),
-        () -> resources.reconnectingLinks.addElement(this));
+    if (standby != null) {
+      resources.loop.execute(this::connect);
+    } else {
+      resources.loop.schedule(
+          resources.loop.getRandom().nextLong(backoffNs / 2, backoffNs),
+          () -> resources.reconnectingLinks.addElement(this));
+    }
     handler.onDisconnect(gateway.host() + ":" + gateway.port() + ": " + reason);
   }
 
   void close() {
     closed = true;
     dropConnection();
+    dropStandby();
+  }
+
+  private int getNextGatewayIndex() {
+    return (gatewayIndex + 1) % gateways.size();
+  }
+
+  private void updateStandby() {
+    if (!silence.isStandbyDue()) {
+      dropStandby();
+    } else if (standby == null && resources.standbyPermitCount > 0) {
+      resources.standbyPermitCount--;
+      standby = new Attempt(getNextGatewayIndex());
+    }
+  }
+
+  private void dropStandby() {
+    if (standby != null) {
+      standby.connection.close();
+      standby = null;
+    }
   }
 
   private boolean isHeartbeatDue(long nowNs, boolean hasPendingMessages) {
@@ -235,7 +269,6 @@ final class GatewayLink {
 
   private void dropConnection() {
     if (attempt != null) {
-      attempt.dropped = true;
       attempt.connection.close();
     }
     attempt = null;
@@ -248,11 +281,19 @@ final class GatewayLink {
 
   /** One connection, whose late close event must not affect its successor. */
   private final class Attempt implements ConnectionHandler {
-    private final Connection connection = resources.loop.connect(gateways.get(gatewayIndex), this);
-    private boolean dropped;
+    private final Connection connection;
+
+    Attempt(int index) {
+      connection = resources.loop.connect(gateways.get(index), this);
+    }
 
     @Override
     public void onFrame(Connection source, ByteReader frame) {
+      // Before a logon, a gateway can only send the error with which it closes.
+      if (this == standby) {
+        dropStandby();
+        return;
+      }
       awaitingFrame = false;
       frameCount++;
       handler.onFrame(frame);
@@ -260,7 +301,9 @@ final class GatewayLink {
 
     @Override
     public void onClose(Connection source, String reason) {
-      if (!dropped) {
+      if (this == standby) {
+        standby = null;
+      } else if (this == attempt) {
         reconnect(reason);
       }
     }

@@ -38,6 +38,9 @@ final class LoopResources {
   /** The number of {@link GatewayProbe} logons that may still start in this tick. */
   int probePermitCount;
 
+  /** The number of standby connections of {@link GatewayLink} that may still open in this tick. */
+  int standbyPermitCount;
+
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 

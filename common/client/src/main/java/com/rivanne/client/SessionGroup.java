@@ -16,6 +16,8 @@ public final class SessionGroup {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Limits the handshakes that a restarted gateway gets from this loop.
   private static final int MAX_PROBES_PER_TICK = 5;
+  // The rate at which other reconnects are paced.
+  private static final int MAX_STANDBYS_PER_TICK = 50;
 
   private final LoopResources resources;
   private final List<ClientSession> sessions = new ArrayList<>();
@@ -56,6 +58,7 @@ public final class SessionGroup {
   private void runTick() {
     long nowNs = resources.loop.getTimeNs();
     resources.probePermitCount = MAX_PROBES_PER_TICK;
+    resources.standbyPermitCount = MAX_STANDBYS_PER_TICK;
     // Indexed, because a listener may open a session during the iteration.
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).checkTimeouts(nowNs);

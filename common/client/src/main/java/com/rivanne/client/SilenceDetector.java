@@ -43,6 +43,11 @@ final class SilenceDetector {
     return silentTicks == HEARTBEAT_TICKS;
   }
 
+  /** Returns whether steady frames have stopped for so long that a timeout is likely. */
+  boolean isStandbyDue() {
+    return streamingTicks == STREAMING_TICKS && silentTicks > HEARTBEAT_TICKS;
+  }
+
   /**
    * Returns whether the heartbeat is overdue. The timeout then doubles, so that a distant or
    * overloaded gateway does not make the session reconnect again and again.

@@ -10,6 +10,8 @@ import com.rivanne.protocol.ResultStatus;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RivanneClientTest {
   private static final Request ORDER = createOrder("first", "BBB");
@@ -77,6 +79,27 @@ class RivanneClientTest {
 
     assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
     assertThat(venue.logons).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"170, 1", "260, 2"})
+  void shouldLeaveAGatewaySoonerAfterSteadyResults(int pauseMs, int expectedLogonCount) {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    for (int count = 0; count < 250; count++) {
+      var _ = client.submitRequest(ORDER);
+      fixture.runForMs(10);
+    }
+    var gateway = venue.getCurrentGateway();
+    gateway.pauseProcess();
+
+    var result = client.submitRequest(ORDER);
+    fixture.runForMs(pauseMs);
+    assertThat(result.isDone()).isEqualTo(expectedLogonCount > 1);
+    gateway.resumeProcess();
+    fixture.runForMs(1_000);
+
+    assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
+    assertThat(venue.logons).hasSize(expectedLogonCount);
   }
 
   @Test
