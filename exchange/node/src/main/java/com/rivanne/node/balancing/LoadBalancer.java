@@ -45,6 +45,7 @@ public final class LoadBalancer {
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
+  private long leaderCount;
   private long unreadyTimeNs;
   private long changeTimeNs;
   private OptionalLong loadedTimeNs = OptionalLong.empty();
@@ -121,7 +122,13 @@ public final class LoadBalancer {
   /** Returns a load without shards unless the node is ready and busy enough to measure. */
   private NodeLoad measureLoad(List<ReplicaLoad> samples) {
     long nowNs = loop.getTimeNs();
-    if (!samples.stream().allMatch(ReplicaLoad::ready)) {
+    long previousLeaderCount = leaderCount;
+    leaderCount = samples.stream().filter(ReplicaLoad::leading).count();
+    // Each peer transfers one leader at a time. More come from a failover, and have a backlog that
+    // a move would delay again.
+    boolean tookOver =
+        leaderCount - previousLeaderCount > cluster.getConfig().getPeers(node.id()).size();
+    if (tookOver || !samples.stream().allMatch(ReplicaLoad::ready)) {
       unreadyTimeNs = nowNs;
     }
     if (nowNs - unreadyTimeNs < MIN_READY_NS) {
