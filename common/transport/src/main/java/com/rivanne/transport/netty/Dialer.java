@@ -26,6 +26,8 @@ final class Dialer implements AutoCloseable {
   private final int ownIncarnation;
   private final @Nullable NodeResolver resolver;
   private final PeerChannels peerChannels = new PeerChannels();
+  private final PathStatistics pathStatistics = new PathStatistics();
+  private volatile @Nullable LinkPool linkPool;
   private final Map<NettyEventLoop, NettyEventLoop> handshakeLoops = new ConcurrentHashMap<>();
   private final ExecutorService resolverPool =
       ThreadPools.createPool("rivanne-resolver", RESOLVER_THREAD_COUNT);
@@ -46,12 +48,26 @@ final class Dialer implements AutoCloseable {
     return peerChannels;
   }
 
+  PathStatistics getPathStatistics() {
+    return pathStatistics;
+  }
+
+  void setLinkPool(LinkPool pool) {
+    linkPool = pool;
+  }
+
   /** Has {@code handshakeLoop} open the connections of {@code loop} to client ports. */
   void setHandshakeLoop(NettyEventLoop loop, NettyEventLoop handshakeLoop) {
     handshakeLoops.put(loop, handshakeLoop);
   }
 
   Connection dial(NettyEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
+    LinkPool pool = linkPool;
+    if (pool != null
+        && endpoint instanceof Endpoint.Service service
+        && pool.carriesService(service)) {
+      return pool.openStream(loop, service, handler);
+    }
     Attempt attempt = new Attempt(loop, endpoint);
     attempt.connection.setHandler(handler);
     attempt

@@ -67,7 +67,8 @@ final class NettyEventLoop implements EventLoop {
 
   NettyEventLoop(
       String threadName, int loopCount, Dialer dialer, Consumer<Throwable> failureHandler) {
-    writeIntervalController = new WriteIntervalController(loopCount, lastFlushNs);
+    writeIntervalController =
+        new WriteIntervalController(dialer.getPathStatistics(), loopCount, lastFlushNs);
     this.dialer = dialer;
     this.failureHandler = failureHandler;
     ThreadFactory threadFactory =
@@ -292,10 +293,22 @@ final class NettyEventLoop implements EventLoop {
     lastWakeNs = getTimeNs();
   }
 
-  /** Queues {@code task}, or drops it if this loop has been shut down. */
+  void handOff(Runnable task) {
+    if (ioLoop.inEventLoop()) {
+      task.run();
+    } else {
+      submitTask(task);
+    }
+  }
+
   private void submitTask(Runnable task) {
+    submitUnguardedTask(() -> runTask(task));
+  }
+
+  /** Queues {@code task}, which must not throw, or drops it if this loop has been shut down. */
+  void submitUnguardedTask(Runnable task) {
     try {
-      ioLoop.execute(() -> runTask(task));
+      ioLoop.execute(task);
     } catch (RejectedExecutionException exception) {
       if (!ioLoop.isShuttingDown()) {
         throw exception;

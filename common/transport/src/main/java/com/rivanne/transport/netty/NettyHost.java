@@ -31,6 +31,8 @@ public final class NettyHost implements Host, AutoCloseable {
   private final NettyEventLoops loops;
   private final Dialer dialer;
   private final NettyEventLoops auxiliaryLoop;
+  // Owns the sockets of shared links, so that a busy event loop delays no other loop's frames.
+  private final NettyEventLoops linkLoop;
   private final NodePort nodePort;
   private final ClientPort clientPort;
   private final EventLoopGroup listenerThread;
@@ -57,10 +59,18 @@ public final class NettyHost implements Host, AutoCloseable {
             TlsContexts.createForNodeDialer(settings.credential()),
             settings.nodeId(),
             settings.resolver());
-    nodePort = new NodePort(settings, dialer.getPeerChannels());
     clientPort = new ClientPort(settings.credential());
     loops = new NettyEventLoops("loop", settings.eventLoopCount(), dialer, failureHandler);
     auxiliaryLoop = new NettyEventLoops("auxiliary", 1, dialer, failureHandler);
+    linkLoop = new NettyEventLoops("link", 1, dialer, failureHandler);
+    // A thread started on demand would inherit the CPU of a pinned event loop.
+    linkLoop.getLoop(0).execute(() -> {});
+    List<NettyEventLoop> owners =
+        LinkTrial.MODE.endsWith("loop")
+            ? loops.getEventLoops().stream().map(NettyEventLoop.class::cast).toList()
+            : List.of(linkLoop.getLoop(0));
+    dialer.setLinkPool(new LinkPool(owners, settings.resolver()));
+    nodePort = new NodePort(settings, dialer.getPeerChannels(), owners);
     int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());
     foregroundPool = createPool("foreground", poolThreadCount);
     backgroundPool = createPool("background", poolThreadCount);
@@ -146,6 +156,7 @@ public final class NettyHost implements Host, AutoCloseable {
     handshakeThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     loops.close();
     auxiliaryLoop.close();
+    linkLoop.close();
     pools.forEach(ExecutorService::shutdown);
   }
 

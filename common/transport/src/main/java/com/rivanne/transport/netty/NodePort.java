@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,15 @@ final class NodePort {
   private final Map<Endpoint.Service, LoopAcceptor> acceptors = new ConcurrentHashMap<>();
   private long nextWarningNs = System.nanoTime();
 
-  NodePort(HostSettings settings, PeerChannels peerChannels) {
+  private final java.util.List<NettyEventLoop> owners;
+  private int nextOwner;
+
+  /** The answer to a new connection or stream. {@code acceptor} is null if it is refused. */
+  record Route(Reply reply, @Nullable LoopAcceptor acceptor) {}
+
+  NodePort(
+      HostSettings settings, PeerChannels peerChannels, java.util.List<NettyEventLoop> owners) {
+    this.owners = owners;
     this.peerChannels = peerChannels;
     ownIncarnation = settings.resolver().getIncarnation(settings.nodeId());
     this.settings = settings;
@@ -56,26 +65,52 @@ final class NodePort {
   }
 
   private void routeChannel(Channel channel, Preamble preamble) {
-    LoopAcceptor acceptor = acceptors.get(preamble.target());
-    int peerNodeId = preamble.sourceNodeId();
-    if (preamble.version() != Preamble.VERSION) {
-      refuseChannel(channel, Reply.UNSUPPORTED_VERSION);
-    } else if (preamble.target().nodeId() != settings.nodeId()
-        || !Preamble.isCertifiedAs(channel, peerNodeId, settings.resolver().getNodeNames())) {
-      refuseChannel(channel, Reply.WRONG_IDENTITY);
-    } else if (!admitIncarnations(channel, preamble)) {
-      refuseChannel(channel, Reply.WRONG_INCARNATION);
-    } else if (acceptor == null) {
-      refuseChannel(channel, Reply.NO_SERVICE);
-    } else {
-      // The dialer waits for the reply, so no bytes are in the pipeline while the channel moves.
-      acceptor.adoptChannel(
-          channel,
-          () -> {
-            sendReply(channel, Reply.ACCEPTED).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            acceptor.openConnection(channel, PeerKind.NODE, peerNodeId);
-          });
+    int loopIndex = preamble.target().loopIndex();
+    Route route =
+        loopIndex == Preamble.ALL_LOOPS
+            ? checkRoute(channel, preamble, createLinkAcceptor(channel, preamble))
+            : findRoute(channel, preamble, loopIndex);
+    LoopAcceptor acceptor = route.acceptor();
+    if (acceptor == null) {
+      refuseChannel(channel, route.reply());
+      return;
     }
+    // The dialer waits for the reply, so no bytes are in the pipeline while the channel moves.
+    acceptor.adoptChannel(
+        channel,
+        () -> {
+          sendReply(channel, Reply.ACCEPTED).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+          acceptor.openConnection(channel, PeerKind.NODE, preamble.sourceNodeId());
+        });
+  }
+
+  private LoopAcceptor createLinkAcceptor(Channel channel, Preamble preamble) {
+    NettyEventLoop linkLoop = owners.get(nextOwner++ % owners.size());
+    return new LoopAcceptor(
+        linkLoop,
+        connection ->
+            new InboundLink(linkLoop, connection, index -> findRoute(channel, preamble, index)));
+  }
+
+  /** Also runs on the link loop, so that each stream passes the checks of a new connection. */
+  private Route findRoute(Channel channel, Preamble preamble, int loopIndex) {
+    var service = new Endpoint.Service(settings.nodeId(), loopIndex, preamble.target().serviceId());
+    return checkRoute(channel, preamble, acceptors.get(service));
+  }
+
+  private Route checkRoute(Channel channel, Preamble preamble, @Nullable LoopAcceptor acceptor) {
+    if (preamble.version() != Preamble.VERSION) {
+      return new Route(Reply.UNSUPPORTED_VERSION, null);
+    }
+    if (preamble.target().nodeId() != settings.nodeId()
+        || !Preamble.isCertifiedAs(
+            channel, preamble.sourceNodeId(), settings.resolver().getNodeNames())) {
+      return new Route(Reply.WRONG_IDENTITY, null);
+    }
+    if (!admitIncarnations(channel, preamble)) {
+      return new Route(Reply.WRONG_INCARNATION, null);
+    }
+    return new Route(acceptor == null ? Reply.NO_SERVICE : Reply.ACCEPTED, acceptor);
   }
 
   private boolean admitIncarnations(Channel channel, Preamble preamble) {

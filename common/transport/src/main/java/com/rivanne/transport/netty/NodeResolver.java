@@ -1,5 +1,6 @@
 package com.rivanne.transport.netty;
 
+import com.rivanne.transport.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -15,6 +16,14 @@ public interface NodeResolver {
    */
   default int getIncarnation(int nodeId) {
     return 0;
+  }
+
+  /**
+   * Returns whether a node's connection to {@code service} shares one socket with its other
+   * connections to that node and service ID. Must not block.
+   */
+  default boolean usesSharedLink(Endpoint.Service service) {
+    return false;
   }
 
   /**

@@ -9,9 +9,9 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reports the {@code TCP_INFO} of one connection to its loop's {@link WriteIntervalController}. */
+/** Reports the {@code TCP_INFO} of one connection to its process's {@link PathStatistics}. */
 final class PathSampler {
-  private static final long SAMPLE_INTERVAL_NS = WriteIntervalController.WINDOW_NS / 2;
+  private static final long SAMPLE_INTERVAL_NS = PathStatistics.WINDOW_NS / 2;
 
   private final EpollSocketChannel channel;
   private final InetAddress peerAddress;
@@ -57,10 +57,13 @@ final class PathSampler {
     }
     // The kernel reports 0 until it has measured a round trip.
     if (tcpInfo.rtt() > 0) {
-      controller.addSample(
-          peerAddress,
-          TimeUnit.MICROSECONDS.toNanos(tcpInfo.rtt()),
-          tcpInfo.totalRetrans() != previousRetransmissionCount);
+      controller
+          .getPathStatistics()
+          .addSample(
+              peerAddress,
+              TimeUnit.MICROSECONDS.toNanos(tcpInfo.rtt()),
+              tcpInfo.totalRetrans() != previousRetransmissionCount,
+              nowNs);
     }
   }
 }

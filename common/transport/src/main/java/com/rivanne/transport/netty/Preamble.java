@@ -27,6 +27,9 @@ record Preamble(
   static final int VERSION = 3;
   static final int BYTES = 7 * Integer.BYTES;
 
+  /** The loop index in {@code target} that asks for a {@link SharedLink}. */
+  static final int ALL_LOOPS = -1;
+
   static Preamble fromBytes(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new Preamble(

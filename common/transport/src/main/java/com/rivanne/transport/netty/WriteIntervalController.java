@@ -1,10 +1,5 @@
 package com.rivanne.transport.netty;
 
-import java.net.InetAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-
 /**
  * Chooses the interval between the socket writes of one event loop, from the kernel's measurements
  * of its connections to other hosts. Owned by that loop. See journal/packet-limits.md.
@@ -14,28 +9,23 @@ import java.util.concurrent.TimeUnit;
  * a packet limit. They multiply the interval, which then decays to the base.
  */
 final class WriteIntervalController {
-  static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
   /** For each kind of connection, over all loops of the process. */
   static final int WRITES_PER_ROUND_TRIP = 32;
-
-  /** A longer round trip indicates distance, and not a slower packet path. */
-  static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
   static final double BACKOFF_FACTOR = 1.4;
   static final double MAX_BACKOFF = 16;
   private static final double DECAY_FACTOR = 0.98;
-  private static final int MIN_RETRANSMITTING_PEER_COUNT = 2;
 
   private final int loopCount;
-  private final Map<InetAddress, Peer> peers = new HashMap<>();
+  private final PathStatistics paths;
   private long windowStartNs;
   private long writeCount;
   private double backoff = 1;
   private long intervalNs = FlushScheduler.WRITE_INTERVAL_NS;
 
   /** {@code loopCount} loops share the packet rate of this host. */
-  WriteIntervalController(int loopCount, long nowNs) {
+  WriteIntervalController(PathStatistics paths, int loopCount, long nowNs) {
+    this.paths = paths;
     this.loopCount = loopCount;
     windowStartNs = nowNs;
   }
@@ -44,59 +34,42 @@ final class WriteIntervalController {
     writeCount++;
   }
 
-  /** Records one connection's smoothed round trip, and whether it retransmitted recently. */
-  void addSample(InetAddress peerAddress, long roundTripNs, boolean retransmitted) {
-    Peer peer = peers.computeIfAbsent(peerAddress, address -> new Peer());
-    // Delayed acknowledgements inflate the smoothed value, so only its minimum describes the path.
-    peer.minRoundTripNs = Math.min(peer.minRoundTripNs, roundTripNs);
-    peer.sampled = true;
-    peer.retransmitted |= retransmitted;
+  PathStatistics getPathStatistics() {
+    return paths;
   }
 
-  /** Returns the interval, which changes at most once in {@link #WINDOW_NS}. */
+  /** Returns the interval, which changes at most once in {@link PathStatistics#WINDOW_NS}. */
   long updateIntervalNs(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
-    if (elapsedNs >= WINDOW_NS && !peers.isEmpty()) {
+    if (elapsedNs >= PathStatistics.WINDOW_NS) {
       // A loop that uses under half of its rate does not cause the loss.
-      boolean congested = 2 * writeCount * intervalNs >= elapsedNs && isLossWidespread();
+      boolean congested = 2 * writeCount * intervalNs >= elapsedNs && paths.isLossWidespread(nowNs);
       backoff = congested ? backoff * BACKOFF_FACTOR : backoff * DECAY_FACTOR;
-      backoff = Math.max(1, Math.min(backoff, MAX_BACKOFF));
+      backoff = Math.max(1, Math.min(backoff, (double) LinkTrial.values[2]));
       intervalNs = (long) (computeBaseIntervalNs() * backoff);
-      startWindow(nowNs);
+      windowStartNs = nowNs;
+      writeCount = 0;
     }
     return intervalNs;
   }
 
-  private boolean isLossWidespread() {
-    int sampledCount = 0;
-    int retransmittingCount = 0;
-    for (Peer peer : peers.values()) {
-      sampledCount += peer.sampled ? 1 : 0;
-      retransmittingCount += peer.retransmitted ? 1 : 0;
-    }
-    return retransmittingCount >= MIN_RETRANSMITTING_PEER_COUNT
-        && 3 * retransmittingCount >= sampledCount;
-  }
-
   private long computeBaseIntervalNs() {
-    long[] roundTripsNs =
-        peers.values().stream().mapToLong(peer -> peer.minRoundTripNs).sorted().toArray();
-    long medianNs = roundTripsNs[(roundTripsNs.length - 1) / 2];
-    return Math.max(FlushScheduler.WRITE_INTERVAL_NS, medianNs * loopCount / WRITES_PER_ROUND_TRIP);
-  }
-
-  private void startWindow(long nowNs) {
-    windowStartNs = nowNs;
-    writeCount = 0;
-    for (Peer peer : peers.values()) {
-      peer.sampled = false;
-      peer.retransmitted = false;
+    long[] values = LinkTrial.values;
+    long writes = values[Thread.currentThread().getName().startsWith("link") ? 0 : 1];
+    long roundTripNs = values[3] > 0 ? values[3] * 1000 : paths.computeRoundTripNs();
+    if (System.getProperty("rivanne.rates") != null
+        && System.currentTimeMillis() % 5000 < 200
+        && Thread.currentThread().getName().endsWith("-0")) {
+      System.err.println(
+          "PATH "
+              + Thread.currentThread().getName()
+              + " "
+              + paths.computeRoundTripNs()
+              + " "
+              + backoff
+              + " "
+              + writeCount * 5);
     }
-  }
-
-  private static final class Peer {
-    long minRoundTripNs = MAX_ROUND_TRIP_NS;
-    boolean sampled;
-    boolean retransmitted;
+    return Math.max(FlushScheduler.WRITE_INTERVAL_NS, roundTripNs * loopCount / writes);
   }
 }

@@ -32,15 +32,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "sharedLinks={0}")
+@ValueSource(booleans = {false, true})
 class NettyHostTest implements NodeResolver {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -52,6 +57,10 @@ class NettyHostTest implements NodeResolver {
   private final Map<Integer, Integer> incarnations = new ConcurrentHashMap<>();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
+  private final AtomicInteger dialCount = new AtomicInteger();
+  // The server's check of a new connection or stream waits for this.
+  private volatile CompletableFuture<Boolean> admission = CompletableFuture.completedFuture(true);
+  @Parameter private boolean sharedLinks;
   private TestCertificates certificates;
   private NettyHost server;
   private EventLoop dialerLoop;
@@ -63,11 +72,20 @@ class NettyHostTest implements NodeResolver {
 
   @Override
   public InetSocketAddress findAddress(int nodeId) {
+    dialCount.incrementAndGet();
     return addresses.get(nodeId);
   }
 
   @Override
+  public boolean usesSharedLink(Endpoint.Service service) {
+    return sharedLinks;
+  }
+
+  @Override
   public int getIncarnation(int nodeId) {
+    if (nodeId == 1) {
+      admission.join();
+    }
     return incarnations.getOrDefault(nodeId, 0);
   }
 
@@ -155,6 +173,76 @@ class NettyHostTest implements NodeResolver {
     for (RecordingHandler handler : handlers) {
       assertThat(handler.awaitFrame()).isEqualTo(PAYLOAD);
     }
+  }
+
+  @Test
+  void shouldKeepConnectionsOfAllLoopPairsApart() throws Exception {
+    server.listen(0, ECHO_SERVICE.serviceId(), _ -> NettyHostTest::echoFrame);
+    Random random = new Random(1);
+    Map<RecordingHandler, byte[][]> framesByHandler = new ConcurrentHashMap<>();
+    for (EventLoop loop : startHost(2, certificates.issueCredential("other")).getEventLoops()) {
+      for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+        byte[][] frames = random.ints(300, 0, 40_000).mapToObj(byte[]::new).toArray(byte[][]::new);
+        List.of(frames).forEach(random::nextBytes);
+        var endpoint = new Endpoint.Service(0, loopIndex, ECHO_SERVICE.serviceId());
+        framesByHandler.put(connectAndSend(loop, endpoint, frames), frames);
+      }
+    }
+
+    for (var entry : framesByHandler.entrySet()) {
+      for (byte[] frame : entry.getValue()) {
+        assertThat(entry.getKey().awaitFrame()).isEqualTo(frame);
+      }
+    }
+    assertThat(dialCount).hasValue(sharedLinks ? 1 : 4);
+  }
+
+  @Test
+  void shouldServeOtherConnectionsWhileOneTargetLoopIsBlocked() throws Exception {
+    RecordingHandler receiver = new RecordingHandler();
+    server.listen(0, ECHO_SERVICE.serviceId(), _ -> receiver);
+    var endpoint = new Endpoint.Service(0, 0, ECHO_SERVICE.serviceId());
+    Connection sender = connectAndSend(dialerLoop, endpoint).awaitOpen();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    getFirstLoop(server).execute(resumed::join);
+    for (int index = 0; index < 8; index++) {
+      dialerLoop.execute(() -> sendFrame(sender, new byte[Connection.MAX_FRAME_BYTES]));
+    }
+
+    RecordingHandler other = connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD);
+    assertThat(other.awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(callOn(dialerLoop, sender::getQueuedBytes)).isPositive();
+
+    dialerLoop.execute(sender::close);
+    resumed.complete(true);
+    assertThat(receiver.awaitCloseReason()).isNotEmpty();
+    Connection otherConnection = other.awaitOpen();
+    dialerLoop.execute(() -> sendFrame(otherConnection, PAYLOAD));
+    assertThat(other.awaitFrame()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void shouldReplaceSharedLinkThatDoesNotReply() throws Exception {
+    assumeTrue(sharedLinks);
+    RecordingHandler earlier = connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD);
+    earlier.awaitFrame();
+
+    admission = new CompletableFuture<>();
+    assertRefused(connectAndSend(dialerLoop, ECHO_SERVICE), "no reply on the shared link");
+    admission.complete(true);
+
+    assertThat(earlier.awaitCloseReason()).contains("no reply on the shared link");
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(dialCount).hasValue(2);
+  }
+
+  @Test
+  void shouldDialAgainAfterLastConnectionHasClosed() throws Exception {
+    Connection first = connectAndSend(dialerLoop, ECHO_SERVICE).awaitOpen();
+    dialerLoop.execute(first::close);
+
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(dialCount).hasValue(2);
   }
 
   @Test
@@ -432,7 +520,7 @@ class NettyHostTest implements NodeResolver {
     Acceptor acceptor = _ -> createMovingEchoHandler(1 - loopIndex, threadNames);
     return (connection, frame) -> {
       threadNames.add(Thread.currentThread().getName());
-      sendFrame(connection, frame.readBytes(frame.getRemaining()));
+      echoFrame(connection, frame);
       loops
           .get(loopIndex)
           .execute(() -> connection.tryMoveToLoop(loops.get(1 - loopIndex), acceptor));
@@ -480,10 +568,7 @@ class NettyHostTest implements NodeResolver {
             new HostSettings(nodeId, 2, ANY_PORT, ANY_PORT, credential, this), failures::add);
     resources.add(host);
     addresses.put(nodeId, host.getNodeAddress());
-    host.listen(
-        ECHO_SERVICE.loopIndex(),
-        ECHO_SERVICE.serviceId(),
-        _ -> (connection, frame) -> sendFrame(connection, frame.readBytes(frame.getRemaining())));
+    host.listen(ECHO_SERVICE.loopIndex(), ECHO_SERVICE.serviceId(), _ -> NettyHostTest::echoFrame);
     return host;
   }
 
@@ -506,6 +591,10 @@ class NettyHostTest implements NodeResolver {
           }
         });
     return handler;
+  }
+
+  private static void echoFrame(Connection connection, ByteReader frame) {
+    sendFrame(connection, frame.readBytes(frame.getRemaining()));
   }
 
   private static void sendFrame(Connection connection, byte[] payload) {

@@ -1,10 +1,10 @@
 package com.rivanne.transport.netty;
 
 import static com.rivanne.transport.netty.FlushScheduler.WRITE_INTERVAL_NS;
+import static com.rivanne.transport.netty.PathStatistics.MAX_ROUND_TRIP_NS;
+import static com.rivanne.transport.netty.PathStatistics.WINDOW_NS;
 import static com.rivanne.transport.netty.WriteIntervalController.BACKOFF_FACTOR;
 import static com.rivanne.transport.netty.WriteIntervalController.MAX_BACKOFF;
-import static com.rivanne.transport.netty.WriteIntervalController.MAX_ROUND_TRIP_NS;
-import static com.rivanne.transport.netty.WriteIntervalController.WINDOW_NS;
 import static com.rivanne.transport.netty.WriteIntervalController.WRITES_PER_ROUND_TRIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +17,9 @@ class WriteIntervalControllerTest {
   private static final long ROUND_TRIP_NS = 2_000_000;
   private static final long BASE_INTERVAL_NS = ROUND_TRIP_NS * LOOP_COUNT / WRITES_PER_ROUND_TRIP;
 
-  private final WriteIntervalController controller = new WriteIntervalController(LOOP_COUNT, 0);
+  private final PathStatistics paths = new PathStatistics();
+  private final WriteIntervalController controller =
+      new WriteIntervalController(paths, LOOP_COUNT, 0);
   private long nowNs;
   private long intervalNs = WRITE_INTERVAL_NS;
 
@@ -90,8 +92,11 @@ class WriteIntervalControllerTest {
 
   private void addSamples(int peerCount, long roundTripNs, int retransmittingCount) {
     for (int index = 0; index < peerCount; index++) {
-      controller.addSample(
-          InetAddress.ofLiteral("192.0.2." + index), roundTripNs, index < retransmittingCount);
+      paths.addSample(
+          InetAddress.ofLiteral("192.0.2." + index),
+          roundTripNs,
+          index < retransmittingCount,
+          nowNs);
     }
   }
 
