@@ -64,6 +64,7 @@ Start with the [baseline](baseline.md).
 - [The event log](event-log.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [The rate of socket writes](packet-limits.md)
+- [One link for each pair of processes](shared-links.md)
 - [Partitions that leave a connected majority](partitions.md)
 - [Running the peers under our method](peer-benchmarks.md)
 - [Shape of the Raft core](raft-core.md)

@@ -142,4 +142,15 @@ public record ClusterConfig(
     int loopIndex = findNode(nodeId).map(node -> node.getInitialLoopIndex(groupId)).orElse(0);
     return new Endpoint.Service(nodeId, loopIndex, serviceId);
   }
+
+  /**
+   * Returns whether {@code service} carries orders, their log entries or the shards' heartbeats.
+   */
+  public boolean isOnOrderPath(Endpoint.Service service) {
+    return switch (service.serviceId()) {
+      case ServiceId.SHARD, ServiceId.RAFT_ENTRIES, ServiceId.RAFT_CONTROL ->
+          findNode(service.nodeId()).filter(node -> node.role() == Role.MATCHING).isPresent();
+      default -> false;
+    };
+  }
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The process of one node: runs its role on real sockets, threads and files. */
@@ -49,9 +50,13 @@ public final class NodeServer {
    *
    * @param ownerProcessId the process whose exit ends the node
    * @param pinLoops whether to apply {@link LoopPinning}
-   * @param warmUp what a node runs while its cluster is idle, if {@link WarmUpPolicy} allows it
+   * @param warmUpFactory creates what a node runs while its cluster is idle, if {@link
+   *     WarmUpPolicy} allows it
    */
-  public record Options(@Nullable Long ownerProcessId, boolean pinLoops, WarmUp warmUp) {}
+  public record Options(
+      @Nullable Long ownerProcessId,
+      boolean pinLoops,
+      Function<Deployment, WarmUp> warmUpFactory) {}
 
   public NodeServer(ClusterDirectory directory, String nodeName, Options options) {
     this.directory = directory;
@@ -94,7 +99,7 @@ public final class NodeServer {
         System.setErr(WarmUpThreads.filterOutput(System.err));
         var collector = new StatusCollector(peers, STATUS_TIMEOUT);
         supervisor.superviseWarmUp(
-            options.warmUp(),
+            options.warmUpFactory().apply(resolver.getDeployment()),
             node.role(),
             () ->
                 policy.updateState(

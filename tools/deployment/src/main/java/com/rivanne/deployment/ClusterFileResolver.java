@@ -3,8 +3,6 @@ package com.rivanne.deployment;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.Role;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.console.InputException;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.NodeResolver;
@@ -14,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Follows edits of the addresses in {@code cluster.toml}, and its later revisions. */
 public final class ClusterFileResolver implements NodeResolver, ClusterView {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFileResolver.class);
-  private static final Set<Integer> ORDER_PATH_SERVICE_IDS =
-      Set.of(ServiceId.SHARD, ServiceId.RAFT_ENTRIES, ServiceId.RAFT_CONTROL);
 
   private final ClusterDirectory directory;
   private volatile Deployment deployment;
@@ -59,20 +54,10 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
     return deployment.addresses().get(nodeId).incarnation();
   }
 
-  /**
-   * Only the order path shares links, so that a bulk transfer cannot delay it. On loopback, packets
-   * are cheaper than the handoff between threads; see journal/shared-links.md.
-   */
   @Override
   public boolean usesSharedLink(Endpoint.Service service) {
     Deployment current = deployment;
-    return ORDER_PATH_SERVICE_IDS.contains(service.serviceId())
-        && current
-            .config()
-            .findNode(service.nodeId())
-            .filter(node -> node.role() == Role.MATCHING)
-            .filter(node -> !current.getAddresses(node).nodePort().advertised().isLoopback())
-            .isPresent();
+    return current.config().isOnOrderPath(service) && current.usesSharedLinks();
   }
 
   @Override

@@ -30,6 +30,18 @@ public record Deployment(
     return Objects.requireNonNullElse(getAddresses(node).zone(), node.name());
   }
 
+  /**
+   * Returns whether the event loops of two nodes share the order path's sockets. On one host,
+   * packets are cheaper than the handoff between threads; see journal/shared-links.md.
+   */
+  public boolean usesSharedLinks() {
+    return config.nodes().stream()
+            .map(node -> getAddresses(node).nodePort().advertised().host())
+            .distinct()
+            .count()
+        > 1;
+  }
+
   public Deployment withConfig(ClusterConfig newConfig) {
     return new Deployment(newConfig, addresses, storage);
   }

@@ -34,7 +34,7 @@ final class InboundLink extends SharedLink {
     if (target != null) {
       StreamRelay relay = new StreamRelay(loop, target.loop(), connection.getPeerNodeId());
       addRelay(streamId, relay);
-      target.loop().handOff(() -> acceptStream(target, relay.getStream()));
+      target.loop().execute(() -> acceptStream(target, relay.getStream()));
     }
     return true;
   }

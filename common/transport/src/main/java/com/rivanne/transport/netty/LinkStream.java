@@ -96,10 +96,6 @@ final class LinkStream implements Connection {
     closeLocally("closed locally");
   }
 
-  NettyEventLoop getLoop() {
-    return loop;
-  }
-
   void setHandler(ConnectionHandler newHandler) {
     handler = newHandler;
   }
@@ -179,7 +175,7 @@ final class LinkStream implements Connection {
     int byteCount = ungrantedBytes;
     if (byteCount >= MIN_GRANT_BYTES) {
       ungrantedBytes = 0;
-      linkLoop.handOff(() -> relay.sendCredit(byteCount));
+      linkLoop.execute(() -> relay.sendCredit(byteCount));
     }
   }
 
@@ -187,7 +183,7 @@ final class LinkStream implements Connection {
     if (!closed) {
       flushFrames();
       markClosed(reason);
-      linkLoop.handOff(relay::sendClose);
+      linkLoop.execute(relay::sendClose);
     }
   }
 

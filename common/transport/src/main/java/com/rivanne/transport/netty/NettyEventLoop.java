@@ -293,14 +293,6 @@ final class NettyEventLoop implements EventLoop {
     lastWakeNs = getTimeNs();
   }
 
-  void handOff(Runnable task) {
-    if (ioLoop.inEventLoop()) {
-      task.run();
-    } else {
-      submitTask(task);
-    }
-  }
-
   private void submitTask(Runnable task) {
     submitUnguardedTask(() -> runTask(task));
   }

@@ -65,12 +65,8 @@ public final class NettyHost implements Host, AutoCloseable {
     linkLoop = new NettyEventLoops("link", 1, dialer, failureHandler);
     // A thread started on demand would inherit the CPU of a pinned event loop.
     linkLoop.getLoop(0).execute(() -> {});
-    List<NettyEventLoop> owners =
-        LinkTrial.MODE.endsWith("loop")
-            ? loops.getEventLoops().stream().map(NettyEventLoop.class::cast).toList()
-            : List.of(linkLoop.getLoop(0));
-    dialer.setLinkPool(new LinkPool(owners, settings.resolver()));
-    nodePort = new NodePort(settings, dialer.getPeerChannels(), owners);
+    dialer.setLinkPool(new LinkPool(linkLoop.getLoop(0), settings.resolver()));
+    nodePort = new NodePort(settings, dialer.getPeerChannels(), linkLoop.getLoop(0));
     int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());
     foregroundPool = createPool("foreground", poolThreadCount);
     backgroundPool = createPool("background", poolThreadCount);

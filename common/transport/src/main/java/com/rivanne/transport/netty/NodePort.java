@@ -27,19 +27,16 @@ final class NodePort {
   private final HostSettings settings;
   private volatile SslContext tlsContext;
   private final PeerChannels peerChannels;
+  private final NettyEventLoop linkLoop;
   private final int ownIncarnation;
   private final Map<Endpoint.Service, LoopAcceptor> acceptors = new ConcurrentHashMap<>();
   private long nextWarningNs = System.nanoTime();
 
-  private final java.util.List<NettyEventLoop> owners;
-  private int nextOwner;
-
   /** The answer to a new connection or stream. {@code acceptor} is null if it is refused. */
   record Route(Reply reply, @Nullable LoopAcceptor acceptor) {}
 
-  NodePort(
-      HostSettings settings, PeerChannels peerChannels, java.util.List<NettyEventLoop> owners) {
-    this.owners = owners;
+  NodePort(HostSettings settings, PeerChannels peerChannels, NettyEventLoop linkLoop) {
+    this.linkLoop = linkLoop;
     this.peerChannels = peerChannels;
     ownIncarnation = settings.resolver().getIncarnation(settings.nodeId());
     this.settings = settings;
@@ -85,7 +82,6 @@ final class NodePort {
   }
 
   private LoopAcceptor createLinkAcceptor(Channel channel, Preamble preamble) {
-    NettyEventLoop linkLoop = owners.get(nextOwner++ % owners.size());
     return new LoopAcceptor(
         linkLoop,
         connection ->

@@ -74,13 +74,6 @@ final class Sockets {
     config.setRecvByteBufAllocator(
         new FixedRecvByteBufAllocator(READ_BYTES)
             .maxMessagesPerRead(peerKind.getMaxReadsPerIteration()));
-    String algorithm = System.getProperty("rivanne.cc");
-    if (algorithm != null) {
-      byte[] name = algorithm.getBytes(java.nio.charset.StandardCharsets.US_ASCII);
-      config.setOption(
-          new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, name.length),
-          java.nio.ByteBuffer.wrap(name));
-    }
     if (peerKind == PeerKind.NODE && config instanceof EpollSocketChannelConfig epollConfig) {
       epollConfig
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)

@@ -50,7 +50,7 @@ final class StreamRelay {
   }
 
   void deliverOpen() {
-    streamLoop.handOff(stream::onOpen);
+    streamLoop.execute(stream::onOpen);
   }
 
   void deliverData(ByteReader bytes) {
@@ -60,11 +60,11 @@ final class StreamRelay {
   }
 
   void deliverCredit(int byteCount) {
-    streamLoop.handOff(() -> stream.onCredit(byteCount));
+    streamLoop.execute(() -> stream.onCredit(byteCount));
   }
 
   void deliverClose(String reason) {
-    streamLoop.handOff(() -> stream.onRemoteClose(reason));
+    streamLoop.execute(() -> stream.onRemoteClose(reason));
   }
 
   private SharedLink getLink() {

@@ -14,7 +14,6 @@ final class StreamSegment implements Runnable {
   static final int MAX_BYTES = 16 << 10;
 
   private static final int MAX_POOLED_COUNT_PER_THREAD = 1024;
-  private static final Consumer<ByteWriter> NO_RECEIVER = bytes -> {};
   private static final Recycler<StreamSegment> POOL =
       new Recycler<>(MAX_POOLED_COUNT_PER_THREAD) {
         @Override
@@ -25,7 +24,7 @@ final class StreamSegment implements Runnable {
 
   private final Recycler.Handle<StreamSegment> poolHandle;
   private final ByteWriter bytes = new ByteWriter();
-  private Consumer<ByteWriter> receiver = NO_RECEIVER;
+  private @Nullable Consumer<ByteWriter> receiver;
   private @Nullable NettyEventLoop receiverLoop;
 
   private StreamSegment(Recycler.Handle<StreamSegment> poolHandle) {
@@ -48,21 +47,17 @@ final class StreamSegment implements Runnable {
   /** Has {@code loop} call the receiver. The caller must not use this segment afterwards. */
   void submitTo(NettyEventLoop loop) {
     receiverLoop = loop;
-    if (loop.getIoLoop().inEventLoop()) {
-      run();
-      return;
-    }
     loop.submitUnguardedTask(this);
   }
 
   @Override
   public void run() {
     try {
-      receiver.accept(bytes);
+      Objects.requireNonNull(receiver).accept(bytes);
     } catch (Throwable failure) {
       Objects.requireNonNull(receiverLoop).reportFailure(failure);
     }
-    receiver = NO_RECEIVER;
+    receiver = null;
     bytes.clear();
     poolHandle.recycle(this);
   }

@@ -1,8 +1,8 @@
 package com.rivanne.transport.netty;
 
 /**
- * Chooses the interval between the socket writes of one event loop, from the kernel's measurements
- * of its connections to other hosts. Owned by that loop. See journal/packet-limits.md.
+ * Chooses the interval between the socket writes of one event loop, from its process's {@link
+ * PathStatistics}. Owned by that loop. See journal/packet-limits.md.
  *
  * <p>The base interval is proportional to the round trip, so batching adds a bounded share to the
  * latency of any network. Retransmissions to several hosts at once indicate that this host exceeds
@@ -45,7 +45,7 @@ final class WriteIntervalController {
       // A loop that uses under half of its rate does not cause the loss.
       boolean congested = 2 * writeCount * intervalNs >= elapsedNs && paths.isLossWidespread(nowNs);
       backoff = congested ? backoff * BACKOFF_FACTOR : backoff * DECAY_FACTOR;
-      backoff = Math.max(1, Math.min(backoff, (double) LinkTrial.values[2]));
+      backoff = Math.max(1, Math.min(backoff, MAX_BACKOFF));
       intervalNs = (long) (computeBaseIntervalNs() * backoff);
       windowStartNs = nowNs;
       writeCount = 0;
@@ -54,22 +54,8 @@ final class WriteIntervalController {
   }
 
   private long computeBaseIntervalNs() {
-    long[] values = LinkTrial.values;
-    long writes = values[Thread.currentThread().getName().startsWith("link") ? 0 : 1];
-    long roundTripNs = values[3] > 0 ? values[3] * 1000 : paths.computeRoundTripNs();
-    if (System.getProperty("rivanne.rates") != null
-        && System.currentTimeMillis() % 5000 < 200
-        && Thread.currentThread().getName().endsWith("-0")) {
-      System.err.println(
-          "PATH "
-              + Thread.currentThread().getName()
-              + " "
-              + paths.computeRoundTripNs()
-              + " "
-              + backoff
-              + " "
-              + writeCount * 5);
-    }
-    return Math.max(FlushScheduler.WRITE_INTERVAL_NS, roundTripNs * loopCount / writes);
+    return Math.max(
+        FlushScheduler.WRITE_INTERVAL_NS,
+        paths.computeRoundTripNs() * loopCount / WRITES_PER_ROUND_TRIP);
   }
 }

@@ -29,7 +29,9 @@ public final class NodeCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var options = new NodeServer.Options(ownerProcessId, pinLoops, new NodeWarmUp());
+    var options =
+        new NodeServer.Options(
+            ownerProcessId, pinLoops, deployment -> new NodeWarmUp(deployment.usesSharedLinks()));
     new NodeServer(getClusterDirectory(), nodeName, options).runNode();
     return ExitCode.SUCCESS;
   }

@@ -47,7 +47,15 @@ public final class NodeWarmUp implements WarmUp {
   private static final int STEPS_PER_LONG_STALL = 10;
 
   private final RandomGenerator random = new SplittableRandom();
+  private final boolean sharedLinks;
   private int stepCount;
+
+  /**
+   * {@code sharedLinks} must be that of the real cluster, whose transport code is to be compiled.
+   */
+  public NodeWarmUp(boolean sharedLinks) {
+    this.sharedLinks = sharedLinks;
+  }
 
   @Override
   public void runWarmUp(Role role, Path directory)
@@ -67,7 +75,8 @@ public final class NodeWarmUp implements WarmUp {
   Optional<LoadReport> runRound(Role role, Path directory, Workload workload, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     CompletableFuture<LoadReport> failure = new CompletableFuture<>();
-    try (var cluster = new PrivateCluster(directory, role, failure::completeExceptionally)) {
+    try (var cluster =
+        new PrivateCluster(directory, role, sharedLinks, failure::completeExceptionally)) {
       ClientCredential credential = cluster.startNodes();
       try (var loadLoops =
           NettyEventLoops.createForClient(

@@ -51,13 +51,15 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
+  private final boolean sharedLinks;
   private final Consumer<Throwable> failureHandler;
   private final String token = CredentialFiles.generateToken();
   private final List<NettyHost> hosts = new CopyOnWriteArrayList<>();
   private final List<NodeReplicas> matchingNodes = new ArrayList<>();
 
   /** Nodes of {@code role} get several event loops, so that work moves between them. */
-  PrivateCluster(Path root, Role role, Consumer<Throwable> failureHandler) {
+  PrivateCluster(Path root, Role role, boolean sharedLinks, Consumer<Throwable> failureHandler) {
+    this.sharedLinks = sharedLinks;
     directory = new ClusterDirectory(root);
     this.failureHandler = failureHandler;
     List<NodeConfig> nodes = new ArrayList<>();
@@ -124,6 +126,11 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
   @Override
   public List<String> getNodeNames() {
     return config.nodes().stream().map(NodeConfig::name).toList();
+  }
+
+  @Override
+  public boolean usesSharedLink(Endpoint.Service service) {
+    return sharedLinks && config.isOnOrderPath(service);
   }
 
   @Override

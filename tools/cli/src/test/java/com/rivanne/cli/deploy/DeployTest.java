@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cli.CommandResult;
 import com.rivanne.cli.local.VenueOptions;
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
+import com.rivanne.deployment.ClusterFileResolver;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.planning.DeploymentPlanner;
 import com.rivanne.deployment.planning.HostEntry;
+import com.rivanne.transport.Endpoint;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -68,6 +72,25 @@ class DeployTest {
     assertThat(ledger.nodePort().advertised()).hasToString("m1.invalid:7010");
     assertThat(deployment.getGatewayAddresses())
         .containsExactly(new Address("trade.invalid", 7001));
+  }
+
+  @Test
+  void shouldShareOnlyTheLinksOfTheOrderPathAndOnlyBetweenHosts() throws IOException {
+    deployHosts(HOSTS).assertSuccess();
+    var resolver = new ClusterFileResolver(getBundle("gateway-1"));
+    Deployment deployment = resolver.getDeployment();
+    int matchingId = deployment.getNode("matching-1").id();
+    int ledgerId = deployment.getNode("ledger-1").id();
+
+    assertThat(resolver.usesSharedLink(new Endpoint.Service(matchingId, 1, ServiceId.SHARD)))
+        .isTrue();
+    assertThat(resolver.usesSharedLink(new Endpoint.Service(matchingId, 1, ServiceId.SNAPSHOT)))
+        .isFalse();
+    assertThat(resolver.usesSharedLink(new Endpoint.Service(ledgerId, 0, ServiceId.RAFT_ENTRIES)))
+        .isFalse();
+    var oneHost =
+        Collections.nCopies(deployment.addresses().size(), deployment.addresses().getFirst());
+    assertThat(new Deployment(deployment.config(), oneHost).usesSharedLinks()).isFalse();
   }
 
   @Test

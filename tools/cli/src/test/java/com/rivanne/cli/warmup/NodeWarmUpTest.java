@@ -19,7 +19,9 @@ class NodeWarmUpTest {
     Workload workload = NodeWarmUp.readWorkload().withRate(2_000).withRestingOrders(500);
     var round =
         new FutureTask<>(
-            () -> new NodeWarmUp().runRound(Role.MATCHING, directory, workload, TIMEOUT));
+            () ->
+                new NodeWarmUp(/* sharedLinks= */ true)
+                    .runRound(Role.MATCHING, directory, workload, TIMEOUT));
     var threadGroup = new ThreadGroup("round");
     Thread.ofPlatform().group(threadGroup).start(round);
 
