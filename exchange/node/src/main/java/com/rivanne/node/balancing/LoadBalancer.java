@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int SAMPLES_PER_ROUND = 5;
   // A node that is catching up appends faster than requests arrive, and would be a slow leader.
   private static final long MIN_READY_NS = TimeUnit.SECONDS.toNanos(1);
   // Long enough for a change to show in the reports of both nodes.
@@ -45,7 +46,8 @@ public final class LoadBalancer {
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
-  private long leaderCount;
+  private long sampleCount;
+  private long roundStartLeaderCount;
   private long unreadyTimeNs;
   private long changeTimeNs;
   private OptionalLong loadedTimeNs = OptionalLong.empty();
@@ -75,15 +77,40 @@ public final class LoadBalancer {
         () -> {
           var balancer =
               new LoadBalancer(host, cluster, node, replicas, new LoadMeter(minBytesPerSecond));
-          loop.scheduleRepeating(INTERVAL_NS, balancer::balanceLoad);
+          loop.scheduleRepeating(SAMPLE_INTERVAL_NS, balancer::sampleLoad);
         });
   }
 
-  private void balanceLoad() {
+  private void sampleLoad() {
     List<ReplicaLoad> samples = replicas.getLoads();
+    long nowNs = loop.getTimeNs();
+    long leaderCount = samples.stream().filter(ReplicaLoad::leading).count();
+    // Each peer transfers one leader in a round. More come from a failover, and have a backlog that
+    // a move would delay again.
+    boolean tookOver =
+        leaderCount - roundStartLeaderCount > cluster.getConfig().getPeers(node.id()).size();
+    if (tookOver || !samples.stream().allMatch(ReplicaLoad::ready)) {
+      unreadyTimeNs = nowNs;
+    }
+    if (nowNs - unreadyTimeNs < MIN_READY_NS) {
+      meter.reset(samples, nowNs);
+    } else {
+      meter.addSample(samples, nowNs);
+    }
+    boolean roundDue = ++sampleCount % SAMPLES_PER_ROUND == 0;
+    if (roundDue) {
+      roundStartLeaderCount = leaderCount;
+      slowStart.raiseLimits(exchange.getPeerLoads());
+    }
+    // After a surge, one node's plan and the others' copies of it must not wait for a round.
+    if (roundDue || meter.isAverageNew()) {
+      balanceLoad(samples);
+    }
+  }
+
+  private void balanceLoad(List<ReplicaLoad> samples) {
     NodeLoad local = measureLoad(samples);
     Map<Integer, NodeLoad> peers = exchange.getPeerLoads();
-    slowStart.raiseLimits(peers);
     if (local.shards().isEmpty()) {
       // A restarted node takes over its peers' assignment before it plans for them again.
       peers.values().stream()
@@ -122,20 +149,6 @@ public final class LoadBalancer {
   /** Returns a load without shards unless the node is ready and busy enough to measure. */
   private NodeLoad measureLoad(List<ReplicaLoad> samples) {
     long nowNs = loop.getTimeNs();
-    long previousLeaderCount = leaderCount;
-    leaderCount = samples.stream().filter(ReplicaLoad::leading).count();
-    // Each peer transfers one leader at a time. More come from a failover, and have a backlog that
-    // a move would delay again.
-    boolean tookOver =
-        leaderCount - previousLeaderCount > cluster.getConfig().getPeers(node.id()).size();
-    if (tookOver || !samples.stream().allMatch(ReplicaLoad::ready)) {
-      unreadyTimeNs = nowNs;
-    }
-    if (nowNs - unreadyTimeNs < MIN_READY_NS) {
-      meter.reset(samples, nowNs);
-    } else {
-      meter.addSample(samples, nowNs);
-    }
     NodeLoad load = new NodeLoad(node.eventLoopCount(), meter.getLoads(samples));
     if (!load.shards().isEmpty()) {
       loadedTimeNs = OptionalLong.of(nowNs);

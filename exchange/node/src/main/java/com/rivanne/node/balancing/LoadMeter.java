@@ -17,22 +17,29 @@ import java.util.stream.Collectors;
  */
 final class LoadMeter {
   private static final int MIN_WINDOW_COUNT = 3;
-  private static final int MAX_WINDOW_COUNT = 25;
+  private static final long AVERAGING_NS = TimeUnit.SECONDS.toNanos(5);
+  // At low rates, where windows are long, this lengthens the average.
+  private static final double MAX_WINDOW_WEIGHT = 0.04;
   private static final int MAX_WINDOW_SECONDS = 4;
   // The rise of one shard's share that counts as a surge.
   private static final double MIN_SURGE = 0.08;
+  private static final long MIN_SURGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
+  // A surge of this size overloads a shared loop at once, so it need not last as long.
+  private static final double STEEP_SURGE = 0.18;
   // A shard also costs time for each log entry, however small. This is that cost as a fraction of
   // the mean share.
   private static final double FIXED_COST_FACTOR = 0.25;
   private static final double WEIGHT_SCALE = 1e6;
 
+  private record Window(Map<Integer, Double> shares, long durationNs) {}
+
   private final long minWindowBytes;
   private final Map<Integer, Double> meanShares = new TreeMap<>();
-  // The shares in the latest consecutive windows that had a surge.
-  private final List<Map<Integer, Double>> surgeWindows = new ArrayList<>();
+  // The latest consecutive windows that had a surge.
+  private final List<Window> surgeWindows = new ArrayList<>();
   private Map<Integer, Long> windowStartBytes = Map.of();
   private long windowStartNs;
-  private int windowCount;
+  private long windowCount;
 
   LoadMeter(long minBytesPerSecond) {
     minWindowBytes = minBytesPerSecond * MAX_WINDOW_SECONDS;
@@ -54,7 +61,7 @@ final class LoadMeter {
           replica ->
               shares.put(
                   replica.groupId(), (double) countWindowBytes(replica) / (double) totalBytes));
-      addWindow(shares);
+      addWindow(new Window(shares, nowNs - windowStartNs));
       startWindow(replicas, nowNs);
     } else if (nowNs - windowStartNs > TimeUnit.SECONDS.toNanos(MAX_WINDOW_SECONDS)) {
       reset(replicas, nowNs);
@@ -79,32 +86,51 @@ final class LoadMeter {
     return loads;
   }
 
-  private void addWindow(Map<Integer, Double> shares) {
-    surgeWindows.add(shares);
-    if (shares.keySet().stream().noneMatch(this::isSurging)) {
+  /** Returns whether the average has only just started, as after a surge. */
+  boolean isAverageNew() {
+    return windowCount >= MIN_WINDOW_COUNT && windowCount <= 2 * MIN_WINDOW_COUNT;
+  }
+
+  private void addWindow(Window window) {
+    surgeWindows.add(window);
+    if (!hasSurge(MIN_SURGE)) {
       surgeWindows.clear();
     }
-    if (surgeWindows.size() < MIN_WINDOW_COUNT) {
-      addToMean(shares);
-    } else {
+    long surgeNs = surgeWindows.stream().mapToLong(Window::durationNs).sum();
+    if (surgeWindows.size() >= MIN_WINDOW_COUNT
+        && (surgeNs >= MIN_SURGE_NS || hasSurge(STEEP_SURGE))) {
       windowCount = 0;
       surgeWindows.forEach(this::addToMean);
       surgeWindows.clear();
+    } else {
+      addToMean(window);
     }
   }
 
-  private boolean isSurging(int shard) {
-    return surgeWindows.stream()
-        .allMatch(shares -> shares.getOrDefault(shard, 0.0) > getMeanShare(shard) + MIN_SURGE);
+  /** Returns whether one shard exceeds its mean share by {@code rise} in all surge windows. */
+  private boolean hasSurge(double rise) {
+    for (int shard : surgeWindows.getLast().shares().keySet()) {
+      double minShare = 1;
+      for (Window window : surgeWindows) {
+        minShare = Math.min(minShare, window.shares().getOrDefault(shard, 0.0));
+      }
+      if (minShare > getMeanShare(shard) + rise) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** An arithmetic mean that turns into an exponential moving average. */
-  private void addToMean(Map<Integer, Double> shares) {
-    windowCount = Math.min(windowCount + 1, MAX_WINDOW_COUNT);
-    shares.forEach(
-        (shard, share) ->
-            meanShares.put(
-                shard, getMeanShare(shard) + (share - getMeanShare(shard)) / windowCount));
+  private void addToMean(Window window) {
+    windowCount++;
+    double movingWeight = Math.min(MAX_WINDOW_WEIGHT, (double) window.durationNs() / AVERAGING_NS);
+    double weight = Math.max(1.0 / windowCount, movingWeight);
+    window
+        .shares()
+        .forEach(
+            (shard, share) ->
+                meanShares.put(shard, weight * share + (1 - weight) * getMeanShare(shard)));
   }
 
   private double getMeanShare(int shard) {

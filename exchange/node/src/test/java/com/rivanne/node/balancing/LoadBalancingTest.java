@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 class LoadBalancingTest {
   private static final int SHARD_COUNT = 64;
   private static final int LOOP_COUNT = 5;
-  private static final long WINDOW_NS = 200_000_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final LoadMeter meter = new LoadMeter(1000);
@@ -25,6 +24,7 @@ class LoadBalancingTest {
   private final long[] appendedBytes = new long[SHARD_COUNT];
   private final int[] loopIndexes =
       IntStream.range(0, SHARD_COUNT).map(shard -> shard % LOOP_COUNT).toArray();
+  private long windowNs = 200_000_000;
   private long nowNs;
 
   @Test
@@ -55,6 +55,23 @@ class LoadBalancingTest {
     rates[63] = Arrays.stream(rates).sum() / 2;
 
     runWindows(4);
+
+    assertThat(loopIndexes).containsOnlyOnce(loopIndexes[63]);
+  }
+
+  @Test
+  void shouldActWithinThreeShortWindowsOnlyOnASteepSurge() {
+    windowNs = 40_000_000;
+    runWindows(250);
+    double usualRate = rates[63];
+    double totalRate = Arrays.stream(rates).sum();
+
+    rates[63] = totalRate / 7;
+    assertThat(runWindows(5)).isZero();
+    rates[63] = usualRate;
+    runWindows(1);
+    rates[63] = totalRate / 2;
+    runWindows(3);
 
     assertThat(loopIndexes).containsOnlyOnce(loopIndexes[63]);
   }
@@ -145,7 +162,7 @@ class LoadBalancingTest {
       if (nowNs == 0) {
         meter.reset(samples, nowNs);
       }
-      nowNs += WINDOW_NS;
+      nowNs += windowNs;
       meter.addSample(samples, nowNs);
       for (ShardLoad load :
           LoopPlanner.assignLoops(new NodeLoad(LOOP_COUNT, meter.getLoads(samples)))) {
