@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each event loop a CPU of its own, and keeps most other threads of the process off the CPUs
+ * Gives each event loop a CPU of its own, and keeps the other threads of the process off the CPUs
  * of all loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes
  * a woken thread share one with a loop; see journal/polling.md. A loop for which no CPU is left
  * counts as one of the other threads.
@@ -115,12 +115,6 @@ public final class LoopPinning {
   private BitSet selectCpus(String threadName) {
     if (isLogWriter(threadName) && !logCpus.isEmpty()) {
       return logCpus;
-    }
-    // When the compiler or the lookups have a backlog, the loops are slow until it is gone.
-    if (threadName.contains("CompilerThre") || threadName.startsWith("foreground")) {
-      BitSet cpus = (BitSet) claims.getAllowedCpus().clone();
-      cpus.andNot(logCpus);
-      return cpus;
     }
     BitSet cpus = (BitSet) unclaimedCpus.clone();
     if (threadName.startsWith("GC Thread") || threadName.startsWith("VM Thread")) {

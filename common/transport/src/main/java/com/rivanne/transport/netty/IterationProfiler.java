@@ -39,6 +39,11 @@ final class IterationProfiler {
     stepSource = source;
   }
 
+  /** Returns whether the current iteration has done any work. */
+  boolean hasSteps() {
+    return inIteration;
+  }
+
   void endIteration(long nowNs) {
     if (nowNs - windowStartNs >= WINDOW_NS) {
       windowStartNs = nowNs;

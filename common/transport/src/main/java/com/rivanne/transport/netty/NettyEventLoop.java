@@ -244,8 +244,12 @@ final class NettyEventLoop implements EventLoop {
       runTask(tasksAfterWrites.remove());
     }
     long nowNs = getTimeNs();
+    boolean idle = !profiler.hasSteps();
     profiler.endIteration(nowNs);
     polling = pollingPolicy.shouldPoll(nowNs);
+    if (polling && idle) {
+      PollingPolicy.pauseCpu();
+    }
     workPending = polling || hasUnfinishedWork();
     while (!nextIterationTasks.isEmpty() && !ioLoop.isShuttingDown()) {
       submitTask(nextIterationTasks.remove());

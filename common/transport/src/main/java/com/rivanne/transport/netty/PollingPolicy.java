@@ -11,11 +11,20 @@ final class PollingPolicy {
   static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // About three times what the heartbeats and seals of an idle cluster cause.
   static final int MIN_READS_PER_WINDOW = 100;
+  // About 10 µs.
+  private static final int PAUSE_INSTRUCTION_COUNT = 400;
 
   private boolean cpuReserved;
   private long windowStartNs;
   private int readCount;
   private int previousReadCount;
+
+  /** Leaves the core to its other hardware thread between two polls that find nothing. */
+  static void pauseCpu() {
+    for (int count = 0; count < PAUSE_INSTRUCTION_COUNT; count++) {
+      Thread.onSpinWait();
+    }
+  }
 
   void reserveCpu(long nowNs) {
     cpuReserved = true;
