@@ -220,7 +220,7 @@ final class RequestRouter implements PackedResults.Handler {
   }
 
   private @Nullable Reason submitToSender(ShardSender sender, PendingRequest pending) {
-    if (sender.isFull()) {
+    if (!sender.hasSpaceFor(pending.request)) {
       return unknownRequests.recordResult(pending.request, Reason.CLIENT_QUEUE_FULL);
     }
     pendingCount++;

@@ -1,6 +1,8 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.util.concurrent.TimeUnit;
@@ -76,11 +78,11 @@ final class ShardSender {
     return !suspended
         && nextSendSequence == window.getEndSequence()
         && inFlightCount < inFlightLimit
-        && !isFull();
+        && window.getSpan() < options.maxPendingPerShard();
   }
 
-  boolean isFull() {
-    return window.getSpan() >= options.maxPendingPerShard();
+  boolean hasSpaceFor(OrderRequest request) {
+    return window.getSpan() < Limits.getQueueCapacity(options.maxPendingPerShard(), request);
   }
 
   void submitRequest(PendingRequest pending) {

@@ -110,6 +110,22 @@ class RequestDeliveryTest {
   }
 
   @Test
+  void shouldTakeCancelWhileOrdersFillTheShardsQueue() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT.withMaxPendingPerShard(4));
+
+    var orders =
+        IntStream.range(0, 5)
+            .mapToObj(id -> client.submitRequest(createOrder("id" + id, "AAA")))
+            .toList();
+    var cancel = client.submitRequest(Request.createCancel(1, "cancel0", "AAA", "id0"));
+    var excessCancel = client.submitRequest(Request.createCancel(1, "cancel1", "AAA", "id1"));
+
+    assertThat(fixture.awaitValue(orders.get(4)).reason()).isEqualTo(Reason.CLIENT_QUEUE_FULL);
+    assertThat(fixture.awaitValue(cancel).isAccepted()).isTrue();
+    assertThat(fixture.awaitValue(excessCancel).reason()).isEqualTo(Reason.CLIENT_QUEUE_FULL);
+  }
+
+  @Test
   void shouldSendNoMoreUnansweredRequestsThanAGatewayTakes() {
     RivanneClient client = fixture.connectClient(RETRYING.withMaxPendingPerShard(100_000));
     venue.resultsDropped = true;

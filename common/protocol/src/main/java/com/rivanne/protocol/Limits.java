@@ -37,6 +37,14 @@ public final class Limits {
     }
   }
 
+  /**
+   * Returns the length at which a queue that takes {@code orderCapacity} orders refuses {@code
+   * request}. Cancels get a quarter more, so that they pass while orders keep the queue full.
+   */
+  public static int getQueueCapacity(int orderCapacity, OrderRequest request) {
+    return request.hasTerms() ? orderCapacity : orderCapacity + orderCapacity / 4;
+  }
+
   public static boolean isValidPrice(long price) {
     return price >= MIN_PRICE && price <= MAX_PRICE;
   }

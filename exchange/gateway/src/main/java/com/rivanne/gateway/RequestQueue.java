@@ -5,6 +5,8 @@ import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
@@ -104,7 +106,7 @@ final class RequestQueue {
       return Reason.DISK_FULL;
     }
     if (session.followsRefusal(shard, request)
-        || !hasQueueSpace(session)
+        || !hasQueueSpace(session, request.getRequest())
         || exceedsOverloadLimit(session, request)) {
       session.recordRefusal(shard, request.getSequence());
       return Reason.GATEWAY_QUEUE_FULL;
@@ -232,12 +234,14 @@ final class RequestQueue {
     }
   }
 
-  private boolean hasQueueSpace(Session session) {
+  private boolean hasQueueSpace(Session session, OrderRequest request) {
+    int shardCapacity = Limits.getQueueCapacity(limits.maxShardRequests(), request);
+    int loopCapacity = Limits.getQueueCapacity(limits.maxRequests(), request);
     int credentialRequestCount = session.getUsage().getRequestCount(shard);
     return session.getRequestCount(shard) < limits.maxSessionRequests()
-        && FairShare.canAcquire(credentialRequestCount, requestCount, limits.maxShardRequests())
+        && FairShare.canAcquire(credentialRequestCount, requestCount, shardCapacity)
         && (requestCount < reservedRequestCount
-            || FairShare.canAcquire(requestCount, pool.getRequestCount(), limits.maxRequests()));
+            || FairShare.canAcquire(requestCount, pool.getRequestCount(), loopCapacity));
   }
 
   /** Cancels pass, and so does a credential that holds less than an equal part of the limit. */

@@ -1,6 +1,7 @@
 package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.protocol.Action;
@@ -149,6 +150,30 @@ class OverloadTest {
     runSteps(5, 0, sentCount);
 
     assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldPassCancelWhileOrdersFillTheCredentialsShare() {
+    GatewayFixture small = new GatewayFixture();
+    small.matchingNodes.get(0).host.pauseProcess();
+    List<TestClient> senders = IntStream.range(0, 3).mapToObj(_ -> small.logOn("bureau")).toList();
+    int orderCount = GatewayLimits.SMALL.maxSessionRequests() - 1;
+    senders.forEach(sender -> sender.sendOrders(1, 0, 1, orderCount));
+    small.runForMs(10);
+    OrderRequest cancel = new OrderRequest().setAction(Action.CANCEL).setFirm(1);
+    cancel.getClientOrderId().setNumber(orderCount + 1);
+    cancel.getOriginalClientOrderId().setNumber(1);
+    TestClient canceller = small.logOn("bureau");
+
+    canceller.sendRequest(cancel, 1, false);
+    canceller.sendOrder(1, 0, 2);
+    small.runForMs(10);
+    small.matchingNodes.get(0).host.resumeProcess();
+    small.runForMs(100);
+
+    assertThat(canceller.results)
+        .extracting(TestClient.Result::sequence, TestClient.Result::reason)
+        .containsExactly(tuple(2L, Reason.GATEWAY_QUEUE_FULL), tuple(1L, Reason.NONE));
   }
 
   private void runSteps(int stepCount, int offeredPerStep, int answeredPerStep) {
