@@ -4,16 +4,18 @@ import java.util.ArrayDeque;
 
 /** Recycles the batches of all shards of one loop and counts their requests. Loop-owned. */
 final class BatchPool {
-  private static final int MAX_FREE_BATCHES = 2_048;
+  private static final int REQUESTS_PER_FREE_BATCH = 512;
 
   // A stack, so that the next batch is one that is still in the cache.
   private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
   private final SessionTable sessions;
   private final LoopContext context;
+  private final int maxFreeBatchCount;
   private int requestCount;
 
   BatchPool(LoopContext context, SessionTable sessions) {
     this.context = context;
+    maxFreeBatchCount = context.limits().maxRequests() / REQUESTS_PER_FREE_BATCH;
     this.sessions = sessions;
   }
 
@@ -38,7 +40,7 @@ final class BatchPool {
       throw new IllegalStateException("a released batch has unanswered requests");
     }
     requestCount -= batch.getRequestCount();
-    if (freeBatches.size() < MAX_FREE_BATCHES) {
+    if (freeBatches.size() < maxFreeBatchCount) {
       freeBatches.addLast(batch);
     }
   }

@@ -27,6 +27,10 @@ public record CredentialLimits(
   /** Windows that a simulated workload fills. */
   public static final CredentialLimits SMALL = new CredentialLimits(2, 8, 2, 100_000, 50, 500_000);
 
+  /** A request window that the backlogs of a warm-up fill. */
+  public static final CredentialLimits WARM_UP =
+      new CredentialLimits(128, 64, 16, 100_000, 50, 500_000);
+
   /** A firm's live reports and nets count against {@link #reportsPerSecond} above this fan-out. */
   static final int MAX_UNMETERED_SUBSCRIBERS = 4;
 

@@ -64,5 +64,5 @@ public record GatewayLimits(
           256 << 20,
           64 << 10,
           1_000,
-          CredentialLimits.DEFAULT);
+          CredentialLimits.WARM_UP);
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeServer {
   private static final long FILE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(1);
+  private static final long WARM_UP_HEAP_BYTES = 1L << 30;
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
   private final ClusterDirectory directory;
@@ -88,7 +89,8 @@ public final class NodeServer {
       watchClusterFile(resolver, node);
       var policy = new WarmUpPolicy(resolver.getDeployment(), node);
       var supervisor =
-          new WarmUpSupervisor(directory.getWarmUpDirectory(nodeName), WARM_UP_TIMEOUT);
+          new WarmUpSupervisor(
+              directory.getWarmUpDirectory(nodeName), WARM_UP_TIMEOUT, WARM_UP_HEAP_BYTES);
       // A process that was killed has left it.
       supervisor.deleteDirectory();
       boolean warmsUp = shouldWarmUp(policy) && supervisor.tryCreateDirectory();
@@ -96,16 +98,12 @@ public final class NodeServer {
       startRole(host, resolver, node, peers);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
-        System.setErr(WarmUpThreads.filterOutput(System.err));
-        var collector = new StatusCollector(peers, STATUS_TIMEOUT);
-        supervisor.superviseWarmUp(
+        runWarmUp(
             options.warmUpFactory().apply(resolver.getDeployment()),
-            node.role(),
-            () ->
-                policy.updateState(
-                    collector
-                        .sendRequests(policy.listPolledNodes(), StatusRequest.GET_STATUS)
-                        .join()));
+            supervisor,
+            policy,
+            node,
+            peers);
       }
       if (options.pinLoops()) {
         // A ledger's loop is mostly idle, and no order waits for it.
@@ -118,8 +116,24 @@ public final class NodeServer {
   private boolean shouldWarmUp(WarmUpPolicy policy) {
     return policy.shouldWarmUp(
         options.pinLoops() ? CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID).cardinality() : 0,
-        Runtime.getRuntime().maxMemory(),
         directory.getNodeDirectory(nodeName).toFile().getUsableSpace());
+  }
+
+  private void runWarmUp(
+      WarmUp warmUp,
+      WarmUpSupervisor supervisor,
+      WarmUpPolicy policy,
+      NodeConfig node,
+      OperatorSession peers)
+      throws InterruptedException {
+    System.setErr(WarmUpThreads.filterOutput(System.err));
+    Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopWarmUp, "warm-up-exit"));
+    var collector = new StatusCollector(peers, STATUS_TIMEOUT);
+    List<NodeConfig> nodes = policy.listPolledNodes();
+    supervisor.superviseWarmUp(
+        warmUp,
+        node.role(),
+        () -> policy.updateState(collector.sendRequests(nodes, StatusRequest.GET_STATUS).join()));
   }
 
   /** Without an owner, waits forever. */

@@ -3,7 +3,6 @@ package com.rivanne.server;
 import com.rivanne.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.ExecutionException;
 
 /** Runs a role's code on private state, so that the JIT compiler has seen its rare branches. */
 @FunctionalInterface
@@ -14,6 +13,5 @@ public interface WarmUp {
    *
    * @param directory an empty directory, which the caller deletes
    */
-  void runWarmUp(Role role, Path directory)
-      throws IOException, InterruptedException, ExecutionException;
+  void runWarmUp(Role role, Path directory) throws IOException, InterruptedException;
 }

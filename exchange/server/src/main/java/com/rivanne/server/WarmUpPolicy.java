@@ -18,7 +18,6 @@ final class WarmUpPolicy {
 
   private static final int MIN_SHARD_COUNT = 32;
   private static final int MIN_CPUS_PER_NODE = 6;
-  private static final long MIN_FREE_HEAP_BYTES = 1L << 30;
   private static final long MIN_FREE_DISK_BYTES_PER_NODE = 1L << 30;
   // Clients spread over all gateways, so a few show whether the venue trades.
   private static final int MAX_POLLED_GATEWAY_COUNT = 8;
@@ -43,7 +42,7 @@ final class WarmUpPolicy {
   }
 
   /** {@code cpuCount} is that of the machine if the node pins its loops, and otherwise 0. */
-  boolean shouldWarmUp(int cpuCount, long freeHeapBytes, long freeDiskBytes) {
+  boolean shouldWarmUp(int cpuCount, long freeDiskBytes) {
     long nodeCount =
         deployment.selectLocalNodes(List.of()).stream()
             .filter(other -> other.role() != Role.LEDGER)
@@ -54,7 +53,6 @@ final class WarmUpPolicy {
     long reservedDiskBytes = (long) deployment.storage().minFreeDiskMib() << 20;
     return node.role() != Role.LEDGER
         && Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, String.valueOf(isLarge)))
-        && freeHeapBytes >= MIN_FREE_HEAP_BYTES
         && freeDiskBytes >= reservedDiskBytes + MIN_FREE_DISK_BYTES_PER_NODE * nodeCount;
   }
 

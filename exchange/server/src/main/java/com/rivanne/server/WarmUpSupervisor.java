@@ -3,12 +3,11 @@ package com.rivanne.server;
 import com.rivanne.cluster.Role;
 import com.rivanne.server.WarmUpPolicy.ClusterState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
@@ -26,11 +25,20 @@ final class WarmUpSupervisor {
 
   private final Path directory;
   private final Duration timeout;
+  private final long minFreeHeapBytes;
+  private volatile boolean stopRequested;
 
-  /** {@code timeout} applies both to the wait for an idle cluster and to the warm-up. */
-  WarmUpSupervisor(Path directory, Duration timeout) {
+  /**
+   * Creates a supervisor that can run once.
+   *
+   * @param timeout applies both to the wait for an idle cluster and to the warm-up
+   * @param minFreeHeapBytes what must remain beside the recovered state, since running out of heap
+   *     ends the process
+   */
+  WarmUpSupervisor(Path directory, Duration timeout, long minFreeHeapBytes) {
     this.directory = directory;
     this.timeout = timeout;
+    this.minFreeHeapBytes = minFreeHeapBytes;
   }
 
   /** Creates the directory, which tells {@code rivanne up} to wait. Returns false on failure. */
@@ -38,7 +46,7 @@ final class WarmUpSupervisor {
     return directory.toFile().mkdir();
   }
 
-  void deleteDirectory() {
+  synchronized void deleteDirectory() {
     try {
       if (Files.exists(directory)) {
         PathUtils.deleteDirectory(directory);
@@ -49,18 +57,29 @@ final class WarmUpSupervisor {
   }
 
   /** Blocks until {@code warmUp} has ended and the directory is deleted. Only logs a failure. */
-  void superviseWarmUp(WarmUp warmUp, Role role, Supplier<ClusterState> statePoller)
+  synchronized void superviseWarmUp(WarmUp warmUp, Role role, Supplier<ClusterState> statePoller)
       throws InterruptedException {
     try {
       ClusterState state = waitUntilStarted(statePoller);
-      if (state == ClusterState.IDLE) {
-        runWhileIdle(() -> runUntilInterrupted(warmUp, role), statePoller);
-      } else {
+      Runtime runtime = Runtime.getRuntime();
+      long freeHeapBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+      if (state != ClusterState.IDLE) {
         LOGGER.info("Skipping the warm-up, because the cluster's state is {}", state);
+      } else if (freeHeapBytes < minFreeHeapBytes) {
+        LOGGER.info(
+            "Skipping the warm-up, because only {} MiB of heap are free", freeHeapBytes >> 20);
+      } else {
+        runWhileIdle(() -> runUntilInterrupted(warmUp, role), statePoller);
       }
     } finally {
       deleteDirectory();
     }
+  }
+
+  /** Ends {@link #superviseWarmUp} on another thread, and waits until no file is left. */
+  void stopWarmUp() {
+    stopRequested = true;
+    deleteDirectory();
   }
 
   private ClusterState waitUntilStarted(Supplier<ClusterState> statePoller)
@@ -72,7 +91,7 @@ final class WarmUpSupervisor {
     do {
       Thread.sleep(POLL_INTERVAL);
       state = statePoller.get();
-    } while (state == ClusterState.STARTING && !hasTimedOut(startNs));
+    } while (state == ClusterState.STARTING && !shouldStop(startNs));
     return state;
   }
 
@@ -84,13 +103,17 @@ final class WarmUpSupervisor {
     String outcome = "finished";
     while (!thread.join(POLL_INTERVAL)) {
       boolean isTrading = statePoller.get() == ClusterState.TRADING;
-      if (isTrading || hasTimedOut(startNs) || threads.findFailure().isPresent()) {
-        outcome = isTrading ? "was stopped by requests" : "timed out";
+      if (isTrading || shouldStop(startNs) || threads.findFailure().isPresent()) {
+        outcome = isTrading ? "was stopped by requests" : "was stopped";
         thread.interrupt();
-        thread.join(STOP_TIMEOUT);
         break;
       }
     }
+    threads.joinThreads(STOP_TIMEOUT);
+    // Frees the private state and closes its files. A concurrent cycle keeps whatever the young
+    // generation referenced at its start, so that takes two.
+    System.gc();
+    System.gc();
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     Optional<Throwable> failure = threads.findFailure();
     if (failure.isPresent()) {
@@ -105,12 +128,12 @@ final class WarmUpSupervisor {
       warmUp.runWarmUp(role, directory);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    } catch (IOException | ExecutionException exception) {
-      throw new CompletionException(exception);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
-  private boolean hasTimedOut(long startNs) {
-    return System.nanoTime() - startNs > timeout.toNanos();
+  private boolean shouldStop(long startNs) {
+    return stopRequested || System.nanoTime() - startNs > timeout.toNanos();
   }
 }

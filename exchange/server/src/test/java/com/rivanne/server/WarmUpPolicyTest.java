@@ -20,13 +20,12 @@ class WarmUpPolicyTest {
   void shouldWarmUpOnlyTheOrderPathOfALargeClusterWithSpareResources() {
     WarmUpPolicy policy = createPolicy(64, "matching-1");
 
-    assertThat(policy.shouldWarmUp(32, 2 * GIB, 10 * GIB)).isTrue();
-    assertThat(policy.shouldWarmUp(16, 2 * GIB, 10 * GIB)).isFalse();
-    assertThat(policy.shouldWarmUp(32, GIB / 2, 10 * GIB)).isFalse();
-    assertThat(policy.shouldWarmUp(32, 2 * GIB, 5 * GIB)).isFalse();
-    assertThat(createPolicy(64, "gateway-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isTrue();
-    assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isFalse();
-    assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 2 * GIB, 10 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(32, 10 * GIB)).isTrue();
+    assertThat(policy.shouldWarmUp(16, 10 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(32, 5 * GIB)).isFalse();
+    assertThat(createPolicy(64, "gateway-1").shouldWarmUp(32, 10 * GIB)).isTrue();
+    assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 10 * GIB)).isFalse();
+    assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 10 * GIB)).isFalse();
   }
 
   @Test

@@ -58,6 +58,32 @@ class WarmUpSupervisorTest {
   }
 
   @Test
+  void shouldSkipTheWarmUpWithoutFreeHeap() throws InterruptedException {
+    var supervisor = new WarmUpSupervisor(directory, Duration.ZERO, Long.MAX_VALUE);
+    supervisor.superviseWarmUp((_, _) -> started.set(true), Role.GATEWAY, () -> ClusterState.IDLE);
+
+    assertThat(started).isFalse();
+  }
+
+  @Test
+  void shouldStopWhenTheProcessExits() throws InterruptedException {
+    var supervisor = new WarmUpSupervisor(directory, LONG_TIMEOUT, 0);
+    Thread shutdownHook = Thread.ofPlatform().unstarted(supervisor::stopWarmUp);
+    assertThat(supervisor.tryCreateDirectory()).isTrue();
+    supervisor.superviseWarmUp(
+        (role, path) -> {
+          shutdownHook.start();
+          blockUntilInterrupted(role, path);
+        },
+        Role.GATEWAY,
+        () -> ClusterState.IDLE);
+    shutdownHook.join();
+
+    assertThat(interrupted).isTrue();
+    assertThat(directory).doesNotExist();
+  }
+
+  @Test
   void shouldStopAtTheTimeout() throws InterruptedException {
     runSupervisor(Duration.ZERO, this::blockUntilInterrupted, () -> ClusterState.IDLE);
 
@@ -96,7 +122,7 @@ class WarmUpSupervisorTest {
 
   private void runSupervisor(Duration timeout, WarmUp warmUp, Supplier<ClusterState> statePoller)
       throws InterruptedException {
-    var supervisor = new WarmUpSupervisor(directory, timeout);
+    var supervisor = new WarmUpSupervisor(directory, timeout, 0);
     assertThat(supervisor.tryCreateDirectory()).isTrue();
     supervisor.superviseWarmUp(warmUp, Role.MATCHING, statePoller);
     assertThat(directory).doesNotExist();

@@ -348,6 +348,8 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     FrameDecoder decoder = hasIncompleteFrame ? ownDecoder : loop.takeSharedDecoder(peerKind);
     ByteWriter buffer = decoder.getBuffer();
     int byteCount = received.readableBytes();
+    // Otherwise the rare varint at the end of the array deoptimizes the handler.
+    buffer.ensureWritable(byteCount + Long.BYTES);
     int offset = buffer.reserveBytes(byteCount);
     received.readBytes(buffer.getArray(), offset, byteCount);
     while (state == State.OPEN) {

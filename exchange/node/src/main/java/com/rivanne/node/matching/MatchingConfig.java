@@ -33,5 +33,5 @@ public record MatchingConfig(
 
   public static final MatchingConfig WARM_UP =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 32 << 10, 256 << 10, 1 << 20, 32 << 10);
+          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 4 << 10, 256 << 10, 1 << 20, 32 << 10);
 }

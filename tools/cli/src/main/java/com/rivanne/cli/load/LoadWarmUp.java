@@ -1,9 +1,9 @@
 package com.rivanne.cli.load;
 
+import com.rivanne.cli.warmup.StallingLoad;
 import com.rivanne.client.ClientCredential;
-import com.rivanne.console.FatalErrors;
 import com.rivanne.deployment.Address;
-import com.rivanne.load.LoadOptions;
+import com.rivanne.load.LoadReport;
 import com.rivanne.load.warmup.PrivateVenue;
 import com.rivanne.load.workload.Phase;
 import com.rivanne.load.workload.Workload;
@@ -17,7 +17,9 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a short form of a workload against a venue inside this process, over loopback and TLS. The
@@ -29,9 +31,10 @@ final class LoadWarmUp {
   private static final double MIN_PEAK_RATE = 500_000;
   // More than the private venue serves, so that backlogs and large reads occur.
   private static final double PEAK_RATE = 400_000;
-  private static final double DURATION_S = 0.8;
+  private static final double OTHER_PHASES_DURATION_S = 0.3;
+  private static final double BURST_DURATION_S = 2;
+  private static final Duration MAX_DURATION = Duration.ofSeconds(4);
   private static final int RESTING_ORDER_COUNT = 10_000;
-  private static final int CONNECTION_COUNT = 16;
   private static final int SHARD_COUNT = 16;
   private static final int INSTRUMENT_COUNT = 64;
   private static final int FIRM_COUNT = 256;
@@ -41,27 +44,28 @@ final class LoadWarmUp {
 
   private LoadWarmUp() {}
 
-  /** Blocks for about two seconds, unless {@code workload} is slow. */
+  /** Blocks for about four seconds, unless {@code workload} is slow. */
   static void warmUp(Workload workload, NodeCredential operator) {
     if (workload.computePeakRate() < MIN_PEAK_RATE) {
       return;
     }
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var resolver = new CoordinatorAddress(new Address(address.getHostString(), 1), operator);
+    CompletableFuture<LoadReport> failure = new CompletableFuture<>();
     try (NettyHost host =
         new NettyHost(
             new HostSettings(CoordinatorAddress.NODE_ID, 1, address, address, operator, resolver),
-            FatalErrors::haltProcess)) {
+            failure::completeExceptionally)) {
       EventLoop loop = host.getEventLoops().getFirst();
       host.listenForClients(
           0, new RefusingVenue().startServing(loop, EPOCH_DURATION, REPORT_INTERVAL));
       var gateway =
           new Endpoint.ClientPort(address.getHostString(), host.getClientAddress().getPort());
-      new LoadRunner(new ClientCredential(List.of(gateway), operator.authority(), "warm-up"), 1)
-          .runWorkload(
-              shortenWorkload(workload),
-              LoadOptions.DEFAULT.withConnectionCount(CONNECTION_COUNT),
-              _ -> {});
+      var credential = new ClientCredential(List.of(gateway), operator.authority(), "warm-up");
+      new StallingLoad(credential, List.of(loop), () -> {}, failure)
+          .runWorkload(shortenWorkload(workload), MAX_DURATION);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -69,10 +73,20 @@ final class LoadWarmUp {
 
   private static Workload shortenWorkload(Workload workload) {
     double durationS = workload.phases().stream().mapToDouble(Phase::durationS).sum();
+    List<Phase> phases =
+        new ArrayList<>(
+            workload
+                .scaleDuration(
+                    OTHER_PHASES_DURATION_S / Math.max(OTHER_PHASES_DURATION_S, durationS))
+                .phases());
+    Phase burst = phases.get(workload.findBurstIndex());
+    phases.set(
+        workload.findBurstIndex(),
+        new Phase(burst.name(), BURST_DURATION_S, burst.rateFactor(), burst.flow()));
     return workload
         .withRate(Math.max(1, workload.rate() * PEAK_RATE / workload.computePeakRate()))
         .withRestingOrders(RESTING_ORDER_COUNT)
-        .scaleDuration(DURATION_S / Math.max(DURATION_S, durationS));
+        .withPhases(phases);
   }
 
   private static final class RefusingVenue extends PrivateVenue {

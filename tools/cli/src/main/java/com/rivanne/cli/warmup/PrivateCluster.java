@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
   private static final int ELECTION_TIMEOUT_MS = 350;
   private static final Address ANY_LOOPBACK_PORT = new Address("127.0.0.1", 0);
 
+  private final RandomGenerator random = new SplittableRandom();
   private final ClusterDirectory directory;
   private final ClusterConfig config;
   private final boolean sharedLinks;
@@ -108,7 +110,7 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
   }
 
   /** Moves one shard to a random event loop and another's leader, as the load balancer does. */
-  void moveShards(RandomGenerator random) {
+  void moveShards() {
     int movedShard = random.nextInt(SHARD_COUNT);
     int loopIndex = random.nextInt(LOOP_COUNT);
     int transferredShard = random.nextInt(SHARD_COUNT);
@@ -147,9 +149,6 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
     NettyHost host = hosts.get(node.id());
     if (node.role() == Role.GATEWAY) {
       Node.startGateway(host, config, NodeSettings.WARM_UP);
-      // One polling loop suffices to profile that code.
-      EventLoop loop = host.getEventLoops().getFirst();
-      loop.execute(loop::reserveCpu);
       return;
     }
     Directory data = LocalDirectory.open(directory.getDataDirectory(node.name()));

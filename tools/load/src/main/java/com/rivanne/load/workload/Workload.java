@@ -35,8 +35,11 @@ public record Workload(
   }
 
   public Workload scaleDuration(double factor) {
-    List<Phase> scaledPhases = phases.stream().map(phase -> phase.scaleDuration(factor)).toList();
-    return new Workload(version, rate, restingOrders, firmOptions, scaledPhases);
+    return withPhases(phases.stream().map(phase -> phase.scaleDuration(factor)).toList());
+  }
+
+  public Workload withPhases(List<Phase> newPhases) {
+    return new Workload(version, rate, restingOrders, firmOptions, newPhases);
   }
 
   public double computePeakRate() {
