@@ -32,4 +32,7 @@ to another event loop lost it, and with it the times. The flag is now part of th
 The recorder of the fault tests at first removed every time, because its model book has no clock. So no real failover was checked
 for them. It now keeps them: all readers must have equal times, and `TimeCheck` tests their order and the times in query answers.
 
+A trial from the docs alone found three outputs without a time: a query, `book`, and FIX status reports. It also showed that only
+the report stream said why a band had cancelled a market order's remainder, so a query now gives the cancel cause.
+
 The load generator of `6b81d4e`, which takes packed reports of version 0, verified a short run against this release.

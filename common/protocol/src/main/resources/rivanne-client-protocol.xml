@@ -170,6 +170,7 @@
       <field name="remainingQuantity" id="21" type="int64" sinceVersion="1" description="0 unless live"/>
       <field name="side" id="22" type="uint8" presence="optional" sinceVersion="1" description="255 for a rejected request"/>
       <field name="time" id="23" type="optionalTime" sinceVersion="1" description="When the order was accepted"/>
+      <field name="cancelCause" id="24" type="uint8" sinceVersion="1" description="Why the order was cancelled, or 0"/>
       <group name="details" id="6" description="At most one: the order after its latest new or replace">
         <field name="price" id="1" type="int64"/>
         <field name="quantity" id="2" type="int64"/>

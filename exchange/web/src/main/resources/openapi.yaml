@@ -425,7 +425,7 @@ components:
           type: array
           items:
             type: object
-            required: [instrument, order_id, status, reason, filled_quantity, trading_day, side, price, remaining_quantity, time]
+            required: [instrument, order_id, status, reason, filled_quantity, trading_day, side, price, remaining_quantity, cancel_cause, time]
             properties:
               instrument: { type: string }
               order_id: { $ref: "#/components/schemas/OrderId" }
@@ -436,6 +436,7 @@ components:
               price: { type: [string, "null"], description: The latest limit. Null for a market order or a rejected request. }
               remaining_quantity: { $ref: "#/components/schemas/Count" }
               trading_day: { type: integer, minimum: 1 }
+              cancel_cause: { type: [string, "null"], description: "Why the order was cancelled, such as requested, unfilled or price_band." }
               time: { $ref: "#/components/schemas/Time" }
 
     LiveOrders:

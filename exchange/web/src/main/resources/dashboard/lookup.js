@@ -50,6 +50,7 @@ async function describeOrders(query) {
     order_id: "Order ID",
     status: "Status",
     reason: "Reason",
+    cancel_cause: "Cancel cause",
     side: "Side",
     price: "Price",
     filled_quantity: "Filled",

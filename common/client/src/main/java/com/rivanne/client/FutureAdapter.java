@@ -1,5 +1,6 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
@@ -261,7 +262,8 @@ final class FutureAdapter implements SessionListener {
         terms == null ? null : terms.side(),
         terms == null || terms.price() == Prices.NONE ? null : Prices.toDecimal(terms.price()),
         terms == null ? 0 : terms.remainingQuantity(),
-        terms == null ? null : Timestamps.toInstant(terms.timeUs()));
+        terms == null ? null : Timestamps.toInstant(terms.timeUs()),
+        terms == null ? CancelCause.NONE : terms.cancelCause());
   }
 
   private void callListener(Consumer<ReportCursor> call) {

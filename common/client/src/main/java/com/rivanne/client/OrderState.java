@@ -1,5 +1,6 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param remainingQuantity 0 unless the order is live
  * @param time when the order was accepted, which a replace does not change; null for a rejected
  *     request, and before cluster version 2
+ * @param cancelCause {@link CancelCause#NONE} unless a cancellation ended the order
  */
 public record OrderState(
     String instrument,
@@ -29,4 +31,5 @@ public record OrderState(
     @Nullable Side side,
     @Nullable BigDecimal price,
     long remainingQuantity,
-    @Nullable Instant time) {}
+    @Nullable Instant time,
+    CancelCause cancelCause) {}

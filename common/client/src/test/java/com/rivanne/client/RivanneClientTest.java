@@ -4,6 +4,7 @@ import static com.rivanne.client.ClientFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
@@ -128,7 +129,17 @@ class RivanneClientTest {
     assertThat(fixture.awaitValue(matches))
         .containsExactly(
             new OrderState(
-                "BBB", orderId, OrderStatus.LIVE, Reason.NONE, 0, 1, null, null, 0, null));
+                "BBB",
+                orderId,
+                OrderStatus.LIVE,
+                Reason.NONE,
+                0,
+                1,
+                null,
+                null,
+                0,
+                null,
+                CancelCause.NONE));
   }
 
   @Test

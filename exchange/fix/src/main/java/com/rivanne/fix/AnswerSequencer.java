@@ -47,7 +47,8 @@ final class AnswerSequencer {
                   || relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())
                   || (nextReported != null && entry.isBefore(nextReported));
           if (ready) {
-            sender.accept(relayed != null ? relayed : queried.order());
+            sender.accept(
+                relayed != null ? relayed.copyAcceptanceTime(queried.order()) : queried.order());
           }
           return ready;
         });

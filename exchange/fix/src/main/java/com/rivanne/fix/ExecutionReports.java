@@ -8,6 +8,7 @@ import com.rivanne.protocol.Timestamps;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.UtcTimestampPrecision;
 import quickfix.field.ClOrdID;
@@ -44,14 +45,7 @@ final class ExecutionReports {
     long execId =
         OrderIds.createOrderId(OrderIds.getShard(report.getOrderId()), report.getSequence());
     message.setString(ExecID.FIELD, Long.toString(execId));
-    Instant time = Timestamps.toInstant(report.getTimeUs());
-    if (time != null) {
-      // FIX 4.4 allows no finer precision.
-      message.setUtcTimeStamp(
-          TransactTime.FIELD,
-          LocalDateTime.ofInstant(time, ZoneOffset.UTC),
-          UtcTimestampPrecision.MILLIS);
-    }
+    writeTransactTime(message, Timestamps.toInstant(report.getTimeUs()));
     switch (report.getKind()) {
       case ACCEPTED -> message.setChar(ExecType.FIELD, ExecType.NEW);
       case REPLACED -> {
@@ -69,12 +63,23 @@ final class ExecutionReports {
     order.writeTo(message);
     message.setString(ExecID.FIELD, STATUS_EXEC_ID);
     message.setChar(ExecType.FIELD, ExecType.ORDER_STATUS);
+    writeTransactTime(message, order.getAcceptanceTime());
     if (request.getType().equals(MsgType.ORDER_STATUS_REQUEST)) {
       Fields.copyFields(request.message(), message, OrdStatusReqID.FIELD);
     } else {
       Fields.copyFields(request.message(), message, ClOrdID.FIELD, OrigClOrdID.FIELD);
     }
     return message;
+  }
+
+  private static void writeTransactTime(Message message, @Nullable Instant time) {
+    if (time != null) {
+      // FIX 4.4 allows no finer precision.
+      message.setUtcTimeStamp(
+          TransactTime.FIELD,
+          LocalDateTime.ofInstant(time, ZoneOffset.UTC),
+          UtcTimestampPrecision.MILLIS);
+    }
   }
 
   private static void writeCancellation(

@@ -7,12 +7,15 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.QueryResult;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
@@ -43,6 +46,7 @@ final class TrackedOrder {
   private BigInteger filledValue = BigInteger.ZERO;
   private OrderStatus status = OrderStatus.LIVE;
   private CancelCause cancelCause = CancelCause.NONE;
+  private @Nullable Instant acceptanceTime;
 
   TrackedOrder(long orderId, int firm, String symbol) {
     this.orderId = orderId;
@@ -57,6 +61,7 @@ final class TrackedOrder {
     order.addRestingFills(match.filledQuantity());
     order.status = match.status();
     order.cancelCause = details.cancelCause();
+    order.acceptanceTime = Timestamps.toInstant(Objects.requireNonNull(match.terms()).timeUs());
     return order;
   }
 
@@ -66,6 +71,7 @@ final class TrackedOrder {
     order.side = live.side();
     order.price = Prices.toUnits(live.price());
     order.quantity = live.quantity();
+    order.acceptanceTime = live.time();
     return order;
   }
 
@@ -87,6 +93,16 @@ final class TrackedOrder {
 
   Side getSide() {
     return side;
+  }
+
+  /** Returns null if the order has no time, or no query or listing has given it. */
+  @Nullable Instant getAcceptanceTime() {
+    return acceptanceTime;
+  }
+
+  TrackedOrder copyAcceptanceTime(TrackedOrder queried) {
+    acceptanceTime = queried.acceptanceTime;
+    return this;
   }
 
   boolean isLive() {

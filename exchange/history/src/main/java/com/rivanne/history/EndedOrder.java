@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Side;
@@ -19,4 +20,5 @@ public record EndedOrder(
     long price,
     long quantity,
     OrderStatus status,
-    long filledQuantity) {}
+    long filledQuantity,
+    CancelCause cancelCause) {}

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
@@ -37,10 +38,10 @@ final class OrderSearch implements CandidateBlocks.BlockSearch {
   }
 
   private EndedOrder deriveEndedOrder(Event event) {
+    boolean hasCause =
+        event.getType() == EventType.CANCELLED || event.getType() == EventType.EXPIRED;
     boolean cancelled =
-        event.getType() == EventType.CANCELLED
-            || event.getType() == EventType.EXPIRED
-            || (event.getType() == EventType.REPLACED && event.remainingQuantity == 0);
+        hasCause || (event.getType() == EventType.REPLACED && event.remainingQuantity == 0);
     long quantity =
         event.getType() == EventType.CANCELLED
             ? event.filledQuantity + event.remainingQuantity
@@ -54,6 +55,7 @@ final class OrderSearch implements CandidateBlocks.BlockSearch {
         event.orderPrice,
         quantity,
         cancelled ? OrderStatus.CANCELLED : OrderStatus.FILLED,
-        cancelled ? event.filledQuantity : quantity);
+        cancelled ? event.filledQuantity : quantity,
+        hasCause ? event.getCancelCause() : CancelCause.NONE);
   }
 }

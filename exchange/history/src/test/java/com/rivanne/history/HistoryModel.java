@@ -276,10 +276,14 @@ final class HistoryModel {
     addReport(ReportKind.CANCELLED, order, order.getRemaining())
         .setRemainingQuantity(0)
         .setCancelCause(cause);
-    endOrder(order, OrderStatus.CANCELLED);
+    endOrder(order, OrderStatus.CANCELLED, cause);
   }
 
   private void endOrder(Order order, OrderStatus status) {
+    endOrder(order, status, CancelCause.NONE);
+  }
+
+  private void endOrder(Order order, OrderStatus status, CancelCause cause) {
     OrderRequest request = order.request;
     liveOrders.remove(order);
     endedOrders.put(
@@ -293,7 +297,8 @@ final class HistoryModel {
             request.getPrice(),
             request.getQuantity(),
             status,
-            order.filled));
+            order.filled,
+            cause));
   }
 
   private ExecutionReport addReport(ReportKind kind, Order order, long quantity) {

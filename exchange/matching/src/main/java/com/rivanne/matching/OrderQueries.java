@@ -9,6 +9,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.QueryResult.Match;
@@ -196,7 +197,7 @@ public final class OrderQueries {
                   Reason.NONE,
                   ended.filledQuantity(),
                   history.getDays().getDayOfOrder(ended.orderId()))
-              .withTerms(ended.side(), ended.price(), 0));
+              .withTerms(new OrderTerms(ended.side(), ended.price(), 0, 0, ended.cancelCause())));
     }
 
     private void finishWithLiveOrder(int order) {
@@ -210,9 +211,10 @@ public final class OrderQueries {
                   orders.getFilledQuantity(order),
                   history.getDays().getOpenDay())
               .withTerms(
-                  orders.getSide(order),
-                  orders.getPrice(order),
-                  orders.getRemainingQuantity(order)));
+                  new OrderTerms(
+                      orders.getSide(order),
+                      orders.getPrice(order),
+                      orders.getRemainingQuantity(order))));
     }
 
     private void finishWithMatch(int firm, Match match) {

@@ -55,6 +55,7 @@ final class NaiveVenue {
     OrderRequest terms;
     long filledQuantity;
     OrderStatus status;
+    CancelCause cancelCause = CancelCause.NONE;
 
     long getRemainingQuantity() {
       return terms.getQuantity() - filledQuantity;
@@ -237,6 +238,7 @@ final class NaiveVenue {
   }
 
   private void cancelOrder(Order order, CancelCause cause) {
+    order.cancelCause = cause;
     restingOrders.remove(order);
     order.status = OrderStatus.CANCELLED;
     cancellations.add(new Cancellation(order.key, cause, order.getRemainingQuantity()));

@@ -177,7 +177,12 @@ class ShardStatePropertiesTest {
       long remainingQuantity = order.status == OrderStatus.LIVE ? order.getRemainingQuantity() : 0;
       assertThat(matches.getFirst().terms())
           .isEqualTo(
-              new OrderTerms(order.terms.getSide(), order.terms.getPrice(), remainingQuantity));
+              new OrderTerms(
+                  order.terms.getSide(),
+                  order.terms.getPrice(),
+                  remainingQuantity,
+                  0,
+                  order.cancelCause));
       assertThat(shard.queryOrder(key.firm(), matches.getFirst().orderId())).isEqualTo(matches);
     }
   }

@@ -133,6 +133,12 @@ class FixOrderTest extends FixScenario {
         "35=AF|584=m|585=1|55=SIM0",
         "150=I|584=m|11=a|39=1|14=4|151=6|6=9|911=2|912=N",
         "150=I|584=m|11=b|39=0|14=0|151=10|44=10|911=2|912=Y");
+    assertThat(listTransactTimes(other, "I"))
+        .hasSize(2)
+        .doesNotContain("")
+        .isEqualTo(listTransactTimes(buyer, "0"));
+    assertAnswers(buyer, "35=AF|584=o|585=7", "150=I|11=a", "150=I|11=b");
+    assertThat(listTransactTimes(buyer, "I")).isEqualTo(listTransactTimes(buyer, "0"));
     assertAnswers(other, "35=AF|584=n|585=7|54=2", "584=n|911=0|912=Y");
   }
 
@@ -391,5 +397,12 @@ class FixOrderTest extends FixScenario {
     var matches = client.join().queryOrders(OrderQuery.ofClientOrderId(1, "a"));
     waitUntil(matches::isDone);
     assertThat(matches.join()).singleElement().returns(status, match -> match.status());
+  }
+
+  private static List<String> listTransactTimes(SimulatedInitiator initiator, String execType) {
+    return initiator.received.stream()
+        .filter(message -> getField(message, 150).equals(execType))
+        .map(message -> getField(message, 60))
+        .toList();
   }
 }

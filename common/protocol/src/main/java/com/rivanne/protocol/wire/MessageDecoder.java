@@ -387,7 +387,8 @@ public final class MessageDecoder {
                       Side.fromCode(match.side()),
                       match.price(),
                       match.remainingQuantity(),
-                      match.time()),
+                      match.time(),
+                      CancelCause.fromCode(match.cancelCause())),
               decodeDetails(match.details())));
     }
     return new QueryResult(

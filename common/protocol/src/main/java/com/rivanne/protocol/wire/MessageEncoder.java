@@ -290,6 +290,7 @@ public final class MessageEncoder {
           .price(terms == null ? 0 : terms.price())
           .remainingQuantity(terms == null ? 0 : terms.remainingQuantity())
           .time(terms == null ? 0 : terms.timeUs())
+          .cancelCause((short) (terms == null ? 0 : terms.cancelCause().getCode()))
           .side(
               terms == null
                   ? QueryResultEncoder.MatchesEncoder.sideNullValue()

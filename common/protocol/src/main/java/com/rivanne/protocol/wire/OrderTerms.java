@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Side;
 
 /**
@@ -7,10 +8,12 @@ import com.rivanne.protocol.Side;
  *
  * @param price its latest limit in units of 0.0001, or 0 for a market order
  * @param remainingQuantity 0 unless the order is live
- * @param timeUs in a listing, when the order was accepted; otherwise 0
+ * @param timeUs when the order was accepted, or 0 if that has no time
+ * @param cancelCause {@link CancelCause#NONE} unless a cancellation ended the order
  */
-public record OrderTerms(Side side, long price, long remainingQuantity, long timeUs) {
+public record OrderTerms(
+    Side side, long price, long remainingQuantity, long timeUs, CancelCause cancelCause) {
   public OrderTerms(Side side, long price, long remainingQuantity) {
-    this(side, price, remainingQuantity, 0);
+    this(side, price, remainingQuantity, 0, CancelCause.NONE);
   }
 }

@@ -2,7 +2,6 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -67,21 +66,14 @@ public record QueryResult(
     /** The match must have terms. */
     public Match withTime(long timeUs) {
       OrderTerms old = Objects.requireNonNull(terms);
-      OrderTerms timed = new OrderTerms(old.side(), old.price(), old.remainingQuantity(), timeUs);
-      return new Match(
-          instrumentId, orderId, status, reason, filledQuantity, tradingDay, timed, details);
+      return withTerms(
+          new OrderTerms(
+              old.side(), old.price(), old.remainingQuantity(), timeUs, old.cancelCause()));
     }
 
-    public Match withTerms(Side side, long price, long remainingQuantity) {
+    public Match withTerms(OrderTerms value) {
       return new Match(
-          instrumentId,
-          orderId,
-          status,
-          reason,
-          filledQuantity,
-          tradingDay,
-          new OrderTerms(side, price, remainingQuantity),
-          details);
+          instrumentId, orderId, status, reason, filledQuantity, tradingDay, value, details);
     }
   }
 }

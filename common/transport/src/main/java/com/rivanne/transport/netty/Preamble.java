@@ -24,7 +24,7 @@ record Preamble(
     int sourceIncarnation,
     int targetIncarnation) {
   // Release 6b81d4e has 2. Raise it only for a release that cannot run beside its predecessor.
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int BYTES = 7 * Integer.BYTES;
 
   /** The loop index in {@code target} that asks for a {@link SharedLink}. */

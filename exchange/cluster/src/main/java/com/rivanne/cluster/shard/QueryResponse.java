@@ -58,7 +58,8 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
                 Side.fromCode(reader.readByte()),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readVarLong())
+                reader.readVarLong(),
+                CancelCause.fromCode(reader.readByte()))
             : null,
         reader.readBoolean() ? readDetails(reader) : null);
   }
@@ -90,6 +91,7 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
       writer.writeVarLong(terms.price());
       writer.writeVarLong(terms.remainingQuantity());
       writer.writeVarLong(terms.timeUs());
+      writer.writeByte(terms.cancelCause().getCode());
     }
     OrderDetails details = match.details();
     writer.writeBoolean(details != null);

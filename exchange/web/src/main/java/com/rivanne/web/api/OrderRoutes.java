@@ -8,6 +8,7 @@ import com.rivanne.client.Request;
 import com.rivanne.client.Result;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.operator.AsyncLoop;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
@@ -53,6 +54,7 @@ final class OrderRoutes {
       @Nullable String side,
       @Nullable String price,
       long remainingQuantity,
+      @Nullable String cancelCause,
       @Nullable String time) {}
 
   private record OrdersBody(List<OrderBody> orders, @Nullable Integer archivedThroughDay) {}
@@ -181,6 +183,7 @@ final class OrderRoutes {
         order.side() == null ? null : order.side().getLabel(),
         order.price() == null ? null : order.price().toPlainString(),
         order.remainingQuantity(),
+        order.cancelCause() == CancelCause.NONE ? null : order.cancelCause().getLabel(),
         Timestamps.formatTime(order.time()));
   }
 

@@ -4,6 +4,7 @@ import com.rivanne.client.OrderQuery;
 import com.rivanne.client.OrderState;
 import com.rivanne.client.Request;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
@@ -129,7 +130,17 @@ final class AnswerRules {
                 reason ->
                     List.of(
                         new OrderState(
-                            symbol, 0, OrderStatus.REJECTED, reason, 0, 0, null, null, 0, null)))
+                            symbol,
+                            0,
+                            OrderStatus.REJECTED,
+                            reason,
+                            0,
+                            0,
+                            null,
+                            null,
+                            0,
+                            null,
+                            CancelCause.NONE)))
             .anyMatch(matches::equals);
   }
 
@@ -148,7 +159,8 @@ final class AnswerRules {
                     match.side(),
                     match.price(),
                     match.remainingQuantity(),
-                    null))
+                    null,
+                    match.cancelCause()))
         .toList();
   }
 

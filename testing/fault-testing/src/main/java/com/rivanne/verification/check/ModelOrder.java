@@ -48,7 +48,8 @@ final class ModelOrder {
         terms.side(),
         terms.price() == null ? null : getPrice(),
         getOpenQuantity(),
-        null);
+        null,
+        cancelCause);
   }
 
   Report reportTerms(ReportKind kind, long epoch) {

@@ -37,17 +37,7 @@ class CheckerTest {
   private static final Request BUY = createOrder(3, Side.BUY, 11);
   private static final OrderQuery SELL_QUERY = OrderQuery.ofClientOrderId(1, SELL.clientOrderId());
   private static final OrderState SELL_LIVE =
-      new OrderState(
-          SYMBOL,
-          1,
-          OrderStatus.LIVE,
-          Reason.NONE,
-          0,
-          1,
-          Side.SELL,
-          SELL.price().setScale(4),
-          SELL.quantity(),
-          RecordBuilder.START_TIME);
+      RecordBuilder.createState(SELL, 1, RecordBuilder.START_TIME, CancelCause.NONE);
 
   private static final MassCancel MASS_CANCEL = MassCancel.forFirm(1, "all");
   private static final Restriction HALT = new Restriction(Reason.INSTRUMENT_HALTED, SYMBOL, 0, 0);
@@ -105,17 +95,7 @@ class CheckerTest {
     closeDayWithExpiryIn(5);
     record.queryOrders(
         SELL_QUERY,
-        new OrderState(
-            SYMBOL,
-            1,
-            OrderStatus.CANCELLED,
-            Reason.NONE,
-            0,
-            2,
-            Side.SELL,
-            SELL.price().setScale(4),
-            0,
-            RecordBuilder.START_TIME));
+        RecordBuilder.createState(SELL, 2, RecordBuilder.START_TIME, CancelCause.DAY_CLOSED));
     assertViolated(Promise.LINEARIZABILITY);
   }
 
@@ -342,7 +322,17 @@ class CheckerTest {
     record.queryOrders(
         SELL_QUERY,
         new OrderState(
-            SYMBOL, 0, OrderStatus.REJECTED, Reason.INVALID_PRICE, 0, 1, null, null, 0, null));
+            SYMBOL,
+            0,
+            OrderStatus.REJECTED,
+            Reason.INVALID_PRICE,
+            0,
+            1,
+            null,
+            null,
+            0,
+            null,
+            CancelCause.NONE));
     record.queryOrders(SELL_QUERY);
     record.answerRequest(sentNs, Reason.INVALID_PRICE, 0);
     assertViolated(Promise.LINEARIZABILITY);

@@ -8,6 +8,7 @@ import com.rivanne.client.Report;
 import com.rivanne.client.Request;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
@@ -51,6 +52,23 @@ final class RecordBuilder {
         side,
         Prices.toDecimal(price * Prices.UNITS_PER_WHOLE),
         QUANTITY);
+  }
+
+  /** Describes {@code order} without fills, as live unless it has a cancel cause. */
+  static OrderState createState(Request order, int tradingDay, Instant time, CancelCause cause) {
+    boolean live = cause == CancelCause.NONE;
+    return new OrderState(
+        SYMBOL,
+        order.firm(),
+        live ? OrderStatus.LIVE : OrderStatus.CANCELLED,
+        Reason.NONE,
+        0,
+        tradingDay,
+        order.side(),
+        order.price().setScale(4),
+        live ? QUANTITY : 0,
+        time,
+        cause);
   }
 
   long addEvent(LongFunction<Event> factory) {

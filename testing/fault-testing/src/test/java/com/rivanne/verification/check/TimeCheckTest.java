@@ -5,10 +5,8 @@ import static com.rivanne.verification.check.RecordBuilder.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.OrderQuery;
-import com.rivanne.client.OrderState;
 import com.rivanne.client.Request;
-import com.rivanne.protocol.OrderStatus;
-import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Side;
 import org.junit.jupiter.api.Test;
 
@@ -37,17 +35,7 @@ class TimeCheckTest {
     record.acceptOrder(SELL);
     record.queryOrders(
         OrderQuery.ofClientOrderId(1, SELL.clientOrderId()),
-        new OrderState(
-            SELL.instrument(),
-            1,
-            OrderStatus.LIVE,
-            Reason.NONE,
-            0,
-            1,
-            Side.SELL,
-            SELL.price().setScale(4),
-            SELL.quantity(),
-            START_TIME.plusMillis(1)));
+        RecordBuilder.createState(SELL, 1, START_TIME.plusMillis(1), CancelCause.NONE));
     assertTimesViolated();
   }
 

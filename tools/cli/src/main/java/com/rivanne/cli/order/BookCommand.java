@@ -17,8 +17,11 @@ import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.TradingState;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -132,25 +136,17 @@ public final class BookCommand extends ClusterCommand {
   private RowWriter openRows() {
     return format
         .getFormat()
-        .openRowWriter(getOut(), "instrument", "event", "sequence", "side", "price", "quantity");
+        .openRowWriter(
+            getOut(), "instrument", "event", "sequence", "side", "price", "quantity", "time");
   }
 
-  private static void writeState(
-      RowWriter rows, String instrument, long sequence, TradingState state) {
-    rows.writeRow(instrument, state.halted() ? "halted" : "trading", sequence, null, null, null);
-    if (state.hasBand()) {
-      rows.writeRow(
-          instrument, "band_lower", sequence, null, Prices.toDecimal(state.lowerPrice()), null);
-      rows.writeRow(
-          instrument, "band_upper", sequence, null, Prices.toDecimal(state.upperPrice()), null);
-    }
-  }
-
-  private record Snapshot(String instrument, long sequence, List<PriceLevel> levels) {
+  private record Snapshot(
+      String instrument, long sequence, @Nullable Instant time, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),
           book.getSequence(),
+          book.getTime(),
           Stream.of(Side.values()).flatMap(side -> book.getLevels(side, depth).stream()).toList());
     }
 
@@ -163,7 +159,8 @@ public final class BookCommand extends ClusterCommand {
             sequence,
             level.side().getLabel(),
             level.price(),
-            level.quantity());
+            level.quantity(),
+            Timestamps.formatTime(time));
       }
     }
   }
@@ -172,7 +169,7 @@ public final class BookCommand extends ClusterCommand {
   private record EventPrinter(RowWriter rows) implements MarketDataListener {
     @Override
     public synchronized void onSnapshot(DepthBook book) {
-      rows.writeRow(book.getInstrument(), "clear", book.getSequence(), null, null, null);
+      writeBookEvent(book, "clear", null);
       if (!book.getState().equals(TradingState.UNRESTRICTED)) {
         onStateChange(book);
       }
@@ -181,12 +178,18 @@ public final class BookCommand extends ClusterCommand {
 
     @Override
     public synchronized void onStateChange(DepthBook book) {
-      writeState(rows, book.getInstrument(), book.getSequence(), book.getState());
+      TradingState state = book.getState();
+      writeBookEvent(book, state.halted() ? "halted" : "trading", null);
+      if (state.hasBand()) {
+        writeBookEvent(book, "band_lower", Prices.toDecimal(state.lowerPrice()));
+        writeBookEvent(book, "band_upper", Prices.toDecimal(state.upperPrice()));
+      }
     }
 
     @Override
     public synchronized void onLevelChange(DepthBook book, PriceLevel level) {
-      new Snapshot(book.getInstrument(), book.getSequence(), List.of(level)).writeTo(rows);
+      new Snapshot(book.getInstrument(), book.getSequence(), book.getTime(), List.of(level))
+          .writeTo(rows);
     }
 
     @Override
@@ -197,11 +200,23 @@ public final class BookCommand extends ClusterCommand {
           trade.sequence(),
           trade.aggressorSide().getLabel(),
           trade.price(),
-          trade.quantity());
+          trade.quantity(),
+          Timestamps.formatTime(trade.time()));
     }
 
     synchronized void flushRows() {
       rows.flush();
+    }
+
+    private void writeBookEvent(DepthBook book, String event, @Nullable BigDecimal price) {
+      rows.writeRow(
+          book.getInstrument(),
+          event,
+          book.getSequence(),
+          null,
+          price,
+          null,
+          Timestamps.formatTime(book.getTime()));
     }
   }
 }

@@ -113,6 +113,7 @@ final class QueryCommand extends ClusterCommand {
             "side",
             "price",
             "remaining_quantity",
+            "cancel_cause",
             "time",
             "trading_day")) {
       for (OrderState match : matches) {
@@ -125,6 +126,7 @@ final class QueryCommand extends ClusterCommand {
             match.side() == null ? null : match.side().getLabel(),
             match.price(),
             match.remainingQuantity(),
+            match.cancelCause().getLabel(),
             Timestamps.formatTime(match.time()),
             match.tradingDay());
       }
