@@ -8,6 +8,7 @@ import com.rivanne.client.OrderQuery;
 import com.rivanne.client.Request;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Side;
+import com.rivanne.verification.event.Event;
 import org.junit.jupiter.api.Test;
 
 class TimeCheckTest {
@@ -40,6 +41,7 @@ class TimeCheckTest {
   }
 
   private void assertTimesViolated() {
+    record.addEvent(Event.Finished::new);
     assertThat(Checker.checkRecord(record.events).findViolatedPromises())
         .containsExactly(Promise.TIMES);
   }
