@@ -80,10 +80,8 @@ class FixTest extends UpFixture {
         dropCopy.receiveMessages();
       }
       assertThat(commands.runInProcess("book --format csv").assertSuccess().getLines())
-          .map(line -> line.replaceFirst(",[\\d-]{10}T[\\d:]{8}\\.\\d{6}Z$", ",TIME"))
           .containsExactly(
-              "instrument,event,sequence,side,price,quantity,time",
-              "RV0001,level,2,buy,10.2500,60,TIME");
+              "instrument,event,sequence,side,price,quantity", "RV0001,level,2,buy,10.2500,60");
       stopGateway("gateway-2", ProcessHandle::destroy);
       assertThatThrownBy(() -> receiveUntilClosed(dropCopy))
           .hasMessageContaining("gateway is stopping");

@@ -21,7 +21,6 @@ import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.TradingState;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +41,10 @@ import picocli.CommandLine.Option;
 public final class BookCommand extends ClusterCommand {
   private static final int DEFAULT_TIMEOUT_SECONDS = 5;
   private static final long FLUSH_INTERVAL_MS = 20;
+  private static final List<String> SNAPSHOT_COLUMNS =
+      List.of("instrument", "event", "sequence", "side", "price", "quantity");
+  static final List<String> EVENT_COLUMNS =
+      Stream.concat(SNAPSHOT_COLUMNS.stream(), Stream.of("time")).toList();
 
   @Option(
       names = "--instrument",
@@ -116,14 +119,14 @@ public final class BookCommand extends ClusterCommand {
             "no book arrived within --timeout for " + missing + "; see 'rivanne status'");
       }
     }
-    try (RowWriter rows = openRows()) {
+    try (RowWriter rows = openRows(SNAPSHOT_COLUMNS)) {
       listedSymbols.forEach(symbol -> Objects.requireNonNull(snapshots.get(symbol)).writeTo(rows));
     }
   }
 
   private void followBooks(RivanneClient client, List<String> listedSymbols)
       throws InterruptedException {
-    EventPrinter printer = new EventPrinter(openRows());
+    EventPrinter printer = new EventPrinter(openRows(EVENT_COLUMNS));
     client.subscribeMarketData(listedSymbols, printer).join();
     var termination = client.getTermination();
     while (!termination.isDone()) {
@@ -133,20 +136,15 @@ public final class BookCommand extends ClusterCommand {
     termination.join();
   }
 
-  private RowWriter openRows() {
-    return format
-        .getFormat()
-        .openRowWriter(
-            getOut(), "instrument", "event", "sequence", "side", "price", "quantity", "time");
+  private RowWriter openRows(List<String> columns) {
+    return format.getFormat().openRowWriter(getOut(), columns.toArray(String[]::new));
   }
 
-  private record Snapshot(
-      String instrument, long sequence, @Nullable Instant time, List<PriceLevel> levels) {
+  private record Snapshot(String instrument, long sequence, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),
           book.getSequence(),
-          book.getTime(),
           Stream.of(Side.values()).flatMap(side -> book.getLevels(side, depth).stream()).toList());
     }
 
@@ -159,21 +157,22 @@ public final class BookCommand extends ClusterCommand {
             sequence,
             level.side().getLabel(),
             level.price(),
-            level.quantity(),
-            Timestamps.formatTime(time));
+            level.quantity());
       }
     }
   }
 
   /** Blocks the client's thread on a slow pipe, which the gateway treats as any slow reader. */
-  private record EventPrinter(RowWriter rows) implements MarketDataListener {
+  record EventPrinter(RowWriter rows) implements MarketDataListener {
     @Override
     public synchronized void onSnapshot(DepthBook book) {
       writeBookEvent(book, "clear", null);
       if (!book.getState().equals(TradingState.UNRESTRICTED)) {
         onStateChange(book);
       }
-      Snapshot.copyOf(book, Integer.MAX_VALUE).writeTo(rows);
+      Snapshot.copyOf(book, Integer.MAX_VALUE)
+          .levels()
+          .forEach(level -> onLevelChange(book, level));
     }
 
     @Override
@@ -188,8 +187,14 @@ public final class BookCommand extends ClusterCommand {
 
     @Override
     public synchronized void onLevelChange(DepthBook book, PriceLevel level) {
-      new Snapshot(book.getInstrument(), book.getSequence(), book.getTime(), List.of(level))
-          .writeTo(rows);
+      rows.writeRow(
+          book.getInstrument(),
+          "level",
+          book.getSequence(),
+          level.side().getLabel(),
+          level.price(),
+          level.quantity(),
+          Timestamps.formatTime(book.getTime()));
     }
 
     @Override
