@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,16 @@ public final class BlockLog implements AutoCloseable {
   public static final long NO_KEY = -1;
   public static final int DEFAULT_MAX_FILE_BYTES = 64 << 20;
 
+  private static final int MAX_READ_SURPLUS = 256;
+
   private final Directory directory;
   private final String name;
   private final int maxFileBytes;
   private final NavigableMap<Long, BlockSegment> segmentsByFirstKey = new ConcurrentSkipListMap<>();
+  private final IdleReaders idleReaders = new IdleReaders();
+  // The recently opened readers minus the recent appends.
+  private final AtomicInteger readSurplus = new AtomicInteger();
+  private volatile boolean readerPoolEnabled;
   private volatile long lastKey = NO_KEY;
   // Open exactly while the last segment has appends that syncFiles has not covered.
   private @Nullable UnsyncedFiles unsyncedFiles;
@@ -66,6 +73,11 @@ public final class BlockLog implements AutoCloseable {
     return log;
   }
 
+  /** Lets a few closed readers keep their files open for later ones, until {@link #close}. */
+  public void enableReaderPool() {
+    readerPoolEnabled = true;
+  }
+
   /** Returns the key of the last block, or {@link #NO_KEY}. Does not block. */
   public long getLastKey() {
     return lastKey;
@@ -84,7 +96,10 @@ public final class BlockLog implements AutoCloseable {
     BlockSegment segment = getLastSegment();
     int checksum = Checksums.computeChecksum(source, offset, length);
     files.data().appendBytes(source, offset, length);
-    files.data().evictOldBytes(length);
+    // A log that is read more often than written would only fetch its evicted pages again.
+    if (readSurplus.updateAndGet(surplus -> Math.max(surplus - 1, 0)) == 0) {
+      files.data().evictOldBytes(length);
+    }
     new IndexEntry(key, Math.toIntExact(segment.dataLength()), length, checksum)
         .writeTo(files.index(), segment.blockCount());
     publishSegment(segment.withExtent(segment.blockCount() + 1, files.data().getLength()));
@@ -121,6 +136,7 @@ public final class BlockLog implements AutoCloseable {
    */
   public List<String> dropFilesBefore(long key) {
     syncLastSegment();
+    idleReaders.closeReaders();
     Map<Long, BlockSegment> dropped = segmentsByFirstKey.headMap(key);
     List<String> fileNames = new ArrayList<>();
     for (BlockSegment segment : dropped.values()) {
@@ -134,12 +150,27 @@ public final class BlockLog implements AutoCloseable {
    * Opens a reader at the last block whose key is at most {@code key}, or else at the first block.
    */
   public BlockReader openReader(long key) {
-    return new BlockReader(directory, segmentsByFirstKey, key);
+    if (!readerPoolEnabled) {
+      return new BlockReader(directory, segmentsByFirstKey, key, BlockReader::closeFiles);
+    }
+    readSurplus.updateAndGet(surplus -> Math.min(surplus + 1, MAX_READ_SURPLUS));
+    Long firstKey = segmentsByFirstKey.floorKey(key);
+    BlockReader reader = firstKey == null ? null : idleReaders.takeReader(firstKey);
+    if (reader == null) {
+      return new BlockReader(directory, segmentsByFirstKey, key, idleReaders::addReader);
+    }
+    reader.seekToKey(key);
+    return reader;
   }
 
-  /** Closes the writer's files without syncing. Readers are closed separately. */
+  /** Closes the files without syncing. Pooled readers must have been closed. */
   @Override
   public void close() {
+    idleReaders.closeReaders();
+    closeUnsyncedFiles();
+  }
+
+  private void closeUnsyncedFiles() {
     if (unsyncedFiles != null) {
       unsyncedFiles.data().close();
       unsyncedFiles.index().close();
@@ -194,7 +225,7 @@ public final class BlockLog implements AutoCloseable {
     if (unsyncedFiles != null) {
       unsyncedFiles.data().sync();
       unsyncedFiles.index().sync();
-      close();
+      closeUnsyncedFiles();
     }
   }
 

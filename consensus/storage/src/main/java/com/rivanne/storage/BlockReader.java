@@ -1,9 +1,11 @@
 package com.rivanne.storage;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.BlockSegment.IndexEntry;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads blocks of a {@link BlockLog} through its own file handles. Not thread-safe. */
@@ -12,13 +14,19 @@ public final class BlockReader implements AutoCloseable {
 
   private final Directory directory;
   private final NavigableMap<Long, BlockSegment> segmentsByFirstKey;
+  private final Consumer<BlockReader> closeAction;
   private @Nullable OpenSegment openSegment;
+  private byte[] payloadBuffer = {};
   private int nextBlockIndex;
   private long seekKey;
   private boolean seekPending;
 
   BlockReader(
-      Directory directory, NavigableMap<Long, BlockSegment> segmentsByFirstKey, long startKey) {
+      Directory directory,
+      NavigableMap<Long, BlockSegment> segmentsByFirstKey,
+      long startKey,
+      Consumer<BlockReader> closeAction) {
+    this.closeAction = closeAction;
     this.directory = directory;
     this.segmentsByFirstKey = segmentsByFirstKey;
     seekToKey(startKey);
@@ -36,28 +44,68 @@ public final class BlockReader implements AutoCloseable {
    * @throws CorruptDataException if the block or its index entry fails its checksum
    */
   public @Nullable Block readNextBlock() {
+    OpenSegment segment = findNextBlock();
+    if (segment == null) {
+      return null;
+    }
+    IndexEntry entry = segment.readEntry(getExtent(segment), nextBlockIndex);
+    byte[] payload = new byte[entry.length()];
+    segment.readPayload(entry, payload);
+    nextBlockIndex++;
+    return new Block(entry.key(), payload);
+  }
+
+  /**
+   * Returns the payload of the block with exactly {@code key} in a buffer that the next call
+   * overwrites, or null if there is none. Fails as {@link #readNextBlock} does.
+   */
+  public @Nullable ByteReader readPayload(long key) {
+    seekToKey(key);
+    OpenSegment segment = findNextBlock();
+    if (segment == null) {
+      return null;
+    }
+    IndexEntry entry = segment.readEntry(getExtent(segment), nextBlockIndex);
+    if (payloadBuffer.length < entry.length()) {
+      payloadBuffer = new byte[entry.length()];
+    }
+    segment.readPayload(entry, payloadBuffer);
+    return entry.key() == key ? new ByteReader(payloadBuffer, 0, entry.length()) : null;
+  }
+
+  @Override
+  public void close() {
+    closeAction.accept(this);
+  }
+
+  boolean hasSegmentOpen(long firstKey) {
+    return openSegment != null && openSegment.firstKey == firstKey;
+  }
+
+  void closeFiles() {
+    if (openSegment != null) {
+      openSegment.dataFile.close();
+      openSegment.indexFile.close();
+      openSegment = null;
+    }
+  }
+
+  /** Returns the segment that has the block at {@link #nextBlockIndex}, or null at the end. */
+  private @Nullable OpenSegment findNextBlock() {
     OpenSegment segment = seekPending ? finishSeek() : openSegment;
     while (segment != null) {
       // A segment with a successor is complete, so the successor must be looked up first.
       Map.Entry<Long, BlockSegment> successor = segmentsByFirstKey.higherEntry(segment.firstKey);
-      BlockSegment extent = Objects.requireNonNull(segmentsByFirstKey.get(segment.firstKey));
-      if (nextBlockIndex < extent.blockCount()) {
-        Block block = segment.readBlock(extent, nextBlockIndex);
-        nextBlockIndex++;
-        return block;
+      if (nextBlockIndex < getExtent(segment).blockCount()) {
+        return segment;
       }
       segment = successor == null ? null : switchToSegment(successor.getValue());
     }
     return null;
   }
 
-  @Override
-  public void close() {
-    if (openSegment != null) {
-      openSegment.dataFile.close();
-      openSegment.indexFile.close();
-      openSegment = null;
-    }
+  private BlockSegment getExtent(OpenSegment segment) {
+    return Objects.requireNonNull(segmentsByFirstKey.get(segment.firstKey));
   }
 
   private @Nullable OpenSegment finishSeek() {
@@ -94,7 +142,7 @@ public final class BlockReader implements AutoCloseable {
     if (openSegment != null && openSegment.firstKey == segment.firstKey()) {
       return openSegment;
     }
-    close();
+    closeFiles();
     StorageFile dataFile = directory.openFile(segment.getDataFileName());
     try {
       StorageFile indexFile = directory.openFile(segment.getIndexFileName());
@@ -144,14 +192,12 @@ public final class BlockReader implements AutoCloseable {
       return decodeEntry(blockIndex);
     }
 
-    Block readBlock(BlockSegment extent, int blockIndex) {
-      IndexEntry entry = readEntry(extent, blockIndex);
-      byte[] payload = dataFile.readBytes(entry.position(), entry.length());
-      if (Checksums.computeChecksum(payload, 0, payload.length) != entry.checksum()) {
+    void readPayload(IndexEntry entry, byte[] target) {
+      dataFile.read(entry.position(), target, 0, entry.length());
+      if (Checksums.computeChecksum(target, 0, entry.length()) != entry.checksum()) {
         throw new CorruptDataException(
             dataFile.getName(), "checksum mismatch in the block with key " + entry.key());
       }
-      return new Block(entry.key(), payload);
     }
 
     private IndexEntry decodeEntry(int blockIndex) {

@@ -1,5 +1,7 @@
 package com.rivanne.history;
 
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.Block;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.BlockReader;
@@ -78,6 +80,21 @@ record BlockRange(
           }
           return true;
         });
+  }
+
+  /** Runs {@link EventDecoder#visitRequests} on the first block. */
+  void visitRequests(int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
+    if (isCached()) {
+      EventDecoder.visitRequests(new ByteReader(cachedBlocks.getFirst()), firm, condition, visitor);
+      return;
+    }
+    try (BlockReader reader = blockLog.openReader(firstBlock)) {
+      ByteReader payload = reader.readPayload(firstBlock);
+      if (payload == null) {
+        throw new CorruptDataException(EventLog.NAME, "block " + firstBlock + " is missing");
+      }
+      EventDecoder.visitRequests(payload, firm, condition, visitor);
+    }
   }
 
   private boolean visitStoredBlocks(Predicate<byte[]> visitor) {

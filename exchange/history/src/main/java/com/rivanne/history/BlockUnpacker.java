@@ -2,26 +2,21 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.history.column.ColumnReader;
 import com.rivanne.history.column.IdColumnReader;
 import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
-import java.util.function.Predicate;
 
 /** Decodes the events that {@link BlockPacker} packed. Not thread-safe. */
 final class BlockUnpacker implements EventDecoder.Body {
-  private static final int COLUMN_COUNT = BlockColumn.values().length;
-
   private final Event event;
   private final IdWords ids = new IdWords();
   private final IdColumnReader usedIds;
   private final IdColumnReader earlierOrderIds;
-  private final ColumnReader[] columns = new ColumnReader[COLUMN_COUNT];
+  private final PackedColumns columns;
   private final InstrumentSlots slots = new InstrumentSlots();
   private final KnownOrders orders;
   // The kinds to read before the clock next changes, or a negative number if it never does.
@@ -37,32 +32,14 @@ final class BlockUnpacker implements EventDecoder.Body {
     usedIds = new IdColumnReader(block, ids);
     earlierOrderIds = new IdColumnReader(block, ids);
     orders = new KnownOrders(block.readVarInt());
-    for (int index = 0; index < COLUMN_COUNT; index++) {
-      columns[index] = new ColumnReader(block);
-    }
+    columns = new PackedColumns(slots, orders);
+    columns.openColumns(block);
     readClockGap();
-  }
-
-  /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */
-  static boolean listsId(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
-    IdWords words = new IdWords();
-    ClientOrderId id = new ClientOrderId();
-    IdColumnReader listedIds = new IdColumnReader(block, words);
-    while (listedIds.hasId()) {
-      long listedId = listedIds.readId();
-      if (listedIds.getFirm() == firm) {
-        words.loadId(listedId, id);
-        if (condition.test(id)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   @Override
   public boolean readEvent(long sequence) {
-    if (pendingFillCount == 0 && !columns[BlockColumn.KIND.ordinal()].hasValue()) {
+    if (pendingFillCount == 0 && !columns.hasValue(BlockColumn.KIND)) {
       return false;
     }
     event.sequence = sequence;
@@ -73,18 +50,18 @@ final class BlockUnpacker implements EventDecoder.Body {
       return true;
     }
     if (clockGap == 0) {
-      event.epoch += readValue(BlockColumn.EPOCH_CHANGE);
-      event.timeUs += readValue(BlockColumn.TIME_CHANGE);
+      event.epoch += columns.readValue(BlockColumn.EPOCH_CHANGE);
+      event.timeUs += columns.readValue(BlockColumn.TIME_CHANGE);
       readClockGap();
     }
     clockGap--;
-    event.setType(readBody(readValue(BlockColumn.KIND)));
+    event.setType(readBody(columns.readValue(BlockColumn.KIND)));
     return true;
   }
 
   private void readClockGap() {
-    ColumnReader gaps = columns[BlockColumn.CLOCK_GAP.ordinal()];
-    clockGap = gaps.hasValue() ? gaps.readValue() : -1;
+    clockGap =
+        columns.hasValue(BlockColumn.CLOCK_GAP) ? columns.readValue(BlockColumn.CLOCK_GAP) : -1;
   }
 
   private EventType readBody(long kind) {
@@ -131,18 +108,14 @@ final class BlockUnpacker implements EventDecoder.Body {
       return EventType.REPLACED;
     }
     event.clearResult();
-    event.cancelledOrderCount = (int) readValue(BlockColumn.REJECTED_QUANTITY);
+    event.cancelledOrderCount = (int) columns.readValue(BlockColumn.REJECTED_QUANTITY);
     return EventType.MASS_CANCELLED;
   }
 
   /** Sets the request's attributes and key, and clears its other fields. */
   private void readKey(long kind) {
     EventKinds.loadRequest(kind, event);
-    int slotIndex = (int) readValue(BlockColumn.INSTRUMENT_SLOT);
-    if (slotIndex == slots.getUsedCount()) {
-      slots.addSlot((int) readValue(BlockColumn.INSTRUMENT_ID));
-    }
-    slots.selectSlot(slotIndex);
+    columns.readInstrument();
     ownId = usedIds.readId();
     OrderRequest request = event.request;
     ids.loadId(ownId, request.getClientOrderId());
@@ -159,8 +132,8 @@ final class BlockUnpacker implements EventDecoder.Body {
       ids.loadId(usedIds.readId(), request.getOriginalClientOrderId());
     }
     if (request.hasTerms()) {
-      request.setPrice(readValue(BlockColumn.REJECTED_PRICE));
-      request.setQuantity(readValue(BlockColumn.REJECTED_QUANTITY));
+      request.setPrice(columns.readValue(BlockColumn.REJECTED_PRICE));
+      request.setQuantity(columns.readValue(BlockColumn.REJECTED_QUANTITY));
     }
   }
 
@@ -173,34 +146,26 @@ final class BlockUnpacker implements EventDecoder.Body {
         orders.getSequence(order),
         Side.fromCode(sideCode),
         orders.getPrice(order),
-        readValue(BlockColumn.FILLED_QUANTITY),
+        columns.readValue(BlockColumn.FILLED_QUANTITY),
         orders.getRemainder(order));
   }
 
   private void readReplaceOrContinuation(long kind) {
-    int order = readLink(EventKinds.getOrderSideCode(kind));
+    int order = columns.readLink(EventKinds.getOrderSideCode(kind));
     boolean linked = order != KnownOrders.NONE;
     long orderSequence = linked ? orders.getSequence(order) : readEarlierSequence();
     long originalId = linked ? orders.getId(order) : earlierOrderIds.readId();
     ids.loadId(originalId, event.request.getOriginalClientOrderId());
-    readEnteringOrder(kind, orderSequence, readValue(BlockColumn.FILLED_QUANTITY));
+    readEnteringOrder(kind, orderSequence, columns.readValue(BlockColumn.FILLED_QUANTITY));
   }
 
   private void readEnteringOrder(long kind, long orderSequence, long filledQuantity) {
     int sideCode = EventKinds.getOrderSideCode(kind);
-    long price;
+    long price = columns.readOrderPrice(kind);
     canRest = EventKinds.canRest(kind);
-    if (canRest) {
-      price = readPrice(BlockColumn.DAY_PRICE, sideCode);
-      slots.setLastPrice(price);
-    } else if (EventKinds.isMarketOrder(kind)) {
-      price = readValue(BlockColumn.MARKET_PRICE);
-    } else {
-      price = readPrice(BlockColumn.IMMEDIATE_PRICE, sideCode);
-    }
-    event.request.setPrice(price).setQuantity(readValue(BlockColumn.QUANTITY));
+    event.request.setPrice(price).setQuantity(columns.readValue(BlockColumn.QUANTITY));
     event.setEnteringOrder(orderSequence, Side.fromCode(sideCode), filledQuantity);
-    pendingFillCount = readValue(BlockColumn.FILL_COUNT);
+    pendingFillCount = columns.readValue(BlockColumn.FILL_COUNT);
     addOrderAfterFills();
   }
 
@@ -209,9 +174,9 @@ final class BlockUnpacker implements EventDecoder.Body {
     int order = readRestingOrder(passiveSideCode);
     long earlierRemainder = orders.getRemainder(order);
     long maxQuantity = Math.min(event.remainingQuantity, earlierRemainder);
-    event.addFill(maxQuantity - readValue(BlockColumn.FILL_SHORTFALL));
+    event.addFill(maxQuantity - columns.readValue(BlockColumn.FILL_SHORTFALL));
     event.fillSequence =
-        slots.getLastFillSequence() + 1 + readValue(BlockColumn.FILL_SEQUENCE_SKIP);
+        slots.getLastFillSequence() + 1 + columns.readValue(BlockColumn.FILL_SEQUENCE_SKIP);
     event.fillPrice = orders.getPrice(order);
     event.passiveOrderSequence = orders.getSequence(order);
     event.passiveFirm = orders.getFirm(order);
@@ -231,7 +196,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   }
 
   private int readRestingOrder(int sideCode) {
-    int order = readLink(sideCode);
+    int order = columns.readLink(sideCode);
     if (order != KnownOrders.NONE) {
       return order;
     }
@@ -240,28 +205,11 @@ final class BlockUnpacker implements EventDecoder.Body {
         readEarlierSequence(),
         earlierOrderIds.getFirm(),
         id,
-        readPrice(BlockColumn.EARLIER_ORDER_PRICE, sideCode),
-        readValue(BlockColumn.EARLIER_ORDER_REMAINDER));
-  }
-
-  private int readLink(int sideCode) {
-    int link = (int) readValue(BlockColumn.ORDER_LINK);
-    return link == KnownOrders.NO_LINK
-        ? KnownOrders.NONE
-        : orders.decodeLink(link, slots.getLastPassive(sideCode));
+        columns.readPrice(BlockColumn.EARLIER_ORDER_PRICE, sideCode),
+        columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER));
   }
 
   private long readEarlierSequence() {
-    return event.sequence - readValue(BlockColumn.EARLIER_ORDER_AGE);
-  }
-
-  private long readPrice(BlockColumn column, int sideCode) {
-    return slots.getLastPrice() == 0
-        ? readValue(BlockColumn.FIRST_PRICE)
-        : slots.getLastPrice() + EventFormat.orientPriceChange(readValue(column), sideCode);
-  }
-
-  private long readValue(BlockColumn column) {
-    return columns[column.ordinal()].readValue();
+    return event.sequence - columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
   }
 }

@@ -1,6 +1,5 @@
 package com.rivanne.history;
 
-import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.OrderRequest;
@@ -43,27 +42,13 @@ final class DecodedBlock {
         });
   }
 
-  void addEvent(Event event, int day) {
+  private void addEvent(Event event, int day) {
     if (event.getType().startsRequest() && !event.request.getClientOrderId().isEmpty()) {
       addUse(scratchUse.setToOwnId(event, day));
     }
     if (event.consumesOriginalId()) {
       addUse(scratchUse.setToUsedUpId(event, day));
     }
-  }
-
-  /**
-   * Reads the last use with {@code hash} into {@code target}, or returns false if there is none.
-   */
-  boolean findUse(long hash, FirstUse target) {
-    for (int index = getCount() - 1; index >= 0; index--) {
-      if (getHash(index) == hash) {
-        int offset = getOffset(index);
-        target.readFrom(new ByteReader(records.getArray(), offset, records.getLength() - offset));
-        return true;
-      }
-    }
-    return false;
   }
 
   private void addUse(FirstUse use) {

@@ -76,11 +76,6 @@ final class DuplicateDetector {
     risingIds.onBlockStart();
   }
 
-  /** Notes an event that has just been appended to the log. */
-  void onEvent(Event event) {
-    searches.onEvent(event);
-  }
-
   /** Notes that an event in the open block uses the request's own ID. */
   void addOwnId(OrderRequest request) {
     ClientOrderId id = request.getClientOrderId();
@@ -134,6 +129,10 @@ final class DuplicateDetector {
       case ABSENT -> OriginalUse.UNUSED;
       case PENDING -> OriginalUse.UNRESOLVED;
     };
+  }
+
+  void startPrefetches() {
+    searches.startQueuedSearches();
   }
 
   boolean canPrefetch() {

@@ -22,7 +22,11 @@ final class EventDecoder {
   }
 
   EventDecoder(byte[] payload) {
-    block = new ByteReader(payload);
+    this(new ByteReader(payload));
+  }
+
+  private EventDecoder(ByteReader payload) {
+    block = payload;
     int version = block.readByte();
     packed = version != EventFormat.VARINT_VERSION;
     if (packed) {
@@ -38,7 +42,26 @@ final class EventDecoder {
    */
   static boolean mightUseId(byte[] payload, int firm, Predicate<ClientOrderId> condition) {
     EventDecoder decoder = new EventDecoder(payload);
-    return !decoder.packed || BlockUnpacker.listsId(decoder.block, firm, condition);
+    return !decoder.packed || PackedRequestFinder.listsId(decoder.block, firm, condition);
+  }
+
+  /**
+   * Passes {@code visitor} at least the requests that {@link #mightUseId} looks for, until it
+   * returns false. Only the fields that a {@link FirstUse} takes are valid.
+   */
+  static void visitRequests(
+      ByteReader payload, int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
+    EventDecoder decoder = new EventDecoder(payload);
+    if (decoder.packed) {
+      PackedRequestFinder.visitRequests(
+          decoder.block, decoder.nextSequence, firm, condition, visitor);
+      return;
+    }
+    while (decoder.readNextEvent()) {
+      if (decoder.event.getType().startsRequest() && !visitor.test(decoder.event)) {
+        return;
+      }
+    }
   }
 
   boolean isPacked() {

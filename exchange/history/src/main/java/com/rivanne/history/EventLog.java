@@ -38,6 +38,7 @@ final class EventLog {
     this.config = config;
     this.workers = workers;
     blockLog = BlockLog.open(directory, NAME, config.layout().maxLogFileBytes());
+    blockLog.enableReaderPool();
     openBlockNumber = blockLog.getLastKey() + 1;
     submittedBlockCount = openBlockNumber;
     writtenBlockCount = openBlockNumber;

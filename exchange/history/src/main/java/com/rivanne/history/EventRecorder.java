@@ -263,7 +263,6 @@ final class EventRecorder {
 
   private void publishEvent() {
     log.appendEvent(event);
-    duplicates.onEvent(event);
     event.lateRequestDay = 0;
     lastSequence = event.getLastSequence();
     if (liveReports != null) {

@@ -4,8 +4,10 @@ import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class IdSearches {
   // Other retries wait on the loop, where a block cached meanwhile can answer them.
   // Results return once in a loop iteration, so this also bounds the searches of an iteration.
-  private static final int MAX_WORKER_TASKS = 128;
-  private static final int BUCKET_COUNT = 512;
+  private static final int MAX_WORKER_TASKS = 32;
+  // Handing a task to a worker and back costs the loop more than preparing a search.
+  private static final int MAX_SEARCHES_PER_TASK = 8;
+  private static final int BUCKET_COUNT = 2048;
 
   private final Workers workers;
   private final EventLog log;
   private final KeyIndex index;
   private final RisingIds risingIds;
   private final KeyHasher hasher;
-  private final LatestUses latestUses;
 
   private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
   // A counting filter that stays in the CPU cache, while the map keeps the size of the last storm.
@@ -79,7 +82,6 @@ final class IdSearches {
     this.risingIds = risingIds;
     this.hasher = hasher;
     this.cache = cache;
-    latestUses = new LatestUses(hasher);
   }
 
   RetryCache getCache() {
@@ -102,14 +104,8 @@ final class IdSearches {
   /** Forgets every search and cached use, whose day may be closed or archived. */
   void setDayEnds(DayEnds value) {
     dayEnds = value;
-    latestUses.clear();
     releaseAll();
     cacheOwnerId = RetryCache.createOwnerId();
-  }
-
-  /** Notes an event that has just been appended to the log. */
-  void onEvent(Event event) {
-    latestUses.addEvent(event, dayEnds.getOpenDay());
   }
 
   int getCount() {
@@ -136,7 +132,7 @@ final class IdSearches {
   /** Returns the selected use if a cache has it, in a holder that the next call overwrites. */
   @Nullable FirstUse findCachedUse(long hash, OrderRequest request, ClientOrderId id) {
     boolean found =
-        (cache.findUse(cacheOwnerId, hash, cachedUse) || latestUses.findUse(hash, cachedUse))
+        cache.findUse(cacheOwnerId, hash, cachedUse)
             && cachedUse.matchesKey(request, id)
             && dayEnds.getScope(request).isDecidedBy(cachedUse);
     return found ? cachedUse : null;
@@ -147,7 +143,6 @@ final class IdSearches {
     Search search = getSearch(hash, request, id);
     if (!search.started) {
       queuedSearches.addLast(search);
-      startQueuedSearches();
     }
   }
 
@@ -190,12 +185,22 @@ final class IdSearches {
     return (int) (hash >>> 1) & (BUCKET_COUNT - 1);
   }
 
-  private void startQueuedSearches() {
+  /** Hands the queued searches to workers in groups, as far as those have room. */
+  void startQueuedSearches() {
     while (!queuedSearches.isEmpty() && workerTaskCount < MAX_WORKER_TASKS) {
-      Search search = queuedSearches.removeFirst();
-      if (!search.started && !isCached(search)) {
+      List<Search> group = new ArrayList<>();
+      List<RequestLookup> lookups = new ArrayList<>();
+      while (!queuedSearches.isEmpty() && group.size() < MAX_SEARCHES_PER_TASK) {
+        Search search = queuedSearches.removeFirst();
+        if (!search.started && !isCached(search)) {
+          group.add(search);
+          lookups.add(createLookup(search));
+        }
+      }
+      if (!group.isEmpty()) {
         runOnWorker(
-            createLookup(search)::searchAll, () -> completeSearch(search, /* onLoop= */ false));
+            () -> lookups.forEach(RequestLookup::searchAll),
+            () -> group.forEach(search -> completeSearch(search, /* onLoop= */ false)));
       }
     }
   }
@@ -222,10 +227,9 @@ final class IdSearches {
     if (use == null || !search.request.getScope().isDecidedBy(use)) {
       return;
     }
-    if (blockNumber == log.getOpenBlockNumber()) {
-      latestUses.startCaching();
-    } else if (blockNumber >= log.getFirstBlockNumber()
-        && cache.countMiss(cacheOwnerId, blockNumber)) {
+    if (blockNumber < log.getOpenBlockNumber()
+        && blockNumber >= log.getFirstBlockNumber()
+        && cache.countMiss(cacheOwnerId, blockNumber, log.getOpenBlockNumber())) {
       cacheBlock(blockNumber, onLoop);
     }
   }

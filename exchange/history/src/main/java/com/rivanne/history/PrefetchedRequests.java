@@ -4,12 +4,12 @@ import org.agrona.collections.LongArrayQueue;
 
 /**
  * What {@link VerdictWriter#prefetchRequest} has found for the first requests of one queue, so that
- * adding them need not look a new ID up again. Not thread-safe.
+ * adding them need not repeat the lookups of a default verdict. Not thread-safe.
  */
 public final class PrefetchedRequests {
   static final long NEVER = -1;
 
-  // For each request, twice the applied request count at its prefetch, plus 1 if its ID was new.
+  // For each request, twice the applied request count at its prefetch, plus 1 for the default.
   private final LongArrayQueue results = new LongArrayQueue();
 
   public int getCount() {
@@ -20,8 +20,8 @@ public final class PrefetchedRequests {
     results.clear();
   }
 
-  void addRequest(long appliedCount, boolean hasNewId) {
-    results.addLong(2 * appliedCount + (hasNewId ? 1 : 0));
+  void addRequest(long appliedCount, boolean hasDefaultVerdict) {
+    results.addLong(2 * appliedCount + (hasDefaultVerdict ? 1 : 0));
   }
 
   void removeFirstIfAny() {
@@ -33,8 +33,8 @@ public final class PrefetchedRequests {
     return results.elementLong() >>> 1;
   }
 
-  /** Returns an applied request count at which the first request's ID was new, or NEVER. */
-  long getCountWithFirstIdNew() {
+  /** Returns an applied request count at which the first verdict was the default, or NEVER. */
+  long getCountAtDefaultVerdict() {
     return results.isEmpty() || (results.elementLong() & 1) == 0 ? NEVER : getOldestAppliedCount();
   }
 }

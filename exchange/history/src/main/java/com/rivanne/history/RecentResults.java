@@ -10,7 +10,7 @@ import org.agrona.BitUtil;
  * thread-safe.
  */
 final class RecentResults {
-  private static final long NO_RESULT = 0;
+  static final long NO_RESULT = 0;
 
   // The value of an accepted request plus 1, or the negated code of a rejection.
   private final long[] results;
@@ -35,22 +35,18 @@ final class RecentResults {
     finishedCount = 0;
   }
 
-  /** Returns whether the request {@code distance} before the current one is known to be decided. */
-  boolean hasResult(int distance) {
-    return distance >= 1
-        && distance <= Math.min(finishedCount, results.length)
-        && getResult(distance) != NO_RESULT;
+  /** Returns the result of the request {@code distance} before the current one, or NO_RESULT. */
+  long getResult(long distance) {
+    return distance >= 1 && distance <= Math.min(finishedCount, results.length)
+        ? results[(int) (finishedCount - distance) & (results.length - 1)]
+        : NO_RESULT;
   }
 
-  Reason getReason(int distance) {
-    return Reason.fromCode((int) Math.max(0, -getResult(distance)));
+  static Reason getReason(long result) {
+    return Reason.fromCode((int) Math.max(0, -result));
   }
 
-  long getValue(int distance) {
-    return Math.max(OrderIds.NONE, getResult(distance) - 1);
-  }
-
-  private long getResult(int distance) {
-    return results[(int) (finishedCount - distance) & (results.length - 1)];
+  static long getValue(long result) {
+    return Math.max(OrderIds.NONE, result - 1);
   }
 }

@@ -63,7 +63,7 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     int day = dayEnds.getDayOfBlock(block.firstBlock());
     // A day uses an ID once, and the index may list a block twice.
     if (firstUse == null || day < firstUse.getDay()) {
-      block.visitEvents(event -> visitEvent(event, block.firstBlock(), day));
+      block.visitRequests(firm, id::equals, event -> visitEvent(event, block.firstBlock(), day));
     }
     return isOver();
   }

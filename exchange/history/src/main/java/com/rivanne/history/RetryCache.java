@@ -24,10 +24,11 @@ public final class RetryCache {
   public static final Duration EVICTION_INTERVAL = Duration.ofSeconds(10);
 
   private static final long NO_LOCATION = -1;
-  // Retries of any age hit every block twice in the end, but only a storm does so this soon.
   private static final int MAX_TRACKED_BLOCK_COUNT = 256;
-  // An isolated retry would not repay the decoding of its whole block.
-  private static final int MISSES_BEFORE_LOAD = 2;
+  // Retries of any age miss every block twice in the end, but only a storm does so before the log
+  // has grown by more blocks. Other retries would not repay the decoding of a whole block.
+  private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
+  private static final long LOADED = Long.MAX_VALUE;
   // The late cancels of a longer backlog miss, and load their blocks as a storm of retries does.
   private static final int CACHED_REQUESTS_PER_ENDED_ID = 4;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
@@ -74,13 +75,17 @@ public final class RetryCache {
   }
 
   /** Notes that a search had to read a block, and returns whether to load that block now. */
-  boolean countMiss(long ownerId, long blockNumber) {
-    if (young.missCounts.size() >= MAX_TRACKED_BLOCK_COUNT) {
-      young.missCounts.clear();
+  boolean countMiss(long ownerId, long blockNumber, long openBlockNumber) {
+    if (young.lastMisses.size() >= MAX_TRACKED_BLOCK_COUNT) {
+      young.lastMisses.clear();
     }
-    return generationCapacity > 0
-        && young.missCounts.merge(new BlockId(ownerId, blockNumber), 1, Integer::sum)
-            == MISSES_BEFORE_LOAD;
+    BlockId block = new BlockId(ownerId, blockNumber);
+    Long lastMiss = young.lastMisses.put(block, openBlockNumber);
+    if (lastMiss == null || openBlockNumber - lastMiss > MAX_BLOCKS_BETWEEN_MISSES) {
+      return false;
+    }
+    young.lastMisses.put(block, LOADED);
+    return generationCapacity > 0 && lastMiss != LOADED;
   }
 
   void addBlock(long ownerId, DecodedBlock block) {
@@ -118,7 +123,8 @@ public final class RetryCache {
     private static final int PARTITION_COUNT = 61;
 
     final List<CachedBlock> blocks = new ArrayList<>();
-    final Map<BlockId, Integer> missCounts = new HashMap<>();
+    // The open block at each block's last miss, or LOADED.
+    final Map<BlockId, Long> lastMisses = new HashMap<>();
     int requestCount;
     private final Long2LongHashMap[] partitions = new Long2LongHashMap[PARTITION_COUNT];
 

@@ -136,11 +136,13 @@ final class RisingIdSearch {
     blockNumber = block.firstBlock();
     int day = dayEnds.getDayOfBlock(blockNumber);
     boolean[] exceeded = {false};
-    block.visitEvents(
+    block.visitRequests(
+        firm,
+        this::reachesId,
         event -> {
           OrderRequest request = event.request;
           ClientOrderId usedId = request.getClientOrderId();
-          if (request.getFirm() == firm && event.getType().startsRequest() && reachesId(usedId)) {
+          if (request.getFirm() == firm && reachesId(usedId)) {
             exceeded[0] = !usedId.equals(id);
             if (!exceeded[0]) {
               uses.put(request.getInstrumentId(), new FirstUse().setToOwnId(event, day));

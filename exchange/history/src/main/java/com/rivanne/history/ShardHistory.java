@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,10 +228,12 @@ public final class ShardHistory {
    * Returns the duplicate detection of a new leader, which replaces that of any earlier one.
    *
    * @param searchListener runs whenever a search has finished
+   * @param originalLive tests whether the applied state has a live order with the original ID
    */
-  public VerdictWriter createVerdictWriter(Runnable searchListener) {
+  public VerdictWriter createVerdictWriter(
+      Runnable searchListener, Predicate<OrderRequest> originalLive) {
     searches.setListener(searchListener);
-    return new VerdictWriter(duplicates, days, config);
+    return new VerdictWriter(duplicates, days, config, originalLive);
   }
 
   /**

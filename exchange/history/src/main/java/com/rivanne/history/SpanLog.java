@@ -31,6 +31,7 @@ final class SpanLog {
   SpanLog(HistoryLayout layout, Workers workers, Directory directory) {
     this.workers = workers;
     blockLog = BlockLog.open(directory, NAME, layout.maxLogFileBytes());
+    blockLog.enableReaderPool();
     blocksPerSpan = Math.clamp((1L << layout.idsPerTableLog2()) / 4, 1, Span.MAX_BLOCK_COUNT);
   }
 

@@ -83,18 +83,24 @@ final class Verdict {
     sendDay = use.getSendDay();
   }
 
+  /** Repeats the {@link RecentResults} word that an equal request got on the open day. */
+  void setEqualRepeat(OrderRequest request, long result, DayEnds dayEnds) {
+    ownUse = OwnUse.REPEAT;
+    reason = RecentResults.getReason(result);
+    resultValue = RecentResults.getValue(result);
+    day = dayEnds.getOpenDay();
+    sendDay = dayEnds.getRequestDay(request);
+  }
+
   /** Replaces a reference by what {@code results}, which are all of the open day, say. */
   void resolveReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
+    long result = results.getResult(distance);
     if (originalUse == OriginalUse.REFERENCE) {
-      boolean used = results.hasResult(distance) && dayEnds.isOfOpenDay(request);
+      boolean used = result != RecentResults.NO_RESULT && dayEnds.isOfOpenDay(request);
       originalUse = used ? OriginalUse.USED : OriginalUse.UNRESOLVED;
     }
-    if (ownUse == OwnUse.REFERENCE && results.hasResult(distance)) {
-      ownUse = OwnUse.REPEAT;
-      reason = results.getReason(distance);
-      resultValue = results.getValue(distance);
-      day = dayEnds.getOpenDay();
-      sendDay = dayEnds.getRequestDay(request);
+    if (ownUse == OwnUse.REFERENCE && result != RecentResults.NO_RESULT) {
+      setEqualRepeat(request, result, dayEnds);
     } else if (ownUse == OwnUse.REFERENCE) {
       ownUse = OwnUse.UNRESOLVED;
     }

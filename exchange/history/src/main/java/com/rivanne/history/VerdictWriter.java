@@ -10,6 +10,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -29,10 +30,12 @@ public final class VerdictWriter {
   private final DuplicateDetector duplicates;
   private final HistoryDays days;
   private final KeyHasher hasher;
+  private final Predicate<OrderRequest> originalLive;
+  private final RetentionPolicy retention;
   private final int maxDistance;
   private final int maxUnresolvedDistance;
   private final InFlightKeys inFlightKeys = new InFlightKeys();
-  private final InFlightRequests inFlightRequests = new InFlightRequests();
+  private final LatestRequests latestRequests = new LatestRequests();
   // The value of addedCount at the end of each unapplied entry.
   private final LongArrayQueue entryEnds = new LongArrayQueue();
   // Includes all that are not empty.
@@ -41,6 +44,10 @@ public final class VerdictWriter {
   private long addedCount;
   private long appliedCount;
   private boolean referencesEnabled;
+  // The days of the latest window, and the applied count from which prefetches and results had
+  // them.
+  private DayEnds dayEnds = DayEnds.NONE;
+  private long minValidCount;
   // For each request of the window, the hash of its own and then of its original key.
   private long[] hashes = {};
 
@@ -48,11 +55,17 @@ public final class VerdictWriter {
   private final ByteWriter verdicts = new ByteWriter();
   private int defaultCount;
 
-  VerdictWriter(DuplicateDetector duplicates, HistoryDays days, HistoryConfig config) {
+  VerdictWriter(
+      DuplicateDetector duplicates,
+      HistoryDays days,
+      HistoryConfig config,
+      Predicate<OrderRequest> originalLive) {
+    this.originalLive = originalLive;
     this.duplicates = duplicates;
     this.days = days;
     hasher = new KeyHasher(config.layout().hashSeed());
     maxDistance = config.getCachedSequenceCount();
+    retention = new RetentionPolicy(3 * maxDistance);
     // Fills take sequences too.
     maxUnresolvedDistance = config.getCachedSequenceCount() / 4;
   }
@@ -64,6 +77,10 @@ public final class VerdictWriter {
 
   /** Starts a window: the requests that the following calls identify by their indexes. */
   public void startWindow(OrderRequest[] requests, int requestCount) {
+    if (!dayEnds.equals(days.getDayEnds())) {
+      dayEnds = days.getDayEnds();
+      minValidCount = appliedCount + 1;
+    }
     if (hashes.length < 2 * requestCount) {
       hashes = new long[2 * requests.length];
     }
@@ -75,35 +92,42 @@ public final class VerdictWriter {
           request.hasOriginalId() ? hashId(request, request.getOriginalClientOrderId()) : ownHash;
     }
     inFlightKeys.preloadHashes(hashes, 2 * requestCount);
+    if (retention.getExpiredCount() < appliedCount) {
+      for (int index = 0; index < requestCount; index++) {
+        latestRequests.preloadRequest(inFlightKeys.getCarrier(hashes[2 * index]));
+      }
+    }
   }
 
   /**
    * Adds the verdict of the open entry's next request.
    *
-   * @param originalLive whether the applied state has a live order with the request's original ID
    * @param prefetched is empty, or starts with this request
    * @return false if nothing was added, and the call must be repeated after a search has finished
    *     or an entry has been applied
    */
-  public boolean addRequest(
-      int index, OrderRequest request, boolean originalLive, PrefetchedRequests prefetched) {
+  public boolean addRequest(int index, OrderRequest request, PrefetchedRequests prefetched) {
     long ownHash = hashes[2 * index];
     long originalHash = hashes[2 * index + 1];
     if (!verdict.isDefault()) {
       verdict.setDefault();
     }
-    if (!resolveOwnId(request, ownHash, prefetched)
-        || (needsOriginalLookup(request, originalLive)
-            && !resolveOriginalId(request, originalHash))) {
+    boolean resolved =
+        isStillDefault(ownHash, prefetched)
+            || (resolveOwnId(request, ownHash)
+                && (!needsOriginalLookup(request) || resolveOriginalId(request, originalHash)));
+    if (!resolved) {
       return false;
     }
     prefetched.removeFirstIfAny();
     duplicates.releaseSearches(ownHash);
     duplicates.releaseSearches(originalHash);
-    inFlightRequests.addRequest(request);
+    latestRequests.addRequest(request);
     addedCount++;
     if (verdict.ownUse != OwnUse.REPEAT) {
       addKeys(request, ownHash, originalHash);
+    } else {
+      retention.onRetry();
     }
     writeVerdict();
     return true;
@@ -113,22 +137,26 @@ public final class VerdictWriter {
    * Queues the searches that a later {@link #addRequest} will probably need, and appends the
    * request to {@code prefetched}.
    */
-  public void prefetchRequest(
-      int index, OrderRequest request, boolean originalLive, PrefetchedRequests prefetched) {
+  public void prefetchRequest(int index, OrderRequest request, PrefetchedRequests prefetched) {
     if (prefetched.getCount() == 0 && !prefetchedQueues.contains(prefetched)) {
       prefetchedQueues.add(prefetched);
     }
-    boolean hasNewId =
-        inFlightKeys.getCarrier(hashes[2 * index]) <= appliedCount
+    // Most requests whose own ID is not known to be new are repeats, whose original does not
+    // matter.
+    boolean hasDefaultVerdict =
+        !hasKnownCarrier(hashes[2 * index])
             && duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
-            && verdict.ownUse == OwnUse.NEW;
-    prefetched.addRequest(appliedCount, hasNewId);
-    // Most other requests are repeats, whose original ID does not matter.
-    if (hasNewId
-        && needsOriginalLookup(request, originalLive)
-        && inFlightKeys.getCarrier(hashes[2 * index + 1]) <= appliedCount) {
-      duplicates.findOriginalUse(request, Caller.PREFETCH);
-    }
+            && verdict.ownUse == OwnUse.NEW
+            && (!needsOriginalLookup(request)
+                || (!hasKnownCarrier(hashes[2 * index + 1])
+                    && duplicates.findOriginalUse(request, Caller.PREFETCH) == OriginalUse.USED
+                    && dayEnds.isOfOpenDay(request)));
+    prefetched.addRequest(appliedCount, hasDefaultVerdict);
+  }
+
+  /** Starts the searches that {@link #prefetchRequest} has queued. */
+  public void startPrefetches() {
+    duplicates.startPrefetches();
   }
 
   /** Returns whether there is room for more searches of {@link #prefetchRequest}. */
@@ -156,10 +184,17 @@ public final class VerdictWriter {
     entryEnds.addLong(addedCount);
   }
 
-  /** Notes that the oldest finished entry has been applied. */
-  public void onEntryApplied() {
+  /** Notes that the oldest finished entry has been applied, at the log's time {@code timeUs}. */
+  public void onEntryApplied(long timeUs) {
+    long earlierCount = appliedCount;
     appliedCount = entryEnds.removeLong();
-    inFlightRequests.releaseRequests(appliedCount);
+    retention.onEntryApplied(timeUs, appliedCount);
+    long expiredCount = retention.getExpiredCount();
+    latestRequests.releaseRequests(expiredCount);
+    RecentResults results = duplicates.getRecentResults();
+    for (long number = Math.max(earlierCount, expiredCount) + 1; number <= appliedCount; number++) {
+      latestRequests.setResult(number, results.getResult(appliedCount + 1 - number));
+    }
     // The keys since a prefetch show whether its result is outdated.
     long unneededCount = appliedCount;
     for (int index = prefetchedQueues.size() - 1; index >= 0; index--) {
@@ -170,26 +205,39 @@ public final class VerdictWriter {
         unneededCount = Math.min(unneededCount, prefetched.getOldestAppliedCount());
       }
     }
-    inFlightKeys.releaseRequests(Math.max(unneededCount, appliedCount - maxDistance), addedCount);
+    unneededCount = Math.max(unneededCount, appliedCount - maxDistance);
+    inFlightKeys.releaseRequests(Math.min(unneededCount, expiredCount), addedCount);
+  }
+
+  /** Returns whether the request's prefetch found the default verdict, and that still holds. */
+  private boolean isStillDefault(long ownHash, PrefetchedRequests prefetched) {
+    // An original ID stays used, but any later request could have used the own one.
+    long count = prefetched.getCountAtDefaultVerdict();
+    return count >= Math.max(minValidCount, inFlightKeys.getReleasedCount())
+        && count >= inFlightKeys.getUser(ownHash);
   }
 
   /** Sets the own use of the default {@link #verdict}, or returns false if the request waits. */
-  private boolean resolveOwnId(OrderRequest request, long hash, PrefetchedRequests prefetched) {
+  private boolean resolveOwnId(OrderRequest request, long hash) {
     long user = inFlightKeys.getUser(hash);
-    if (user <= appliedCount) {
-      return prefetched.getCountWithFirstIdNew() >= Math.max(user, inFlightKeys.getReleasedCount())
-          || duplicates.resolveOwnId(request, Caller.ADMISSION, verdict);
+    if (user == InFlightKeys.NO_REQUEST) {
+      return duplicates.resolveOwnId(request, Caller.ADMISSION, verdict);
     }
     long carrier = inFlightKeys.getCarrier(hash);
+    if (hasResult(carrier) && latestRequests.isEqual(carrier, request)) {
+      verdict.setEqualRepeat(request, latestRequests.getResult(carrier), dayEnds);
+      return true;
+    }
     if (carrier <= appliedCount) {
       if (!duplicates.resolveOwnId(request, Caller.ADMISSION, verdict)) {
         return false;
       }
       // No request in flight can add a second use to the open day.
-      if (verdict.ownUse == OwnUse.REPEAT && verdict.day == days.getOpenDay()) {
+      if (user <= appliedCount
+          || (verdict.ownUse == OwnUse.REPEAT && verdict.day == days.getOpenDay())) {
         return true;
       }
-    } else if (canReferTo(carrier) && inFlightRequests.isEqual(carrier, request)) {
+    } else if (canReferTo(carrier) && latestRequests.isEqual(carrier, request)) {
       verdict.ownUse = OwnUse.REFERENCE;
       verdict.distance = (int) getDistance(carrier);
       return true;
@@ -207,6 +255,10 @@ public final class VerdictWriter {
     long user = inFlightKeys.getUser(hash);
     long carrier = inFlightKeys.getCarrier(hash);
     boolean ofOpenDay = days.getDayEnds().isOfOpenDay(request);
+    ClientOrderId id = request.getOriginalClientOrderId();
+    if (ofOpenDay && hasResult(carrier) && latestRequests.hasOwnKey(carrier, request, id)) {
+      return true;
+    }
     if (carrier <= appliedCount) {
       OriginalUse use = duplicates.findOriginalUse(request, Caller.ADMISSION);
       if (use == OriginalUse.USED && ofOpenDay) {
@@ -216,9 +268,7 @@ public final class VerdictWriter {
         verdict.originalUse = use;
         return use != OriginalUse.UNRESOLVED;
       }
-    } else if (ofOpenDay
-        && canReferTo(carrier)
-        && inFlightRequests.hasOwnKey(carrier, request, request.getOriginalClientOrderId())) {
+    } else if (ofOpenDay && canReferTo(carrier) && latestRequests.hasOwnKey(carrier, request, id)) {
       verdict.originalUse = OriginalUse.REFERENCE;
       verdict.distance = (int) getDistance(carrier);
       return true;
@@ -236,6 +286,16 @@ public final class VerdictWriter {
     }
   }
 
+  /** Returns whether a retained request is known to have used its ID on the open day. */
+  private boolean hasResult(long number) {
+    return number >= minValidCount && latestRequests.getResult(number) != RecentResults.NO_RESULT;
+  }
+
+  private boolean hasKnownCarrier(long hash) {
+    long carrier = inFlightKeys.getCarrier(hash);
+    return carrier > appliedCount || hasResult(carrier);
+  }
+
   private long getDistance(long requestNumber) {
     return addedCount + 1 - requestNumber;
   }
@@ -249,8 +309,9 @@ public final class VerdictWriter {
     return getDistance(carrier > appliedCount ? carrier : user) <= maxUnresolvedDistance;
   }
 
-  private boolean needsOriginalLookup(OrderRequest request, boolean originalLive) {
-    return request.hasOriginalId() && !(originalLive && days.getDayEnds().isOfOpenDay(request));
+  private boolean needsOriginalLookup(OrderRequest request) {
+    return request.hasOriginalId()
+        && !(originalLive.test(request) && days.getDayEnds().isOfOpenDay(request));
   }
 
   private void writeVerdict() {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.history.BlocksPage;
 import com.rivanne.cluster.history.BlocksRequest;
 import com.rivanne.cluster.history.HistoryResponse;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -60,6 +64,28 @@ class PackedBlockTest {
     }
   }
 
+  @Property(seed = "3")
+  void shouldFindEachRequestAsItIsDecoded(@ForAll long seed) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+      EventDecoder decoder = new EventDecoder(block);
+      Map<Integer, List<String>> requestsByFirm = new HashMap<>();
+      while (decoder.readNextEvent()) {
+        Event event = decoder.getEvent();
+        if (event.getType().startsRequest()) {
+          int firm = event.request.getFirm();
+          requestsByFirm.computeIfAbsent(firm, _ -> new ArrayList<>()).add(formatRequest(event));
+          ClientOrderId id =
+              event.consumesOriginalId()
+                  ? event.request.getOriginalClientOrderId()
+                  : event.request.getClientOrderId();
+          assertThat(findRequests(block, firm, id::equals)).contains(formatRequest(event));
+        }
+      }
+      requestsByFirm.forEach(
+          (firm, requests) -> assertThat(findRequests(block, firm, _ -> true)).isEqualTo(requests));
+    }
+  }
+
   @Test
   void shouldCompleteARestoredBlockOfVersion1AndPackTheNext() {
     TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, /* version1= */ true);
@@ -87,6 +113,24 @@ class PackedBlockTest {
         assertThat(event.timeUs).isEqualTo(event.sequence > lastUntimedSequence ? TIME_US : 0);
       }
     }
+  }
+
+  private static List<String> findRequests(
+      byte[] block, int firm, Predicate<ClientOrderId> condition) {
+    List<String> requests = new ArrayList<>();
+    EventDecoder.visitRequests(
+        new ByteReader(block), firm, condition, event -> requests.add(formatRequest(event)));
+    return requests;
+  }
+
+  private static String formatRequest(Event event) {
+    return List.of(
+            event.getType(),
+            event.request,
+            event.getReason(),
+            event.orderSequence,
+            event.consumesOriginalId())
+        .toString();
   }
 
   private static List<byte[]> recordBlocks(HistoryModel model, int clusterVersion) {

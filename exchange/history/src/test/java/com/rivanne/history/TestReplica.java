@@ -116,12 +116,13 @@ final class TestReplica extends FollowerReplica {
 
   /** Queues the searches that a leader would need for {@code requests}. */
   static void prefetchRequests(ShardHistory history, OrderRequest... requests) {
-    VerdictWriter verdicts = history.createVerdictWriter(() -> {});
+    VerdictWriter verdicts = history.createVerdictWriter(() -> {}, /* originalLive= */ _ -> false);
     PrefetchedRequests prefetched = new PrefetchedRequests();
     verdicts.startWindow(requests, requests.length);
     for (int index = 0; index < requests.length; index++) {
-      verdicts.prefetchRequest(index, requests[index], /* originalLive= */ false, prefetched);
+      verdicts.prefetchRequest(index, requests[index], prefetched);
     }
+    verdicts.startPrefetches();
   }
 
   /** Captures a snapshot, and runs {@code onSaved} when the writer has saved it. */

@@ -41,7 +41,7 @@ public final class EntryBuilder {
     this.markets = markets;
     this.bookPreloader = bookPreloader;
     this.window = window;
-    verdicts = history.createVerdictWriter(searchListener);
+    verdicts = history.createVerdictWriter(searchListener, this::isOriginalLive);
   }
 
   public boolean isEmpty() {
@@ -76,7 +76,7 @@ public final class EntryBuilder {
     }
     for (int index = 0; index < windowCount; index++) {
       OrderRequest request = window.getRequests()[index];
-      if (!verdicts.addRequest(index, request, isOriginalLive(request), prefetched)) {
+      if (!verdicts.addRequest(index, request, prefetched)) {
         batch.setPosition(window.getOffset(index));
         return index;
       }
@@ -99,9 +99,10 @@ public final class EntryBuilder {
       readWindow(batch, 0);
       for (int index = 0; index < window.getCount(); index++) {
         OrderRequest request = window.getRequests()[index];
-        verdicts.prefetchRequest(index, request, isOriginalLive(request), prefetched);
+        verdicts.prefetchRequest(index, request, prefetched);
       }
     }
+    verdicts.startPrefetches();
   }
 
   /** Call after dropping records that have been offered or prefetched, but not added. */
@@ -123,7 +124,7 @@ public final class EntryBuilder {
 
   /** Notes that the oldest result of {@link #takeEntry} has been applied. */
   public void onEntryApplied() {
-    verdicts.onEntryApplied();
+    verdicts.onEntryApplied(history.getTimeUs());
   }
 
   private void readWindow(ByteReader batch, int prefetchedCount) {
@@ -132,11 +133,11 @@ public final class EntryBuilder {
     verdicts.startWindow(window.getRequests(), window.getCount());
     if (prefetchedCount < window.getCount()) {
       history.preloadLookups(window.getRequests(), window.getCount());
+      bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
     }
-    bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
   }
 
   private boolean isOriginalLive(OrderRequest request) {
-    return request.hasOriginalId() && markets.findOriginalOrder(request) != OrderStore.NONE;
+    return markets.findOriginalOrder(request) != OrderStore.NONE;
   }
 }

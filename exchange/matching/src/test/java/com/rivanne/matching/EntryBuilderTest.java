@@ -117,6 +117,22 @@ class EntryBuilderTest {
   }
 
   @Test
+  void shouldAnswerFurtherRetriesOfTheLatestRequestsWithoutASearch() {
+    submitAlone(createBuy("1", 1, 1));
+    submitAlone(createBuy("1", 1, 1));
+    List<OrderRequest> orders =
+        IntStream.range(0, 90).mapToObj(index -> createTradingOrder(index, -2)).toList();
+    List<Result> firstResults = orders.stream().map(this::submitAlone).toList();
+
+    int addedCount =
+        shard.getBuilder().addRecords(encodeBatch(orders), orders.size(), new PrefetchedRequests());
+
+    assertThat(addedCount).isEqualTo(orders.size());
+    assertThat(shard.applyEntry(shard.getBuilder().takeEntry(0, false, 0).toByteArray()))
+        .isEqualTo(firstResults);
+  }
+
+  @Test
   void shouldLookUpReferencesToRequestsBeforeASnapshot() {
     byte[] order = shard.buildEntry(createBuy("1", 1, 100).setTimeInForce(TimeInForce.IOC));
     byte[] cancel = shard.buildEntry(createCancel("2", "1"));

@@ -35,6 +35,25 @@ class BlockLogTest {
   }
 
   @Test
+  void shouldKeepTheFilesOfAFewPooledReadersOpen() {
+    log.enableReaderPool();
+    for (long key = 0; key < 200; key++) {
+      log.appendBlock(key, createPayload(key));
+      for (long readKey : List.of(key, key / 2)) {
+        try (BlockReader reader = log.openReader(readKey)) {
+          assertThat(reader.readNextBlock().payload()).isEqualTo(createPayload(readKey));
+        }
+      }
+    }
+    assertThat(log.syncFiles()).hasSizeGreaterThan(16);
+    assertThat(disk.getOpenFileCount()).isEqualTo(16);
+
+    log.close();
+
+    assertThat(disk.getOpenFileCount()).isZero();
+  }
+
+  @Test
   void shouldWriteTheSameFilesRegardlessOfSyncsAndRestarts() {
     MemoryDisk otherDisk = new MemoryDisk(2);
     for (long key = 0; key < 50; key++) {

@@ -58,6 +58,25 @@ public final class ColumnReader {
     return index < count;
   }
 
+  /** Returns the index of the next value. */
+  public int getIndex() {
+    return index;
+  }
+
+  /** Skips forward to the value at {@code valueIndex}, and reads it. */
+  public long readValueAt(int valueIndex) {
+    if (valueIndex < index || valueIndex >= count) {
+      throw new MalformedDataException(
+          "valueIndex " + valueIndex + " is outside " + index + ".." + (count - 1));
+    }
+    while (nextPatchIndex != NO_PATCH && nextPatchIndex < valueIndex) {
+      readPatch();
+    }
+    bitOffset += (long) (valueIndex - index) * width;
+    index = valueIndex;
+    return readValue();
+  }
+
   public long readValue() {
     if (index == count) {
       throw new MalformedDataException("column has only " + count + " values");

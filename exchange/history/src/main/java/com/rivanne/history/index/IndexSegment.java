@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSegment {
   private static final FileFormat FORMAT = new FileFormat("RVID", 1);
   private static final int MAX_PAGES_PER_READ = 256;
+  // Leaves about 1.7 of the 8.5 page reads that finding an ID in 16 runs would take.
+  private static final int RUN_FILTER_BITS_PER_ID = 6;
 
   private final Directory directory;
   private final HistoryLayout layout;
   private final SegmentId id;
   private final BloomFilter filter;
+  // For each run of level 0. A filter is published before its run.
+  private final List<BloomFilter> runFilters = new CopyOnWriteArrayList<>();
   private volatile List<IndexRun> runs = List.of();
   private volatile @Nullable StorageFile file;
   private @Nullable PacedAppender appender;
@@ -77,7 +82,14 @@ public final class IndexSegment {
   /** Tests the blocks listed under {@code hash}, newest first, and returns whether one matched. */
   public boolean searchBlocks(long hash, LongPredicate matchesBlock) {
     Deque<Long> blocks = new ArrayDeque<>();
-    for (IndexRun run : runs.reversed()) {
+    List<IndexRun> written = runs;
+    for (int index = written.size() - 1; index >= 0; index--) {
+      if (id.level() == 0
+          && KeyHasher.isRequestHash(hash)
+          && !runFilters.get(index).mightContain(hash)) {
+        continue;
+      }
+      IndexRun run = written.get(index);
       run.readPages(
           getFile(),
           run.getPage(hash),
@@ -109,7 +121,12 @@ public final class IndexSegment {
         end = loadedRuns.getFirst().pageOffsets()[0]) {
       loadedRuns.addFirst(IndexRun.readTrailer(opened, end, layout.getPageCountLog2(id.level())));
     }
-    loadedRuns.forEach(this::addToFilter);
+    for (IndexRun run : loadedRuns) {
+      addToFilter(filter, run);
+      if (id.level() == 0) {
+        addToFilter(addRunFilter(), run);
+      }
+    }
     runs = List.copyOf(loadedRuns);
   }
 
@@ -118,6 +135,10 @@ public final class IndexSegment {
     EntryList entries = table.copySortedEntries();
     RunWriter writer = startRun(entries.getFirstBlock(), endBlock);
     writer.writeSlice(entries, 1);
+    BloomFilter runFilter = addRunFilter();
+    for (int index = 0; index < entries.getCount(); index++) {
+      addRequestHash(runFilter, entries.getHash(index));
+    }
     publishRun(writer);
   }
 
@@ -162,18 +183,21 @@ public final class IndexSegment {
     runs = List.copyOf(extended);
   }
 
-  private void addToFilter(IndexRun run) {
+  private BloomFilter addRunFilter() {
+    runFilters.add(new BloomFilter((long) RUN_FILTER_BITS_PER_ID << layout.idsPerTableLog2()));
+    return runFilters.getLast();
+  }
+
+  private static void addRequestHash(BloomFilter target, long hash) {
+    if (KeyHasher.isRequestHash(hash)) {
+      target.addHash(hash);
+    }
+  }
+
+  private void addToFilter(BloomFilter target, IndexRun run) {
     int pagesPerRead = Math.min(run.getPageCount(), MAX_PAGES_PER_READ);
     for (int page = 0; page < run.getPageCount(); page += pagesPerRead) {
-      run.readPages(
-          getFile(),
-          page,
-          pagesPerRead,
-          (hash, _) -> {
-            if (KeyHasher.isRequestHash(hash)) {
-              filter.addHash(hash);
-            }
-          });
+      run.readPages(getFile(), page, pagesPerRead, (hash, _) -> addRequestHash(target, hash));
     }
   }
 }

@@ -82,33 +82,49 @@ final class BatchAdmission {
     }
     int blockedInRowCount = 0;
     while (!paused && blockedInRowCount < channels.size() && builder.getLength() < targetBytes) {
-      GatewayChannel channel = channels.removeFirst();
-      RecordQueue records = channel.getRecords();
-      try {
-        admitWindow(channel, records);
-      } catch (MalformedDataException e) {
-        dropRecords(records);
-        channel.closeMalformed(e);
-      }
+      RecordQueue records = serveNextChannel(/* prefetching= */ false);
       if (!records.isEmpty()) {
-        channels.add(channel);
         blockedInRowCount = records.isBlocked() ? blockedInRowCount + 1 : 0;
+      }
+    }
+    // A prefetch decodes requests a second time, so for rare searches it pays only if the entry has
+    // room.
+    if (!paused && builder.getLength() < targetBytes) {
+      for (int remainingCount = channels.size(); remainingCount > 0; remainingCount--) {
+        serveNextChannel(/* prefetching= */ true);
       }
     }
   }
 
-  private void admitWindow(GatewayChannel channel, RecordQueue records) {
-    if (!records.isBlocked()) {
-      int byteCount = records.getByteCount();
-      int movedCount = records.moveRecords(builder);
-      queuedRequestCount -= movedCount;
-      queuedByteCount -= byteCount - records.getByteCount();
-      if (movedCount > 0) {
-        listener.onRequestsAdded(channel, movedCount);
+  private RecordQueue serveNextChannel(boolean prefetching) {
+    GatewayChannel channel = channels.removeFirst();
+    RecordQueue records = channel.getRecords();
+    try {
+      if (prefetching) {
+        records.prefetchRecords(builder);
+      } else if (!records.isBlocked()) {
+        admitWindow(channel, records);
       }
-      records.finishMove(builder, movedCount);
+    } catch (MalformedDataException e) {
+      dropRecords(records);
+      channel.closeMalformed(e);
     }
-    if (records.isBlocked()) {
+    if (!records.isEmpty()) {
+      channels.add(channel);
+    }
+    return records;
+  }
+
+  private void admitWindow(GatewayChannel channel, RecordQueue records) {
+    int byteCount = records.getByteCount();
+    int movedCount = records.moveRecords(builder);
+    queuedRequestCount -= movedCount;
+    queuedByteCount -= byteCount - records.getByteCount();
+    if (movedCount > 0) {
+      listener.onRequestsAdded(channel, movedCount);
+    }
+    records.finishMove(builder, movedCount);
+    if (records.isBlockedOften()) {
       records.prefetchRecords(builder);
     }
   }

@@ -30,6 +30,9 @@ final class RecordQueue {
   private long addedCount;
   private long removedCount;
   private boolean blocked;
+  // The index of the last record that had to wait, and its distance from the one before.
+  private long blockedIndex;
+  private long blockInterval;
 
   boolean isEmpty() {
     return addedCount == removedCount;
@@ -46,6 +49,11 @@ final class RecordQueue {
   /** Returns whether the first record waits for a search, or for an entry to be applied. */
   boolean isBlocked() {
     return blocked;
+  }
+
+  /** Returns whether the queue is blocked, and was so only a few records earlier. */
+  boolean isBlockedOften() {
+    return blocked && blockInterval < MAX_PREFETCHED_COUNT / 8;
   }
 
   void unblock() {
@@ -71,6 +79,10 @@ final class RecordQueue {
     blocked = movedCount < Math.min(getRecordCount(), RecordWindow.CAPACITY);
     readOffset = reader.getPosition();
     removedCount += movedCount;
+    if (blocked && removedCount > blockedIndex) {
+      blockInterval = removedCount - blockedIndex;
+      blockedIndex = removedCount;
+    }
     return movedCount;
   }
 

@@ -8,14 +8,15 @@ import java.util.Arrays;
  * A ring buffer of a leader's latest requests, for exact comparisons. They are numbered from 1, and
  * released in that order. Not thread-safe.
  */
-final class InFlightRequests {
+final class LatestRequests {
   private static final int FIRM_AND_INSTRUMENT = 0;
   private static final int DAY_AND_ATTRIBUTES = 1;
   private static final int PRICE = 2;
   private static final int QUANTITY = 3;
   // The own and then the original ID: a number, or the negated length of a text.
   private static final int IDS = 4;
-  private static final int ROW_WORDS = 6;
+  private static final int RESULT = 6;
+  private static final int ROW_WORDS = 7;
   private static final int OWN = 0;
   private static final int ORIGINAL = 1;
   private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
@@ -30,6 +31,10 @@ final class InFlightRequests {
   private long addedCount;
   private long releasedCount;
 
+  // Only written, so that the compiler cannot remove the loads of preloadRequest.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
   void addRequest(OrderRequest request) {
     if (addedCount - releasedCount == capacity) {
       resizeBuffer(2 * capacity);
@@ -40,8 +45,28 @@ final class InFlightRequests {
     rows[row + DAY_AND_ATTRIBUTES] = packDayAndAttributes(request);
     rows[row + PRICE] = request.getPrice();
     rows[row + QUANTITY] = request.getQuantity();
+    rows[row + RESULT] = RecentResults.NO_RESULT;
     storeId(index, OWN, request.getClientOrderId());
     storeId(index, ORIGINAL, request.getOriginalClientOrderId());
+  }
+
+  /** Stores the {@link RecentResults} word of a request that is not released. */
+  void setResult(long number, long result) {
+    rows[getIndex(number) * ROW_WORDS + RESULT] = result;
+  }
+
+  /** Returns what {@link #setResult} has stored, or NO_RESULT, also for a released request. */
+  long getResult(long number) {
+    return number > releasedCount
+        ? rows[getIndex(number) * ROW_WORDS + RESULT]
+        : RecentResults.NO_RESULT;
+  }
+
+  /** Reads a request into the CPU cache. */
+  void preloadRequest(long number) {
+    int index = getIndex(number);
+    loadSink +=
+        rows[index * ROW_WORDS] + rows[index * ROW_WORDS + RESULT] + texts[2 * index * TEXT_WORDS];
   }
 
   /** Releases the first {@code count} requests that were ever added. */
