@@ -14,6 +14,8 @@ final class PagedEntries {
   private static final int MIN_PAGE_BYTES = 256;
   // With its array header, a page fills one heap region of 1 MiB.
   private static final int MAX_PAGE_BYTES = (1 << 20) - 64;
+  // The collector copies every smaller page, so there are few of them.
+  private static final long GROWTH_FACTOR = 16;
 
   // Never empty. Together they hold consecutive indexes.
   private final List<LogPage> pages = new ArrayList<>();
@@ -47,8 +49,8 @@ final class PagedEntries {
   void appendEntry(Entry entry) {
     long index = getLastIndex() + 1;
     if (!lastPage.hasSpaceFor(entry)) {
-      int doubledBytes = Math.min(2 * lastPage.getArray().length, MAX_PAGE_BYTES);
-      int capacityBytes = Math.max(doubledBytes, LogPage.measureEntry(entry));
+      int grownBytes = (int) Math.min(GROWTH_FACTOR * lastPage.getArray().length, MAX_PAGE_BYTES);
+      int capacityBytes = Math.max(grownBytes, LogPage.measureEntry(entry));
       byte[] bytes =
           capacityBytes == MAX_PAGE_BYTES && !spareArrays.isEmpty()
               ? spareArrays.removeLast()
