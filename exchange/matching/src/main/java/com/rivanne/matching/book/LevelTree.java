@@ -25,9 +25,14 @@ final class LevelTree {
 
   private Node root = new Node(true);
   private long bestRank = NO_RANK;
+  private int levelCount;
   // The selected level, valid until the next call that adds or removes a level.
   private Node selectedLeaf = root;
   private int selectedIndex;
+
+  int getLevelCount() {
+    return levelCount;
+  }
 
   long getBestRank() {
     return bestRank;
@@ -50,6 +55,7 @@ final class LevelTree {
     } else {
       node.insertEntry(++index, rank, quantity);
       bestRank = Math.max(bestRank, rank);
+      levelCount++;
     }
     selectLevel(node, index);
   }
@@ -107,6 +113,7 @@ final class LevelTree {
   /** Removes the selected level, whose quantity must be zero. */
   void removeSelectedLevel() {
     long rank = selectedLeaf.getRank(selectedIndex);
+    levelCount--;
     if (root.leaf) {
       root.removeEntry(selectedIndex);
     } else {

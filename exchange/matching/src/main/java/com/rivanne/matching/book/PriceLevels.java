@@ -8,23 +8,25 @@ import static com.rivanne.matching.book.LevelTree.NO_RANK;
  * word; a higher rank is a better price, and every rank is a multiple of the tick size. A side is
  * given by its code. Not thread-safe.
  *
- * <p>The best levels of a side are in a <em>window</em>: an array of 64 consecutive ticks with a
+ * <p>The best levels of a side are in a <em>window</em>: an array of consecutive ticks with a
  * bitmap of those in use. All others are <em>far</em> levels in a {@link LevelTree}. Every far
- * level is worse than every level of the window, and a side with levels has one in the window. An
- * operation moves at most two windows' worth of levels, so it stays logarithmic.
+ * level is worse than every level of the window, and a side with levels has one in the window. The
+ * windows grow from 64 to 1,024 ticks in a book with many far levels. Except then, an operation
+ * moves at most 64 levels into a window, so its amortized time is logarithmic.
  *
  * <p>A level's handle is valid until the next call that adds a quantity or removes a level. This is
  * the superclass of {@link OrderBook} because a second object would cost a dependent cache miss.
  */
 abstract class PriceLevels {
-  private static final int WINDOW_TICKS = Long.SIZE;
-  // The index at which a moved window has the best level.
-  private static final int BEST_INDEX = 40;
-  // A new level below the window moves it only if it is this close to the best.
-  private static final int NEAR_TICKS = 16;
+  // The ticks of one word of a bitmap.
+  private static final int GROUP_TICKS = Long.SIZE;
+  private static final int GROUP_SHIFT = 6;
+  private static final int MAX_WINDOW_TICKS = 1024;
+  private static final int GROWTH_FACTOR = 4;
+  private static final int NO_INDEX = -1;
 
   // The words of a side's header.
-  private static final int BITMAP = 0;
+  private static final int BEST_INDEX = 0;
   private static final int BASE_RANK = 1;
   private static final int BEST_FAR_RANK = 2;
   private static final int HEADER_WORDS = 3;
@@ -34,15 +36,18 @@ abstract class PriceLevels {
   private static final int QUEUE = 1;
   private static final int LEVEL_WORDS = 2;
 
+  // The words of the two sides' bitmaps alternate.
+  private static final int FIRST_BITMAP = 2 * HEADER_WORDS;
   // A copy of the selected level of a tree.
-  private static final int FAR_LEVEL = 2 * HEADER_WORDS;
+  private static final int FAR_LEVEL = FIRST_BITMAP + 2 * MAX_WINDOW_TICKS / GROUP_TICKS;
   private static final int FIRST_WINDOW = FAR_LEVEL + LEVEL_WORDS;
 
-  private final long[] words = new long[FIRST_WINDOW + 2 * WINDOW_TICKS * LEVEL_WORDS];
   private final LevelTree[] farLevels = {new LevelTree(), new LevelTree()};
   private final long tickSize;
   // The inverse, modulo 2^64, of the odd factor of tickSize.
   private final long tickInverse;
+  private int windowTicks;
+  private long[] words;
 
   PriceLevels(long tickSize) {
     if (tickSize < 1) {
@@ -50,8 +55,8 @@ abstract class PriceLevels {
     }
     this.tickSize = tickSize;
     tickInverse = invertOdd(tickSize >>> Long.numberOfTrailingZeros(tickSize));
-    words[BEST_FAR_RANK] = NO_RANK;
-    words[HEADER_WORDS + BEST_FAR_RANK] = NO_RANK;
+    windowTicks = GROUP_TICKS;
+    words = createWords(windowTicks);
   }
 
   /** Returns whether a non-negative {@code price} is a multiple of the tick size. */
@@ -62,23 +67,23 @@ abstract class PriceLevels {
 
   /** Reads both sides' headers into the CPU cache, and returns an arbitrary value. */
   final long preloadHeaders() {
-    return words[2 * HEADER_WORDS - 1] + tickInverse;
+    return words[FIRST_BITMAP + 1] + tickInverse;
   }
 
   /** Returns the rank of the best level, or a value below every rank if there is none. */
   final long getBestRank(int side) {
-    long bitmap = words[side * HEADER_WORDS + BITMAP];
-    return bitmap == 0 ? NO_RANK : getRank(side, getHighestIndex(bitmap));
+    int index = getBestIndex(side);
+    return index == NO_INDEX ? NO_RANK : getRank(side, index);
   }
 
   /** Returns the best level, or an unused one if the side is empty. */
   final int getBestLevel(int side) {
-    return getLevel(side, getHighestIndex(words[side * HEADER_WORDS + BITMAP] | 1));
+    return getLevel(side, getBestIndex(side) & (windowTicks - 1));
   }
 
   /** Returns the level at {@code rank} if it is in the window, and otherwise an arbitrary one. */
   final int guessLevel(int side, long rank) {
-    return getLevel(side, (int) toIndex(side, rank) & (WINDOW_TICKS - 1));
+    return getLevel(side, (int) toIndex(side, rank) & (windowTicks - 1));
   }
 
   final long getQuantity(int level) {
@@ -100,7 +105,7 @@ abstract class PriceLevels {
       index = toIndex(side, rank);
     }
     int level = getLevel(side, (int) index);
-    words[side * HEADER_WORDS + BITMAP] |= 1L << index;
+    markLevel(side, (int) index);
     words[level + QUANTITY] += quantity;
     return level;
   }
@@ -140,11 +145,14 @@ abstract class PriceLevels {
     words[level + QUEUE] = queue;
     // Whether a level empties is unpredictable, so its bit is cleared without a branch.
     long emptyBit = (words[level + QUANTITY] - 1) >>> 63;
-    int header = side * HEADER_WORDS;
-    words[header + BITMAP] &= ~(emptyBit << ((level - FIRST_WINDOW) >> 1));
-    if (words[header + BITMAP] == 0 && words[header + BEST_FAR_RANK] != NO_RANK) {
-      moveWindow(side, words[header + BEST_FAR_RANK]);
-      promoteLevels(side, words[header + BEST_FAR_RANK]);
+    int index = ((level - FIRST_WINDOW) >> 1) & (windowTicks - 1);
+    words[getBitmapWord(side, index)] &= ~(emptyBit << index);
+    int bestIndex = getBestIndex(side);
+    long bits = words[getBitmapWord(side, bestIndex)];
+    if (bits != 0) {
+      words[side * HEADER_WORDS + BEST_INDEX] = getHighestIndex(bestIndex, bits);
+    } else {
+      findBestLevel(side);
     }
   }
 
@@ -154,8 +162,7 @@ abstract class PriceLevels {
    */
   final long sumQuantity(int side, long minRank, long enoughQuantity) {
     long sum = 0;
-    for (long bits = words[side * HEADER_WORDS + BITMAP]; bits != 0; bits = clearHighest(bits)) {
-      int index = getHighestIndex(bits);
+    for (int index = getBestIndex(side); index != NO_INDEX; index = findIndexBelow(side, index)) {
       if (sum >= enoughQuantity || getRank(side, index) < minRank) {
         return sum;
       }
@@ -166,8 +173,7 @@ abstract class PriceLevels {
 
   /** Visits the levels at {@code maxRank} or lower. Returns false if {@code visitor} stopped. */
   final boolean visitLevelsFrom(int side, long maxRank, LevelVisitor visitor) {
-    for (long bits = words[side * HEADER_WORDS + BITMAP]; bits != 0; bits = clearHighest(bits)) {
-      int index = getHighestIndex(bits);
+    for (int index = getBestIndex(side); index != NO_INDEX; index = findIndexBelow(side, index)) {
       long rank = getRank(side, index);
       if (rank <= maxRank
           && !visitor.visitLevel(Math.abs(rank), getQuantity(getLevel(side, index)))) {
@@ -180,43 +186,85 @@ abstract class PriceLevels {
   /** Returns the queue word of the best level below the existing one at {@code rank}, if any. */
   final long findQueueBelow(int side, long rank) {
     long index = toIndex(side, rank);
-    long lowerBits = words[side * HEADER_WORDS + BITMAP] & ((1L << index) - 1);
-    return isInWindow(side, index, rank) && lowerBits != 0
-        ? getQueue(getLevel(side, getHighestIndex(lowerBits)))
+    int lowerIndex = isInWindow(side, index, rank) ? findIndexBelow(side, (int) index) : NO_INDEX;
+    return lowerIndex != NO_INDEX
+        ? getQueue(getLevel(side, lowerIndex))
         : farLevels[side].findQueueBelow(rank);
   }
 
   private boolean isInWindow(int side, long index, long rank) {
-    return (index & -WINDOW_TICKS) == 0 && rank > words[side * HEADER_WORDS + BEST_FAR_RANK];
+    return (index & -windowTicks) == 0 && rank > words[side * HEADER_WORDS + BEST_FAR_RANK];
   }
 
   /** Makes the window the home of {@code rank}, or returns false if it is too far from the best. */
   private boolean extendWindow(int side, long rank) {
     long bestRank = getBestRank(side);
-    if (bestRank == NO_RANK || (toIndex(side, rank) & -WINDOW_TICKS) != 0) {
-      if (rank < bestRank && toTicks(bestRank - rank) > NEAR_TICKS) {
+    long depthTicks = rank < bestRank ? toTicks(bestRank - rank) : 0;
+    if (windowTicks < MAX_WINDOW_TICKS
+        && depthTicks < MAX_WINDOW_TICKS / 2
+        && farLevels[side].getLevelCount() > windowTicks / 4) {
+      growWindows();
+    }
+    if (bestRank == NO_RANK || (toIndex(side, rank) & -windowTicks) != 0) {
+      if (depthTicks > windowTicks / 4) {
         return false;
       }
       moveWindow(side, Math.max(rank, bestRank));
+    }
+    long bestFarRank = farLevels[side].getBestRank();
+    if (rank < bestFarRank && toTicks(bestFarRank - rank) >= GROUP_TICKS) {
+      return false;
     }
     promoteLevels(side, rank);
     return true;
   }
 
-  /** Empties the window into the tree, and positions it around {@code bestRank}. */
+  private void growWindows() {
+    demoteLevels(0);
+    demoteLevels(1);
+    windowTicks *= GROWTH_FACTOR;
+    words = createWords(windowTicks);
+    for (int side = 0; side < farLevels.length; side++) {
+      if (farLevels[side].getBestRank() != NO_RANK) {
+        moveWindow(side, farLevels[side].getBestRank());
+        promoteLevels(side, getRank(side, 0));
+      }
+    }
+  }
+
+  /** Continues below a group of ticks whose last level was the best and has been removed. */
+  private void findBestLevel(int side) {
+    int header = side * HEADER_WORDS;
+    words[header + BEST_INDEX] = findIndexBelow(side, getBestIndex(side));
+    if (getBestIndex(side) == NO_INDEX && words[header + BEST_FAR_RANK] != NO_RANK) {
+      moveWindow(side, words[header + BEST_FAR_RANK]);
+    }
+  }
+
+  /** Positions the window around {@code bestRank}, and moves all worse levels into the tree. */
   private void moveWindow(int side, long bestRank) {
+    demoteLevels(side);
+    // Five eighths of the window are below the best level.
+    words[side * HEADER_WORDS + BASE_RANK] = bestRank - windowTicks / 8 * 5L * tickSize;
+    promoteLevels(side, bestRank);
+  }
+
+  private void demoteLevels(int side) {
     int header = side * HEADER_WORDS;
     LevelTree tree = farLevels[side];
-    for (long bits = words[header + BITMAP]; bits != 0; bits &= bits - 1) {
-      int index = Long.numberOfTrailingZeros(bits);
+    // In ascending order, which appends to the tree's last leaf.
+    for (int index = 0; index <= getBestIndex(side); index++) {
+      if ((words[getBitmapWord(side, index)] & (1L << index)) == 0) {
+        continue;
+      }
       int level = getLevel(side, index);
       tree.addQuantity(getRank(side, index), getQuantity(level));
       tree.setSelectedQueue(getQueue(level));
       words[level + QUANTITY] = 0;
       words[level + QUEUE] = EMPTY_QUEUE;
+      words[getBitmapWord(side, index)] &= ~(1L << index);
     }
-    words[header + BITMAP] = 0;
-    words[header + BASE_RANK] = bestRank - BEST_INDEX * tickSize;
+    words[header + BEST_INDEX] = NO_INDEX;
     words[header + BEST_FAR_RANK] = tree.getBestRank();
   }
 
@@ -230,7 +278,7 @@ abstract class PriceLevels {
     while (tree.getBestRank() >= minRank) {
       int index = (int) toIndex(side, tree.getBestRank());
       int level = getLevel(side, index);
-      words[header + BITMAP] |= 1L << index;
+      markLevel(side, index);
       words[level + QUANTITY] = tree.takeBestQuantity();
       words[level + QUEUE] = tree.getSelectedQueue();
       tree.removeSelectedLevel();
@@ -260,7 +308,7 @@ abstract class PriceLevels {
     return words[side * HEADER_WORDS + BASE_RANK] + index * tickSize;
   }
 
-  /** Returns a value outside 0 to 63 for a rank outside the window. */
+  /** Returns a value outside 0 to {@code windowTicks - 1} for a rank outside the window. */
   private long toIndex(int side, long rank) {
     return toTicks(rank - words[side * HEADER_WORDS + BASE_RANK]);
   }
@@ -270,16 +318,48 @@ abstract class PriceLevels {
     return Long.rotateRight(amount * tickInverse, Long.numberOfTrailingZeros(tickSize));
   }
 
-  private static int getLevel(int side, int index) {
-    return FIRST_WINDOW + (side * WINDOW_TICKS + index) * LEVEL_WORDS;
+  private int getLevel(int side, int index) {
+    return FIRST_WINDOW + (side * windowTicks + index) * LEVEL_WORDS;
   }
 
-  private static int getHighestIndex(long bits) {
-    return Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
+  private int getBestIndex(int side) {
+    return (int) words[side * HEADER_WORDS + BEST_INDEX];
   }
 
-  private static long clearHighest(long bits) {
-    return bits ^ Long.highestOneBit(bits);
+  private void markLevel(int side, int index) {
+    words[getBitmapWord(side, index)] |= 1L << index;
+    words[side * HEADER_WORDS + BEST_INDEX] = Math.max(getBestIndex(side), index);
+  }
+
+  /** Returns the highest used index below {@code index}, or {@link #NO_INDEX}. */
+  private int findIndexBelow(int side, int index) {
+    long mask = (1L << index) - 1;
+    for (int groupIndex = index; groupIndex >= 0; groupIndex -= GROUP_TICKS) {
+      long bits = words[getBitmapWord(side, groupIndex)] & mask;
+      if (bits != 0) {
+        return getHighestIndex(groupIndex, bits);
+      }
+      mask = -1;
+    }
+    return NO_INDEX;
+  }
+
+  private static int getBitmapWord(int side, int index) {
+    return FIRST_BITMAP + 2 * (index >> GROUP_SHIFT) + side;
+  }
+
+  /** Returns the highest index in {@code bits}, which describe the group of {@code groupIndex}. */
+  private static int getHighestIndex(int groupIndex, long bits) {
+    return (groupIndex | (GROUP_TICKS - 1)) - Long.numberOfLeadingZeros(bits);
+  }
+
+  private static long[] createWords(int windowTicks) {
+    long[] words = new long[FIRST_WINDOW + 2 * windowTicks * LEVEL_WORDS];
+    for (int header = 0; header < FIRST_BITMAP; header += HEADER_WORDS) {
+      words[header + BEST_INDEX] = NO_INDEX;
+      words[header + BEST_FAR_RANK] = NO_RANK;
+    }
+    return words;
   }
 
   /** Newton's iteration, which doubles the number of correct bits from three. */

@@ -18,7 +18,7 @@ class PriceLevelsTest {
   private static final int STEP_COUNT = 3000;
 
   /** Prices drift and jump, so that levels move between the window and the tree in every way. */
-  @Property(tries = 120, seed = "4")
+  @Property(tries = 165, seed = "4")
   void shouldAgreeWithSortedMap(
       @ForAll long seed,
       @ForAll @IntRange(max = 1) int side,
@@ -26,7 +26,7 @@ class PriceLevelsTest {
     SplittableRandom random = new SplittableRandom(seed);
     PriceLevels levels = new OrderBook(new OrderStore(1), tickSize);
     NavigableMap<Long, Long> expected = new TreeMap<>();
-    int spreadTicks = 1 << random.nextInt(2, 10);
+    int spreadTicks = 1 << random.nextInt(2, 13);
     long centerTicks = side == 0 ? 50_000 : -50_000;
     for (int step = 0; step < STEP_COUNT; step++) {
       centerTicks += random.nextInt(40) == 0 ? random.nextInt(-80, 81) : random.nextInt(-1, 2);
