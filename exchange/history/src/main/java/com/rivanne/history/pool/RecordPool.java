@@ -20,16 +20,22 @@ public final class RecordPool {
   private static final int PAGE_SHIFT = 17;
   private static final int RECORDS_PER_PAGE = 1 << PAGE_SHIFT;
   // The unit of copy-on-write.
-  private static final int CHUNK_SHIFT = 10;
+  private static final int CHUNK_SHIFT = 7;
   // With the array's header, these words fill a cache line.
   private static final int PADDING_WORDS = 6;
   // Each capacity is one below a power of two, which leaves room for the header and the padding.
   private static final int INITIAL_CAPACITY = 15;
   private static final int REGION_CAPACITY = (1 << 14) - 1;
   private static final int FREE_LINK_WORD = 0;
+  private static final long[] NO_WORDS = {};
 
   private final int wordsPerRecord;
   private long[][] pages;
+  // Most pools have one page, whose bounds check then replaces the lookup in pages. Empty in
+  // others.
+  private long[] onlyPage = NO_WORDS;
+  // Also empty while a copy is pending, so that the same check replaces that for copy-on-write.
+  private long[] onlyWritablePage = NO_WORDS;
   private int capacity = INITIAL_CAPACITY;
   private int indexLimit = NONE + 1;
   private int firstFreeIndex = NONE;
@@ -42,6 +48,7 @@ public final class RecordPool {
   public RecordPool(int wordsPerRecord) {
     this.wordsPerRecord = wordsPerRecord;
     pages = new long[][] {new long[getPageLength(capacity)]};
+    updateOnlyPage();
   }
 
   /** Returns the index of a record with unspecified content. */
@@ -53,6 +60,7 @@ public final class RecordPool {
     }
     if (indexLimit == capacity) {
       growCapacity();
+      updateOnlyPage();
     }
     return indexLimit++;
   }
@@ -69,11 +77,30 @@ public final class RecordPool {
   }
 
   public long getWord(int index, int word) {
-    return getPage(index)[getOffset(index) + word];
+    return getWord(index, wordsPerRecord, word);
+  }
+
+  /**
+   * Takes the pool's {@code wordsPerRecord} as {@code wordCount}, which is faster as a constant.
+   */
+  public long getWord(int index, int wordCount, int word) {
+    long[] page = onlyPage;
+    int offset = getOffset(index, wordCount) + word;
+    return offset < page.length ? page[offset] : getPage(index)[offset];
   }
 
   public void setWord(int index, int word, long value) {
-    getWritablePage(index)[getOffset(index) + word] = value;
+    setWord(index, wordsPerRecord, word, value);
+  }
+
+  public void setWord(int index, int wordCount, int word, long value) {
+    long[] page = onlyWritablePage;
+    int offset = getOffset(index, wordCount) + word;
+    if (offset < page.length) {
+      page[offset] = value;
+    } else {
+      getWritablePage(index)[offset] = value;
+    }
   }
 
   /** Reads both ends of a record into the CPU cache, and returns an arbitrary value. */
@@ -95,7 +122,11 @@ public final class RecordPool {
   }
 
   public int getOffset(int index) {
-    return PADDING_WORDS + (index & (RECORDS_PER_PAGE - 1)) * wordsPerRecord;
+    return getOffset(index, wordsPerRecord);
+  }
+
+  private static int getOffset(int index, int wordCount) {
+    return PADDING_WORDS + (index & (RECORDS_PER_PAGE - 1)) * wordCount;
   }
 
   /**
@@ -117,10 +148,17 @@ public final class RecordPool {
     pendingCopies.add(pending);
     sharedChunks.set(0, chunkCount);
     shared = true;
+    updateOnlyPage();
     return () -> {
       copy.pages = pending.finishCopy();
+      copy.updateOnlyPage();
       return copy;
     };
+  }
+
+  private void updateOnlyPage() {
+    onlyPage = pages.length == 1 ? pages[0] : NO_WORDS;
+    onlyWritablePage = shared ? NO_WORDS : onlyPage;
   }
 
   private int getPageLength(int recordCount) {
@@ -148,7 +186,10 @@ public final class RecordPool {
       pendingCopies.get(index).preserveChunk(chunk);
     }
     sharedChunks.clear(chunk);
-    shared = !sharedChunks.isEmpty() && !areCopiesFinished();
+    if (sharedChunks.isEmpty() || areCopiesFinished()) {
+      shared = false;
+      updateOnlyPage();
+    }
   }
 
   private boolean areCopiesFinished() {

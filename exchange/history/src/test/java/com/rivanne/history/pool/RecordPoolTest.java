@@ -2,6 +2,8 @@ package com.rivanne.history.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,27 @@ class RecordPoolTest {
     assertThat(new int[] {pool.allocateRecord(), pool.allocateRecord()})
         .containsOnly(first, second);
     assertThat(pool.getIndexLimit()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldIsolateACopyFromWritesDuringIt() {
+    int recordCount = 50_000;
+    for (int index = 1; index <= recordCount; index++) {
+      pool.setWord(pool.allocateRecord(), 1, 0);
+    }
+    for (long round = 0; round < 100; round++) {
+      CompletableFuture<RecordPool> pending = CompletableFuture.supplyAsync(pool.captureCopy());
+      for (int index = 1; index <= recordCount; index++) {
+        pool.setWord(index, 1, round + 1);
+      }
+
+      RecordPool copy = pending.join();
+      assertThat(
+              IntStream.rangeClosed(1, recordCount)
+                  .mapToLong(index -> copy.getWord(index, 1))
+                  .distinct())
+          .containsExactly(round);
+    }
   }
 
   /** The larger counts grow the first page, and add pages, while a copy is pending. */
