@@ -76,6 +76,11 @@ final class Markets {
     return findBook(instrumentId) != null;
   }
 
+  /** Returns the books by instrument ID, with null for those of other shards. Do not modify it. */
+  OrderBook[] getBooks() {
+    return booksById;
+  }
+
   OrderBook getBook(int instrumentId) {
     return booksById[instrumentId];
   }

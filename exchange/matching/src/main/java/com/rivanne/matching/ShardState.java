@@ -91,7 +91,7 @@ public final class ShardState {
       }
     }
     bookPreloader =
-        new BookPreloader(markets.getOrders(), markets::findBook, RecordWindow.CAPACITY);
+        new BookPreloader(markets.getOrders(), markets::getBooks, RecordWindow.CAPACITY);
   }
 
   /** Switches to the scratch space and cache of the event loop to which the shard has moved. */

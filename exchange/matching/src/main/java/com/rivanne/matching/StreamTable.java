@@ -22,8 +22,8 @@ final class StreamTable {
   private static final int INITIAL_SLOT_COUNT = 8;
   private static final long IDLE_FLAG = Long.MIN_VALUE;
 
-  private final long hashSeed;
-  // The order in which the eviction cursor visits streams. It does not depend on hashSeed.
+  private final long hashMultiplier;
+  // The order in which the eviction cursor visits streams. It does not depend on the hash.
   private final LongArrayList evictionRing = new LongArrayList();
   private int evictionCursor;
   // A linear-probing table, at most half full. A slot is addressed by its first word.
@@ -35,7 +35,7 @@ final class StreamTable {
   private long loadSink;
 
   StreamTable(long hashSeed) {
-    this.hashSeed = hashSeed;
+    hashMultiplier = BitMixer.mixBits(hashSeed) | 1;
   }
 
   /** Reads the slots of the window's streams into the CPU cache. */
@@ -148,7 +148,8 @@ final class StreamTable {
   }
 
   private int getHomeSlot(long[] table, long streamId) {
-    return (int) BitMixer.mixBits(hashSeed + streamId) & (table.length - SLOT_WORDS);
+    // A stream ID is a hash already, which the secret multiplier only makes unpredictable.
+    return (int) ((hashMultiplier * streamId) >>> Integer.SIZE) & (table.length - SLOT_WORDS);
   }
 
   private static int getNextSlot(long[] table, int slot) {

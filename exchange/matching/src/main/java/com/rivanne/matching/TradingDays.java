@@ -47,9 +47,12 @@ public final class TradingDays {
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    if (firstRetainedDay == 0) {
+      return Reason.NONE;
+    }
     boolean undated = request.getDaySource() == DaySource.UNKNOWN;
     // The day of an undated request is only its session's, which may be outdated.
-    if (firstRetainedDay == 0 || (undated && isFirstResult(lookup))) {
+    if (undated && isFirstResult(lookup)) {
       return Reason.NONE;
     }
     // Its own ID proves an order new. Any other request also acts on IDs that may be forgotten.

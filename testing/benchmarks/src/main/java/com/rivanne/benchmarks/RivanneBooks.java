@@ -23,7 +23,7 @@ final class RivanneBooks extends BookSet implements FillListener {
     books = new OrderBook[instrumentCount];
     Arrays.setAll(books, _ -> new OrderBook(orders, Venue.TICK_SIZE));
     Arrays.setAll(window, _ -> new OrderRequest());
-    preloader = new BookPreloader(orders, instrumentId -> books[instrumentId], window.length);
+    preloader = new BookPreloader(orders, () -> books, window.length);
   }
 
   @Override

@@ -2,8 +2,7 @@ package com.rivanne.matching.book;
 
 import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.OrderRequest;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Reads the levels and orders that a group of requests will probably use into the CPU cache, and
@@ -13,151 +12,190 @@ import org.jspecify.annotations.Nullable;
  * each stage here follows one link of every chain. Misses overlap only within the CPU's reorder
  * buffer, so a stage first computes its addresses, and then loads them in a loop of few
  * instructions. No stage may branch unpredictably on a value that it is the first to load.
+ *
+ * <p>It skips what is probably cached already: a cancel's recent order, and the levels of an
+ * instrument that repeats that of the request before, in a small store also its orders. It skips a
+ * cancelled order's neighbors, which are only written.
  */
 public final class BookPreloader {
+  // With their index, these orders take about a third of a core's cache.
+  private static final int MAX_CACHED_ORDERS = 4096;
+
   private final OrderStore orders;
   private final HashIndex keyIndex;
-  private final IntFunction<@Nullable OrderBook> booksByInstrument;
-  // The indexes of the new orders and replaces, and of the cancels and replaces.
-  private final int[] enteringRequests;
-  private final int[] namingRequests;
-  private final int[] keyHashes;
-  // One element for each of namingRequests, and then one for each of enteringRequests.
-  private final int[] instrumentIds;
-  private final int[] queueEnds;
-  private final int[] usedOrders;
-  private int enteringCount;
-  private int namingCount;
+  private final Supplier<OrderBook[]> booksById;
+  // New orders and replaces. An address is a request's index, then a queue end, and then an order.
+  private final Chains entering;
+  // Cancels and replaces. An address is a request's index, then a key's hash, and then an order.
+  private final Chains naming;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  /** {@code booksByInstrument} returns null for an unknown instrument ID. */
-  public BookPreloader(
-      OrderStore orders, IntFunction<@Nullable OrderBook> booksByInstrument, int maxRequestCount) {
+  /** {@code booksById} returns an array by instrument ID, with null for an unknown one. */
+  public BookPreloader(OrderStore orders, Supplier<OrderBook[]> booksById, int maxRequestCount) {
     this.orders = orders;
     keyIndex = orders.getKeyIndex();
-    this.booksByInstrument = booksByInstrument;
-    enteringRequests = new int[maxRequestCount];
-    namingRequests = new int[maxRequestCount];
-    keyHashes = new int[maxRequestCount];
-    instrumentIds = new int[2 * maxRequestCount];
-    queueEnds = new int[2 * maxRequestCount];
-    usedOrders = new int[2 * maxRequestCount];
+    this.booksById = booksById;
+    entering = new Chains(maxRequestCount);
+    naming = new Chains(maxRequestCount);
   }
 
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
+    OrderBook[] books = booksById.get();
     classifyRequests(requests, requestCount);
-    long sum =
-        preloadBooks(requests, enteringRequests, enteringCount)
-            + preloadBooks(requests, namingRequests, namingCount)
-            + preloadNamedKeys(requests);
-    guessEnteredQueues(requests);
+    hashNamedKeys(requests);
+    long sum = preloadRecentKeys() + preloadBooks(naming, books) + preloadBooks(entering, books);
+    dropRecentKeys();
+    guessEnteredQueues(requests, books);
+    sum += preloadOlderKeys();
+    loadQueueEnds(books);
     findNamedOrders();
-    int orderCount = namingCount + enteringCount;
-    loadQueueEnds(namingCount, orderCount);
-    sum += preloadOrders(orderCount);
-    guessNamedQueues(requests);
-    sum += preloadNeighbors(orderCount);
-    loadQueueEnds(0, namingCount);
-    loadSink = sum;
+    sum += preloadOrders(naming) + preloadOrders(entering);
+    loadSink = sum + preloadReferences() + preloadNamedLevels(books);
   }
 
   /** Preloads only the orders that cancels and replaces name. */
   public void preloadNamedOrders(OrderRequest[] requests, int requestCount) {
     classifyRequests(requests, requestCount);
-    long sum = preloadNamedKeys(requests);
+    hashNamedKeys(requests);
+    dropRecentKeys();
+    long sum = preloadOlderKeys();
     findNamedOrders();
-    loadSink = sum + preloadOrders(namingCount);
+    loadSink = sum + preloadOrders(naming);
   }
 
   private void classifyRequests(OrderRequest[] requests, int requestCount) {
-    int entering = 0;
-    int naming = 0;
+    int enteringCount = 0;
+    int namingCount = 0;
     int previousId = -1;
+    int largeStoreFlag = (MAX_CACHED_ORDERS - orders.getOrderCount()) >>> 31;
     for (int index = 0; index < requestCount; index++) {
-      // An instrument that repeats is busy, so its best levels are in the cache already.
-      int instrumentId = requests[index].getInstrumentId();
-      enteringRequests[entering] = index;
-      entering += requests[index].countTerms() & Integer.signum(instrumentId ^ previousId);
+      OrderRequest request = requests[index];
+      int instrumentId = request.getInstrumentId();
+      int changeFlag = Integer.signum(instrumentId ^ previousId);
       previousId = instrumentId;
-      namingRequests[naming] = index;
-      naming += requests[index].countOriginalIds();
+      entering.setChain(enteringCount, instrumentId, index);
+      enteringCount += request.countTerms() & changeFlag;
+      naming.setChain(namingCount, instrumentId, index);
+      namingCount += request.countOriginalIds() & (changeFlag | largeStoreFlag);
     }
-    enteringCount = entering;
-    namingCount = naming;
+    entering.count = enteringCount;
+    naming.count = namingCount;
   }
 
-  private long preloadBooks(OrderRequest[] requests, int[] requestIndexes, int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      OrderBook book = booksByInstrument.apply(requests[requestIndexes[index]].getInstrumentId());
-      sum += book == null ? 0 : book.preloadHeaders();
+  private void hashNamedKeys(OrderRequest[] requests) {
+    int[] addresses = naming.addresses;
+    for (int index = 0; index < naming.count; index++) {
+      addresses[index] = orders.hashOriginalKey(requests[addresses[index]]);
+    }
+  }
+
+  private long preloadRecentKeys() {
+    int sum = 0;
+    for (int index = 0; index < naming.count; index++) {
+      sum += keyIndex.countSegmentLookups(naming.addresses[index]);
     }
     return sum;
   }
 
-  /** Also fills {@link #keyHashes}. */
-  private long preloadNamedKeys(OrderRequest[] requests) {
-    for (int index = 0; index < namingCount; index++) {
-      keyHashes[index] = orders.hashOriginalKey(requests[namingRequests[index]]);
-    }
+  /** Also ends {@code chains} before the first unknown instrument, which is rare. */
+  private static long preloadBooks(Chains chains, OrderBook[] books) {
     long sum = 0;
-    for (int index = 0; index < namingCount; index++) {
-      sum += keyIndex.preloadLookup(keyHashes[index]);
+    for (int index = 0; index < chains.count; index++) {
+      int instrumentId = chains.instrumentIds[index];
+      if (instrumentId >= books.length || books[instrumentId] == null) {
+        chains.count = index;
+        break;
+      }
+      sum += books[instrumentId].preloadBook();
     }
     return sum;
+  }
+
+  private void dropRecentKeys() {
+    int keptCount = 0;
+    for (int index = 0; index < naming.count; index++) {
+      int hash = naming.addresses[index];
+      naming.setChain(keptCount, naming.instrumentIds[index], hash);
+      keptCount += keyIndex.countSegmentLookups(hash);
+    }
+    naming.count = keptCount;
+  }
+
+  private void guessEnteredQueues(OrderRequest[] requests, OrderBook[] books) {
+    int[] addresses = entering.addresses;
+    for (int index = 0; index < entering.count; index++) {
+      addresses[index] =
+          books[entering.instrumentIds[index]].guessQueueEnd(requests[addresses[index]]);
+    }
+  }
+
+  private long preloadOlderKeys() {
+    long sum = 0;
+    for (int index = 0; index < naming.count; index++) {
+      sum += keyIndex.preloadSlot(naming.addresses[index]);
+    }
+    return sum;
+  }
+
+  /** Reads levels, and replaces each queue end by the order there. */
+  private void loadQueueEnds(OrderBook[] books) {
+    int[] addresses = entering.addresses;
+    for (int index = 0; index < entering.count; index++) {
+      addresses[index] = books[entering.instrumentIds[index]].getQueueEnd(addresses[index]);
+    }
   }
 
   private void findNamedOrders() {
-    for (int index = 0; index < namingCount; index++) {
-      usedOrders[index] = keyIndex.guessEntry(keyHashes[index]);
+    int[] addresses = naming.addresses;
+    for (int index = 0; index < naming.count; index++) {
+      addresses[index] = keyIndex.guessEntry(addresses[index]);
     }
   }
 
-  private void guessEnteredQueues(OrderRequest[] requests) {
-    for (int index = 0; index < enteringCount; index++) {
-      OrderRequest request = requests[enteringRequests[index]];
-      OrderBook book = booksByInstrument.apply(request.getInstrumentId());
-      instrumentIds[namingCount + index] = request.getInstrumentId();
-      queueEnds[namingCount + index] = book == null ? 0 : book.guessQueueEnd(request);
-    }
-  }
-
-  private void guessNamedQueues(OrderRequest[] requests) {
-    for (int index = 0; index < namingCount; index++) {
-      instrumentIds[index] = requests[namingRequests[index]].getInstrumentId();
-      OrderBook book = booksByInstrument.apply(instrumentIds[index]);
-      queueEnds[index] = book == null ? 0 : book.guessQueueEnd(usedOrders[index]);
-    }
-  }
-
-  /** Reads levels, and stores the orders at their {@link #queueEnds} in {@link #usedOrders}. */
-  private void loadQueueEnds(int startIndex, int endIndex) {
-    for (int index = startIndex; index < endIndex; index++) {
-      OrderBook book = booksByInstrument.apply(instrumentIds[index]);
-      usedOrders[index] = book == null ? OrderStore.NONE : book.getQueueEnd(queueEnds[index]);
-    }
-  }
-
-  private long preloadOrders(int orderCount) {
+  private long preloadOrders(Chains chains) {
     long sum = 0;
-    for (int index = 0; index < orderCount; index++) {
-      sum += orders.preloadOrder(usedOrders[index]);
+    for (int index = 0; index < chains.count; index++) {
+      sum += orders.preloadOrder(chains.addresses[index]);
     }
     return sum;
   }
 
-  private long preloadNeighbors(int orderCount) {
+  private long preloadReferences() {
     long sum = 0;
-    for (int index = 0; index < orderCount; index++) {
-      sum += orders.preloadReferences(usedOrders[index]);
-    }
-    for (int index = 0; index < namingCount; index++) {
-      sum += orders.preloadOrder(orders.getPrevious(usedOrders[index]));
+    for (int index = 0; index < entering.count; index++) {
+      sum += orders.preloadReferences(entering.addresses[index]);
     }
     return sum;
+  }
+
+  private long preloadNamedLevels(OrderBook[] books) {
+    long sum = 0;
+    for (int index = 0; index < naming.count; index++) {
+      OrderBook book = books[naming.instrumentIds[index]];
+      int order = naming.addresses[index];
+      sum += book.getQueueEnd(book.guessQueueEnd(order)) + orders.preloadText(order);
+    }
+    return sum;
+  }
+
+  /** For each of some requests, its instrument and the next link of its chain of misses. */
+  private static final class Chains {
+    final int[] instrumentIds;
+    final int[] addresses;
+    int count;
+
+    Chains(int capacity) {
+      instrumentIds = new int[capacity];
+      addresses = new int[capacity];
+    }
+
+    void setChain(int index, int instrumentId, int address) {
+      instrumentIds[index] = instrumentId;
+      addresses[index] = address;
+    }
   }
 }

@@ -167,6 +167,13 @@ public final class OrderBook extends PriceLevels {
   }
 
   /**
+   * Reads the fields and both sides' headers into the CPU cache, and returns an arbitrary value.
+   */
+  long preloadBook() {
+    return preloadHeaders() + lastPrice;
+  }
+
+  /**
    * Guesses where {@code request}, which need not be valid, will trade first or rest. Returns an
    * argument for {@link #getQueueEnd}: twice the level, plus 1 for its head.
    */

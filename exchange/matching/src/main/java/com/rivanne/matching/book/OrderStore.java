@@ -39,8 +39,9 @@ public final class OrderStore {
   private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
 
-  // Bounds the scan that starts the counts by firm.
+  // Beyond this, each new order adds some records to the counts by firm.
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
+  private static final int COUNTED_RECORDS_PER_ORDER = 16;
 
   private final long hashMultiplier;
   private final RecordPool records;
@@ -49,8 +50,10 @@ public final class OrderStore {
   private final KeyMatcher keyMatcher = new KeyMatcher();
   private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
-  // Null in a small shard, whose total count is enough to show that no firm is at its limit.
-  private @Nullable FirmOrderCounts firmOrderCounts;
+  private final FirmOrderCounts firmOrderCounts = new FirmOrderCounts();
+  // The counts cover the handles below this. It is 0 in a small shard, whose total count is enough
+  // to show that no firm is at its limit.
+  private int countedHandleLimit;
   // Null unless a mass cancel has needed it recently.
   private @Nullable FirmOrderIndex firmIndex;
   // By handle. Null until an order has a session.
@@ -73,9 +76,12 @@ public final class OrderStore {
 
   /** Returns the live order whose most recent ID is {@code clientOrderId}, or {@link #NONE}. */
   public int findOrder(int firm, int instrumentId, ClientOrderId clientOrderId) {
-    keyMatcher.firmAndInstrument = packInts(firm, instrumentId);
-    keyMatcher.expectedId.copyFrom(clientOrderId);
-    return keyIndex.findEntry(hashKey(keyMatcher.firmAndInstrument, clientOrderId), keyMatcher);
+    long firmAndInstrument = packInts(firm, instrumentId);
+    int hash = hashKey(firmAndInstrument, clientOrderId);
+    int order = keyIndex.guessEntry(hash);
+    return hasKey(order, firmAndInstrument, clientOrderId)
+        ? order
+        : searchIndex(hash, firmAndInstrument, clientOrderId);
   }
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
@@ -91,7 +97,8 @@ public final class OrderStore {
   }
 
   public int getOrderCount(int firm) {
-    return startFirmCounts().getCount(firm);
+    extendFirmCounts(Integer.MAX_VALUE);
+    return firmOrderCounts.getCount(firm);
   }
 
   /** Returns a bound above the handle of every live order. */
@@ -143,20 +150,20 @@ public final class OrderStore {
   }
 
   public long getOrderId(int order) {
-    return records.getWord(order, ORDER_ID);
+    return getWord(order, ORDER_ID);
   }
 
   public int getFirm(int order) {
-    return (int) (records.getWord(order, FIRM_AND_INSTRUMENT) >> Integer.SIZE);
+    return (int) (getWord(order, FIRM_AND_INSTRUMENT) >> Integer.SIZE);
   }
 
   public int getInstrumentId(int order) {
-    return (int) records.getWord(order, FIRM_AND_INSTRUMENT);
+    return (int) getWord(order, FIRM_AND_INSTRUMENT);
   }
 
   /** Copies the order's most recent client order ID into {@code target}, and returns it. */
   public ClientOrderId loadClientOrderId(int order, ClientOrderId target) {
-    return clientOrderIds.loadId(records.getWord(order, CLIENT_ORDER_ID), target);
+    return clientOrderIds.loadId(getWord(order, CLIENT_ORDER_ID), target);
   }
 
   public Side getSide(int order) {
@@ -169,11 +176,11 @@ public final class OrderStore {
 
   /** Returns the total quantity, fills included. */
   public long getQuantity(int order) {
-    return records.getWord(order, QUANTITY);
+    return getWord(order, QUANTITY);
   }
 
   public long getRemainingQuantity(int order) {
-    return records.getWord(order, REMAINING_QUANTITY);
+    return getWord(order, REMAINING_QUANTITY);
   }
 
   public long getFilledQuantity(int order) {
@@ -230,8 +237,11 @@ public final class OrderStore {
 
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */
   long preloadReferences(int order) {
-    return preloadOrder(getNext(order))
-        + clientOrderIds.preloadId(records.getWord(order, CLIENT_ORDER_ID));
+    return preloadOrder(getNext(order)) + preloadText(order);
+  }
+
+  long preloadText(int order) {
+    return clientOrderIds.preloadId(getWord(order, CLIENT_ORDER_ID));
   }
 
   int createOrder(
@@ -253,41 +263,42 @@ public final class OrderStore {
     if (firmIndex != null && !firmIndex.offerOrder(order, request.getFirm())) {
       firmIndex = null;
     }
-    if (firmOrderCounts != null) {
+    if (order < countedHandleLimit) {
       firmOrderCounts.incrementCount(request.getFirm());
-    } else if (orderCount > MAX_UNCOUNTED_ORDERS) {
-      startFirmCounts();
+    }
+    if (orderCount > MAX_UNCOUNTED_ORDERS) {
+      extendFirmCounts(countedHandleLimit + COUNTED_RECORDS_PER_ORDER);
     }
     return order;
   }
 
   void setRemainingQuantity(int order, long quantity) {
-    records.setWord(order, REMAINING_QUANTITY, quantity);
+    setWord(order, REMAINING_QUANTITY, quantity);
   }
 
   void reduceQuantity(int order, long reduction) {
-    records.setWord(order, QUANTITY, getQuantity(order) - reduction);
+    setWord(order, QUANTITY, getQuantity(order) - reduction);
     setRemainingQuantity(order, getRemainingQuantity(order) - reduction);
   }
 
   long getRank(int order) {
-    return records.getWord(order, RANK);
+    return getWord(order, RANK);
   }
 
   int getPrevious(int order) {
-    return (int) records.getWord(order, PREVIOUS);
+    return (int) getWord(order, PREVIOUS);
   }
 
   int getNext(int order) {
-    return (int) records.getWord(order, NEXT);
+    return (int) getWord(order, NEXT);
   }
 
   void setPrevious(int order, int previous) {
-    records.setWord(order, PREVIOUS, previous);
+    setWord(order, PREVIOUS, previous);
   }
 
   void setNext(int order, int next) {
-    records.setWord(order, NEXT, next);
+    setWord(order, NEXT, next);
   }
 
   void deleteOrder(int order) {
@@ -295,28 +306,38 @@ public final class OrderStore {
     int offset = records.getOffset(order);
     page[offset + REMAINING_QUANTITY] = 0;
     removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
-    if (firmOrderCounts != null) {
+    if (order < countedHandleLimit) {
       firmOrderCounts.decrementCount(getFirm(order));
     }
     orderCount--;
     records.releaseRecord(order);
   }
 
-  private FirmOrderCounts startFirmCounts() {
-    if (firmOrderCounts == null) {
-      firmOrderCounts = new FirmOrderCounts();
-      for (int order = 0; order < records.getIndexLimit(); order++) {
-        if (isLive(order)) {
-          firmOrderCounts.incrementCount(getFirm(order));
-        }
+  private void extendFirmCounts(int handleLimit) {
+    for (; countedHandleLimit < Math.min(handleLimit, getHandleLimit()); countedHandleLimit++) {
+      if (isLive(countedHandleLimit)) {
+        firmOrderCounts.incrementCount(getFirm(countedHandleLimit));
       }
     }
-    return firmOrderCounts;
   }
 
   /** Returns whether a handle below {@link #getHandleLimit} is that of a live order. */
   public boolean isLive(int order) {
     return getRemainingQuantity(order) > 0;
+  }
+
+  private int searchIndex(int hash, long firmAndInstrument, ClientOrderId clientOrderId) {
+    keyMatcher.firmAndInstrument = firmAndInstrument;
+    keyMatcher.expectedId.copyFrom(clientOrderId);
+    return keyIndex.findEntry(hash, keyMatcher);
+  }
+
+  private boolean hasKey(int order, long firmAndInstrument, ClientOrderId clientOrderId) {
+    return isLive(order)
+        && getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
+        && (clientOrderId.isNumber()
+            ? getWord(order, CLIENT_ORDER_ID) == clientOrderId.getNumber()
+            : loadClientOrderId(order, storedId).equals(clientOrderId));
   }
 
   /** Returns the reference that the record must hold for {@code clientOrderId}. */
@@ -335,6 +356,14 @@ public final class OrderStore {
     return (int) clientOrderId.computeHash(hashMultiplier * firmAndInstrument);
   }
 
+  private long getWord(int order, int word) {
+    return records.getWord(order, WORD_COUNT, word);
+  }
+
+  private void setWord(int order, int word, long value) {
+    records.setWord(order, WORD_COUNT, word, value);
+  }
+
   private static long packInts(int high, int low) {
     return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
   }
@@ -346,9 +375,7 @@ public final class OrderStore {
 
     @Override
     public boolean test(int order) {
-      return isLive(order)
-          && records.getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
-          && loadClientOrderId(order, storedId).equals(expectedId);
+      return hasKey(order, firmAndInstrument, expectedId);
     }
   }
 }

@@ -82,11 +82,15 @@ public final class HashIndex {
     return RecordPool.NONE;
   }
 
-  /** Reads the slots that a lookup uses into the CPU cache. Returns an arbitrary value. */
-  public long preloadLookup(int hash) {
-    long recent = recentEntries[getRecentSlot(hash)];
-    // A recent entry needs no segment, so it reads the slot of hash 0, which avoids a branch.
-    return preloadSlot(hash & -countNonZero(getHash(recent) ^ hash));
+  /** Reads the segment's slot for {@code hash} into the CPU cache. Returns an arbitrary value. */
+  public long preloadSlot(int hash) {
+    long[] entries = getSegment(hash).entries;
+    return entries[hash & (entries.length - 1)];
+  }
+
+  /** Returns 0 if {@code hash} has a recent entry, and otherwise 1, without a branch. */
+  public int countSegmentLookups(int hash) {
+    return countNonZero(getHash(recentEntries[getRecentSlot(hash)]) ^ hash);
   }
 
   public void addEntry(int hash, int recordIndex) {
@@ -108,11 +112,6 @@ public final class HashIndex {
     if (removalCount == BUFFER_CAPACITY) {
       applyUpdates();
     }
-  }
-
-  private long preloadSlot(int hash) {
-    long[] entries = getSegment(hash).entries;
-    return entries[hash & (entries.length - 1)];
   }
 
   /** Additions come first, because a removal may concern one of them. */

@@ -1,0 +1,42 @@
+package com.rivanne.matching.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.protocol.OrderRequest;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OrderStoreTest {
+  private static final int FIRM_COUNT = 5;
+
+  /** The orders fill three pages, and the store starts to count by firm on its own. */
+  @Test
+  void shouldFindAndCountTheOrdersOfALargeShard() {
+    SplittableRandom random = new SplittableRandom(1);
+    OrderStore orders = new OrderStore(1);
+    OrderBook book = new OrderBook(orders, 1);
+    OrderRequest request = new OrderRequest().setPrice(1).setQuantity(1);
+    int[] handlesById = new int[400_000];
+    int[] expectedCounts = new int[FIRM_COUNT];
+    for (int id = 1; id < handlesById.length; id++) {
+      request.setFirm(1 + id % FIRM_COUNT).getClientOrderId().setNumber(id);
+      handlesById[id] = book.addOrder(id, request, 1);
+      expectedCounts[id % FIRM_COUNT]++;
+
+      int namedId = 1 + random.nextInt(id);
+      int order =
+          orders.findOrder(
+              1 + namedId % FIRM_COUNT, 0, request.getClientOrderId().setNumber(namedId));
+      assertThat(order).isEqualTo(handlesById[namedId]);
+      if (order != OrderStore.NONE && id % 4 == 0) {
+        book.cancelOrder(order);
+        handlesById[namedId] = OrderStore.NONE;
+        expectedCounts[namedId % FIRM_COUNT]--;
+      }
+    }
+
+    assertThat(IntStream.rangeClosed(1, FIRM_COUNT).map(orders::getOrderCount).toArray())
+        .isEqualTo(expectedCounts);
+  }
+}
