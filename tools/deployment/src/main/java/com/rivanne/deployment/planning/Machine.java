@@ -93,7 +93,7 @@ public record Machine(int coreCount, long memoryBytes) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.add("-Xms" + initialHeapMib + "m");
-    options.add(getCollectorThreadsOption(node));
+    options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {
       options.addAll(DELAYED_OPTIMIZATION_OPTIONS);
@@ -112,15 +112,21 @@ public record Machine(int coreCount, long memoryBytes) {
                 ? DEPLOYED_MATCHING_HEAP_PERCENT
                 : DEPLOYED_OTHER_HEAP_PERCENT)
             / hostNodeCount;
-    return List.of(
-        "-XX:MaxRAMPercentage=" + heapPercent,
-        "-XX:InitialRAMPercentage=" + heapPercent,
-        getCollectorThreadsOption(node));
+    List<String> options = new ArrayList<>();
+    options.add("-XX:MaxRAMPercentage=" + heapPercent);
+    options.add("-XX:InitialRAMPercentage=" + heapPercent);
+    options.addAll(getCollectorOptions(node));
+    return options;
   }
 
-  /** A pause frees only the CPUs of the node's own event loops. */
-  private static String getCollectorThreadsOption(NodeConfig node) {
-    return "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
+  private static List<String> getCollectorOptions(NodeConfig node) {
+    // A pause frees only the CPUs of the node's own event loops.
+    String threadsOption = "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
+    // A gateway keeps almost nothing, but G1 would leave it a small young generation after the
+    // warm-up; see journal/gateway-forwarding.md.
+    return node.role() == Role.GATEWAY
+        ? List.of(threadsOption, "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=30")
+        : List.of(threadsOption);
   }
 
   private static int scaleToShardCount(int fullHeapMib, int shardCount) {
