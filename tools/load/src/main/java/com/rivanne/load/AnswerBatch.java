@@ -134,12 +134,6 @@ final class AnswerBatch {
       long key = results[offset + KEY];
       Reason reason = Reason.fromCode((int) results[offset + REASON_CODE]);
       if (tracker.recordResult(key, reason, results[offset + ORDER_ID])) {
-        if (!reason.getStatus().isFinal()) {
-          // Refused cancels are reported as unknown.
-          boolean isCancel = !tracker.readRequest(key).hasTerms();
-          measurements.recordFailedAttempt(tracker.getPhaseIndex(key), isCancel ? Reason.TIMEOUT : reason);
-          continue;
-        }
         firstResultCount++;
         int phaseIndex = tracker.getPhaseIndex(key);
         long latencyNs = nowNs - tracker.getScheduledNs(key);

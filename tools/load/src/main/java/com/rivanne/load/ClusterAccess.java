@@ -14,7 +14,7 @@ public record ClusterAccess(List<Endpoint.ClientPort> gateways, String token) {
   // The client retries until the run ends, and the run itself bounds the pending requests.
   private static final ClientOptions CLIENT_OPTIONS =
       ClientOptions.DEFAULT
-          .withRetryRefusals(!Boolean.getBoolean("load.dropRefusals"))
+          .withRetryRefusals(true)
           .withRequestTimeout(Duration.ofDays(365))
           .withMaxPendingPerShard(1 << 24);
 

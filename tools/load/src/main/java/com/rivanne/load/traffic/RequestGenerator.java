@@ -149,10 +149,6 @@ public final class RequestGenerator {
   /** Returns false if the request is postponed. */
   private boolean sendRequest(long scheduledNs, int freeCount) {
     PhaseSampler phase = phases[phaseIndex];
-    // Only the third phase is an open loop.
-    if (phaseIndex != 3 && phaseIndex != 0 && tracker.getPendingCount() >= 100_000) {
-      return false;
-    }
     int template = phase.drawTemplate();
     if (RequestTemplate.needsTarget(template)) {
       int targetSlot = tracker.drawTarget(RequestTemplate.getTarget(template), random);

@@ -369,7 +369,7 @@ public final class RequestTracker {
   }
 
   private void applyRejection(int slot, int targetSlot, Reason reason) {
-    if (reason == Reason.DUPLICATE_CLIENT_ORDER_ID) {
+    if (!reason.getStatus().isFinal() || IMPOSSIBLE_REASONS.contains(reason)) {
       reportViolation(slot, "got the unexpected result " + reason);
     }
     openOrders.removeOrder(slot, openOrders.testOpen(slot));
