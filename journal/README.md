@@ -36,6 +36,8 @@ Start with the [baseline](baseline.md).
 - [The nodes' garbage collector](garbage-collector.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [Overload, silent gateways and the gateway's handlers](gateway-overload.md)
+- [Forwarding bytes, and the edge's own tail latency](gateway-forwarding.md)
+- [What a cluster serves under overload](overload-capacity.md)
 - [Gateway queues and leader tracking](gateway-queues.md)
 - [Report streams without gap or repeat](gateway-streams.md)
 - [History and duplicate detection](history.md)
