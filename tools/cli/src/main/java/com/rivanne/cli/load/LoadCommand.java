@@ -77,7 +77,8 @@ public final class LoadCommand extends ClusterCommand {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Event loops (default: by rate, at most a quarter of the cores).")
+      description =
+          "Event loops (default: one per 20,000 requests/s, at most an eighth of the cores).")
   @Nullable Integer threadCount;
 
   @Option(
