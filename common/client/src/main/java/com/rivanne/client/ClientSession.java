@@ -358,7 +358,7 @@ public final class ClientSession {
 
     @Override
     public void onDisconnect(String reason) {
-      requests.forEachSender(ShardSender::onDisconnect);
+      requests.onDisconnect();
       queries.onDisconnect();
       listener.onDisconnect(reason);
     }
@@ -398,7 +398,8 @@ public final class ClientSession {
       logon = accepted;
       resources.referenceData = accepted.referenceData();
       link.markLoggedOn(resources.decoder.getSchemaVersion());
-      requests.forEachSender(ShardSender::onLogon);
+      // A standby connection follows no outage, so the backlog is only that of the timeout.
+      requests.onLogon(/* slowStart= */ !link.wasStandby());
       resumeReports();
       if (marketStream != null) {
         marketStream.resumeStream();

@@ -35,6 +35,7 @@ final class InFlightRequests {
   private static final int ID_COUNT = 2;
   private static final int TERM_WORDS = IDS + ID_COUNT;
 
+  private final OrderRequest scratchRequest = new OrderRequest();
   private long[] links = new long[LINK_WORDS * INITIAL_CAPACITY];
   private long[] terms = new long[TERM_WORDS * INITIAL_CAPACITY];
   // Empty until an ID is text.
@@ -72,12 +73,10 @@ final class InFlightRequests {
 
   /** Returns {@code queue}, which must not be empty, without its first request. */
   long removeFirst(long queue) {
-    int index = LINK_WORDS * getHead(queue) + NEXT;
-    int nextSlot = (int) links[index] - 1;
-    links[index] = FREE;
+    long rest = skipFirst(queue);
+    links[LINK_WORDS * getHead(queue) + NEXT] = FREE;
     requestCount--;
-    int size = getSize(queue) - 1;
-    return size == 0 ? EMPTY_QUEUE : packQueue(size, nextSlot, getTail(queue));
+    return rest;
   }
 
   /** Loads the first link into the CPU cache. The misses of consecutive calls overlap. */
@@ -96,11 +95,29 @@ final class InFlightRequests {
   PendingRequest copyFirst(long queue) {
     PendingRequest pending =
         new PendingRequest(getFirstCorrelationId(queue), getFirstDeadlineNs(queue));
-    int slot = getHead(queue);
+    loadTerms(getHead(queue), pending.request);
+    return pending;
+  }
+
+  /** Returns the rest of a non-empty {@code queue} for iteration, and removes nothing. */
+  long skipFirst(long queue) {
+    int size = getSize(queue) - 1;
+    int nextSlot = (int) links[LINK_WORDS * getHead(queue) + NEXT] - 1;
+    return size == 0 ? EMPTY_QUEUE : packQueue(size, nextSlot, getTail(queue));
+  }
+
+  /** Returns the first request of {@code queue} in an object that the next call overwrites. */
+  OrderRequest readFirst(long queue) {
+    scratchRequest.getClientOrderId().clear();
+    scratchRequest.getOriginalClientOrderId().clear();
+    loadTerms(getHead(queue), scratchRequest);
+    return scratchRequest;
+  }
+
+  private void loadTerms(int slot, OrderRequest request) {
     int offset = TERM_WORDS * slot;
     int attributes = (int) terms[offset + DAY_AND_ATTRIBUTES];
-    pending
-        .request
+    request
         .setFirm((int) (terms[offset + FIRM_AND_INSTRUMENT] >> Integer.SIZE))
         .setInstrumentId((int) terms[offset + FIRM_AND_INSTRUMENT])
         .setDayStamp((int) (terms[offset + DAY_AND_ATTRIBUTES] >> Integer.SIZE))
@@ -108,9 +125,8 @@ final class InFlightRequests {
         .setOptions(attributes >> Byte.SIZE)
         .setPrice(terms[offset + PRICE])
         .setQuantity(terms[offset + QUANTITY]);
-    loadId(slot, 0, pending.request.getClientOrderId());
-    loadId(slot, 1, pending.request.getOriginalClientOrderId());
-    return pending;
+    loadId(slot, 0, request.getClientOrderId());
+    loadId(slot, 1, request.getOriginalClientOrderId());
   }
 
   private void storeTerms(int slot, OrderRequest request, int tradingDay, long deadlineNs) {

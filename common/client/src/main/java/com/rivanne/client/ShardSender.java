@@ -49,10 +49,9 @@ final class ShardSender {
     inFlightLimit = router.getMaxInFlightCount();
   }
 
-  /** Takes over the next request, whose first attempt is in flight. */
-  void adoptInFlightRequest(PendingRequest pending) {
-    pending.inFlight = true;
-    inFlightCount++;
+  /** Takes over the next request, which has been sent. Its attempt is in flight or was lost. */
+  void adoptRequest(PendingRequest pending) {
+    inFlightCount += pending.inFlight ? 1 : 0;
     window.addRequest(pending);
     nextSendSequence = window.getEndSequence();
     steadySequence = nextSendSequence;

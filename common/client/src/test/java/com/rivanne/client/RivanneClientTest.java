@@ -86,10 +86,7 @@ class RivanneClientTest {
   @CsvSource({"170, 1", "260, 2"})
   void shouldLeaveAGatewaySoonerAfterSteadyResults(int pauseMs, int expectedLogonCount) {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
-    for (int count = 0; count < 250; count++) {
-      var _ = client.submitRequest(ORDER);
-      fixture.runForMs(10);
-    }
+    fixture.streamResults(client, ORDER);
     var gateway = venue.getCurrentGateway();
     gateway.pauseProcess();
 
