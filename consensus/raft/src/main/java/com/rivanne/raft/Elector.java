@@ -40,6 +40,10 @@ final class Elector {
     return preVotes != null ? preVotes : votes;
   }
 
+  boolean hasVoted() {
+    return votedId != NO_VOTE;
+  }
+
   boolean hasWonPreVote() {
     return preVotes != null && preVotes.hasQuorum();
   }

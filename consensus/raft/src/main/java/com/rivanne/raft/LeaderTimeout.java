@@ -7,9 +7,9 @@ package com.rivanne.raft;
  * journal/failover-at-peak.md.
  */
 final class LeaderTimeout {
-  private static final int MIN_TIMEOUT_TICKS = 20;
+  private static final int MIN_TIMEOUT_TICKS = 25;
   // A fixed amount, so a timeout that was raised for a slow machine stays nearly as long.
-  private static final int MAX_REDUCTION_TICKS = 15;
+  private static final int MAX_REDUCTION_TICKS = 10;
   // Each tick by which the longest gap is below this one reduces the timeout.
   private static final int FULL_TIMEOUT_GAP_TICKS = 7;
   private static final int REDUCTION_TICKS_PER_GAP_TICK = 5;

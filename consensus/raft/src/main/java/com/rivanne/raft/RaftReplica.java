@@ -162,6 +162,11 @@ public final class RaftReplica {
     roles.setCampaigningAllowed(allowed);
   }
 
+  /** Makes a replica that would be the first to replace a lost leader let the others try first. */
+  public void setCampaigningLast(boolean value) {
+    roles.setCampaigningLast(value);
+  }
+
   /** Sets a non-negative value of the host, which the leader sees in {@link FollowerStatus}. */
   public void setConnectivity(int connectivity) {
     roles.setConnectivity(connectivity);

@@ -40,6 +40,7 @@ final class RoleMachine {
   private @Nullable LogReceiver receiver;
   private @Nullable DeferredPreVote deferredPreVote;
   private boolean campaigningAllowed = true;
+  private boolean campaigningLast;
   private int connectivity;
   private boolean leaderResigned;
   private long currentTick;
@@ -79,6 +80,10 @@ final class RoleMachine {
     if (!allowed) {
       elector.abandonCampaign();
     }
+  }
+
+  void setCampaigningLast(boolean value) {
+    campaigningLast = value;
   }
 
   void setConnectivity(int value) {
@@ -271,6 +276,9 @@ final class RoleMachine {
     if (!request.preVote()) {
       if (elector.answerRequest(peerId, request)) {
         resetElectionTimer();
+      } else if (!elector.hasVoted() && getLeaderId() == RaftReplica.NO_LEADER) {
+        // A leader that resumed after the pre-vote has extended this log, so nobody may win.
+        campaignTick = Math.min(campaignTick, currentTick + config.staggerTicks());
       }
     } else if (getLeaderId() != RaftReplica.NO_LEADER) {
       deferPreVote(peerId, message);
@@ -295,6 +303,9 @@ final class RoleMachine {
             .takeWhile(id -> id != config.localId())
             .filter(id -> id != formerLeaderId)
             .count();
+    if (precedingVoterCount == 0 && campaigningLast && formerLeaderId != RaftReplica.NO_LEADER) {
+      precedingVoterCount = local.getMembership().voterIds().size() - 1L;
+    }
     campaignTick = currentTick + precedingVoterCount * config.staggerTicks();
     seekLeader();
   }

@@ -61,6 +61,34 @@ class ElectionTest {
   }
 
   @Test
+  void shouldPreferFollowerThatDoesNotCampaignLast() {
+    group.getReplica(1).setCampaigningLast(true);
+    crashLeaderWithDisconnect();
+    group.runTicks(STAGGER_TICKS);
+
+    assertThat(group.getLeaderIds()).containsExactly(2);
+  }
+
+  @Test
+  void shouldElectPromptlyWhenCandidateFellBehindAfterItsPreVote() {
+    // Node 1 wins the pre-vote, and withholds its vote request while its disk is stalled.
+    group.getNode(1).diskStalled = true;
+    group.getReplica(2).onPeerDisconnected(0);
+    group.getReplica(1).onPeerDisconnected(0);
+    group.deliverAll();
+    assertThat(group.getReplica(1).getStatus().role()).isEqualTo(RaftRole.CANDIDATE);
+    group.replicateCommand(0, "a");
+
+    group.getNode(1).diskStalled = false;
+    group.deliverAll();
+    assertThat(group.getLeaderIds()).isEmpty();
+    group.runTicks(STAGGER_TICKS);
+
+    assertThat(group.getLeaderIds()).hasSize(1);
+    group.assertConverged("a");
+  }
+
+  @Test
   void shouldKeepLeaderAfterSpuriousDisconnect() {
     group.getReplica(1).onPeerDisconnected(0);
     group.getReplica(0).onPeerDisconnected(1);

@@ -11,7 +11,7 @@ class LeaderTimeoutTest {
   private long currentTick;
 
   @ParameterizedTest
-  @CsvSource({"35, 1, 20", "35, 4, 20", "35, 5, 25", "35, 7, 35", "100, 1, 85", "15, 1, 15"})
+  @CsvSource({"35, 1, 25", "35, 5, 25", "35, 6, 30", "35, 7, 35", "100, 1, 90", "15, 1, 15"})
   void shouldFollowTheGapBetweenMessages(int electionTicks, int gapTicks, int expectedTicks) {
     timeout = new LeaderTimeout(electionTicks);
 
@@ -25,7 +25,7 @@ class LeaderTimeoutTest {
 
     assertThat(receiveMessages(1, 19)).isEqualTo(35);
     assertThat(receiveMessages(500, 1)).isEqualTo(35);
-    assertThat(receiveMessages(300, 1)).isEqualTo(20);
+    assertThat(receiveMessages(300, 1)).isEqualTo(25);
   }
 
   /** Returns the timeout after the last message. */

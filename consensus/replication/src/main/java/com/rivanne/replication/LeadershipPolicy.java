@@ -32,6 +32,8 @@ final class LeadershipPolicy {
   private static final int PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS = 4;
   private static final int COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS = 2;
   private static final int MIN_COMMIT_TIMEOUT_MS = 1000;
+  // For this long after a restart, the JVM has not compiled all of a busy leader's code.
+  private static final int COLD_PERIOD_MS = 60_000;
 
   /**
    * The state of the local replica at one check.
@@ -57,6 +59,7 @@ final class LeadershipPolicy {
   private final SustainedCondition preferredSuccessor;
   private int preferredLeaderId = RaftReplica.NO_LEADER;
   private int connectivity;
+  private int coldCheckCount;
   private long previousCommitIndex;
   // Set from a resignation until entries commit again. Its longer log would win the election.
   private boolean resigned;
@@ -64,6 +67,7 @@ final class LeadershipPolicy {
   LeadershipPolicy(RaftReplica raft, int groupId, GroupPolicy policy, long electionTimeoutNs) {
     this.raft = raft;
     this.groupId = groupId;
+    coldCheckCount = raft.getTerm() > 0 ? COLD_PERIOD_MS / CHECK_INTERVAL_MS : 0;
     long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
     leaderless = new SustainedCondition(electionTimeoutMs);
     commitStalled =
@@ -79,6 +83,8 @@ final class LeadershipPolicy {
   void checkLeadership(LocalCondition local) {
     connectivity = local.connectivity();
     raft.setConnectivity(connectivity);
+    coldCheckCount = Math.max(0, coldCheckCount - 1);
+    raft.setCampaigningLast(coldCheckCount > 0);
     applyRules(local);
 
     resigned &= raft.getCommitIndex() == previousCommitIndex;
