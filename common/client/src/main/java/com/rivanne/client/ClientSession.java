@@ -358,7 +358,7 @@ public final class ClientSession {
 
     @Override
     public void onDisconnect(String reason) {
-      requests.onDisconnect();
+      requests.forEachSender(ShardSender::onDisconnect);
       queries.onDisconnect();
       listener.onDisconnect(reason);
     }
@@ -398,8 +398,7 @@ public final class ClientSession {
       logon = accepted;
       resources.referenceData = accepted.referenceData();
       link.markLoggedOn(resources.decoder.getSchemaVersion());
-      // A standby connection follows no outage, so the backlog is only that of the timeout.
-      requests.onLogon(/* slowStart= */ !link.wasStandby());
+      requests.forEachSender(ShardSender::onLogon);
       resumeReports();
       if (marketStream != null) {
         marketStream.resumeStream();

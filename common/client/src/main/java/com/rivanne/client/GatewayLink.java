@@ -53,7 +53,6 @@ final class GatewayLink {
   private @Nullable Attempt attempt;
   // A connection to the next gateway, without a logon. Its TLS handshake overlaps a timeout.
   private @Nullable Attempt standby;
-  private boolean wasStandby;
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
@@ -90,11 +89,6 @@ final class GatewayLink {
 
   boolean isLoggedOn() {
     return loggedOn;
-  }
-
-  /** Returns whether the current connection was opened before the previous one was dropped. */
-  boolean wasStandby() {
-    return wasStandby;
   }
 
   boolean canSendRequests() {
@@ -145,7 +139,6 @@ final class GatewayLink {
 
   void connect() {
     if (!closed) {
-      wasStandby = standby != null;
       attempt = standby != null ? standby : new Attempt(gatewayIndex);
       standby = null;
       awaitingFrame = true;

@@ -35,7 +35,6 @@ final class InFlightRequests {
   private static final int ID_COUNT = 2;
   private static final int TERM_WORDS = IDS + ID_COUNT;
 
-  private final OrderRequest scratchRequest = new OrderRequest();
   private long[] links = new long[LINK_WORDS * INITIAL_CAPACITY];
   private long[] terms = new long[TERM_WORDS * INITIAL_CAPACITY];
   // Empty until an ID is text.
@@ -73,10 +72,12 @@ final class InFlightRequests {
 
   /** Returns {@code queue}, which must not be empty, without its first request. */
   long removeFirst(long queue) {
-    long rest = skipFirst(queue);
-    links[LINK_WORDS * getHead(queue) + NEXT] = FREE;
+    int index = LINK_WORDS * getHead(queue) + NEXT;
+    int nextSlot = (int) links[index] - 1;
+    links[index] = FREE;
     requestCount--;
-    return rest;
+    int size = getSize(queue) - 1;
+    return size == 0 ? EMPTY_QUEUE : packQueue(size, nextSlot, getTail(queue));
   }
 
   /** Loads the first link into the CPU cache. The misses of consecutive calls overlap. */
@@ -95,29 +96,11 @@ final class InFlightRequests {
   PendingRequest copyFirst(long queue) {
     PendingRequest pending =
         new PendingRequest(getFirstCorrelationId(queue), getFirstDeadlineNs(queue));
-    loadTerms(getHead(queue), pending.request);
-    return pending;
-  }
-
-  /** Returns the rest of a non-empty {@code queue} for iteration, and removes nothing. */
-  long skipFirst(long queue) {
-    int size = getSize(queue) - 1;
-    int nextSlot = (int) links[LINK_WORDS * getHead(queue) + NEXT] - 1;
-    return size == 0 ? EMPTY_QUEUE : packQueue(size, nextSlot, getTail(queue));
-  }
-
-  /** Returns the first request of {@code queue} in an object that the next call overwrites. */
-  OrderRequest readFirst(long queue) {
-    scratchRequest.getClientOrderId().clear();
-    scratchRequest.getOriginalClientOrderId().clear();
-    loadTerms(getHead(queue), scratchRequest);
-    return scratchRequest;
-  }
-
-  private void loadTerms(int slot, OrderRequest request) {
+    int slot = getHead(queue);
     int offset = TERM_WORDS * slot;
     int attributes = (int) terms[offset + DAY_AND_ATTRIBUTES];
-    request
+    pending
+        .request
         .setFirm((int) (terms[offset + FIRM_AND_INSTRUMENT] >> Integer.SIZE))
         .setInstrumentId((int) terms[offset + FIRM_AND_INSTRUMENT])
         .setDayStamp((int) (terms[offset + DAY_AND_ATTRIBUTES] >> Integer.SIZE))
@@ -125,8 +108,9 @@ final class InFlightRequests {
         .setOptions(attributes >> Byte.SIZE)
         .setPrice(terms[offset + PRICE])
         .setQuantity(terms[offset + QUANTITY]);
-    loadId(slot, 0, request.getClientOrderId());
-    loadId(slot, 1, request.getOriginalClientOrderId());
+    loadId(slot, 0, pending.request.getClientOrderId());
+    loadId(slot, 1, pending.request.getOriginalClientOrderId());
+    return pending;
   }
 
   private void storeTerms(int slot, OrderRequest request, int tradingDay, long deadlineNs) {

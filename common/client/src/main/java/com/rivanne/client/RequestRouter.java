@@ -10,7 +10,6 @@ import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * session's event loop.
  *
  * <p>While a shard's requests get final results in send order, they wait in a queue of {@link
- * InFlightRequests}. A refusal, a timeout or a slow start moves them to a {@link ShardSender},
+ * InFlightRequests}. A refusal, a timeout or a disconnect moves them to a {@link ShardSender},
  * until that is steady again.
  */
 final class RequestRouter implements PackedResults.Handler {
@@ -40,10 +39,6 @@ final class RequestRouter implements PackedResults.Handler {
   private @Nullable ShardSender[] sendersByShard = new ShardSender[0];
   private int senderCount;
   private int pendingCount;
-  // For each shard, the last queued sequence at the latest disconnect. Empty before the first.
-  private long[] lostSequences = {};
-  // From a disconnect until the next logon, the queued requests are not in flight.
-  private boolean disconnected;
   // No request of a queue has an earlier deadline.
   private long earliestDeadlineNs;
 
@@ -154,50 +149,6 @@ final class RequestRouter implements PackedResults.Handler {
     earliestDeadlineNs = nowNs + remainingNs;
   }
 
-  /** Ends the attempts in flight, whose answers are lost. */
-  void onDisconnect() {
-    if (disconnected) {
-      return;
-    }
-    disconnected = true;
-    lostSequences = new long[sendersByShard.length];
-    // Collected first, because the listener may change the queues.
-    LongStream.Builder correlationIds = LongStream.builder();
-    for (int shard = 0; shard < sendersByShard.length; shard++) {
-      lostSequences[shard] = shardWords[SHARD_WORDS * shard + LAST_SEQUENCE];
-      for (long queue = getQueue(shard);
-          InFlightRequests.getSize(queue) > 0;
-          queue = inFlight.skipFirst(queue)) {
-        correlationIds.add(inFlight.getFirstCorrelationId(queue));
-      }
-    }
-    for (ShardSender sender : sendersByShard) {
-      if (sender != null) {
-        sender.onDisconnect();
-      }
-    }
-    correlationIds
-        .build()
-        .takeWhile(id -> !link.isClosed())
-        .forEach(id -> listener.onRetry(id, Reason.TIMEOUT));
-  }
-
-  /**
-   * Sends the pending requests on a new connection. Without {@code slowStart}, queued requests stay
-   * in their queues, because moving a busy session's requests to senders stalls the event loop.
-   */
-  void onLogon(boolean slowStart) {
-    for (int shard = 0; shard < sendersByShard.length; shard++) {
-      if (findSender(shard) != null
-          || (slowStart && InFlightRequests.getSize(getQueue(shard)) > 0)) {
-        getSender(shard).onLogon();
-      } else {
-        resendQueue(shard);
-      }
-    }
-    disconnected = false;
-  }
-
   /** Moves all pending requests to senders, and runs {@code action} on each sender. */
   void forEachSender(Consumer<ShardSender> action) {
     for (int shard = 0; shard < sendersByShard.length; shard++) {
@@ -268,17 +219,6 @@ final class RequestRouter implements PackedResults.Handler {
     return reason == Reason.TRADING_DAY_REQUIRED ? 0 : request.getTradingDay();
   }
 
-  private void resendQueue(int shard) {
-    long firstSequence = getFirstSequence(shard);
-    long queue = getQueue(shard);
-    for (long sequence = firstSequence; InFlightRequests.getSize(queue) > 0; sequence++) {
-      OrderRequest request = inFlight.readFirst(queue);
-      boolean requiresPredecessor = options.retryRefusals() && sequence > firstSequence;
-      writeRequest(request, request.getTradingDay(), sequence, requiresPredecessor);
-      queue = inFlight.skipFirst(queue);
-    }
-  }
-
   private @Nullable Reason submitToSender(ShardSender sender, PendingRequest pending) {
     if (!sender.hasSpaceFor(pending.request)) {
       return unknownRequests.recordResult(pending.request, Reason.CLIENT_QUEUE_FULL);
@@ -300,11 +240,7 @@ final class RequestRouter implements PackedResults.Handler {
       for (long queue = getQueue(shard);
           InFlightRequests.getSize(queue) > 0;
           queue = inFlight.removeFirst(queue)) {
-        PendingRequest pending = inFlight.copyFirst(queue);
-        pending.inFlight = !disconnected;
-        pending.possiblyApplied =
-            lostSequences.length > 0 && sender.getWindow().getEndSequence() <= lostSequences[shard];
-        sender.adoptRequest(pending);
+        sender.adoptInFlightRequest(inFlight.copyFirst(queue));
       }
       setQueue(shard, InFlightRequests.EMPTY_QUEUE);
       sendersByShard[shard] = sender;

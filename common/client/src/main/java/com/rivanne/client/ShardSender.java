@@ -49,9 +49,10 @@ final class ShardSender {
     inFlightLimit = router.getMaxInFlightCount();
   }
 
-  /** Takes over the next request, which has been sent. Its attempt is in flight or was lost. */
-  void adoptRequest(PendingRequest pending) {
-    inFlightCount += pending.inFlight ? 1 : 0;
+  /** Takes over the next request, whose first attempt is in flight. */
+  void adoptInFlightRequest(PendingRequest pending) {
+    pending.inFlight = true;
+    inFlightCount++;
     window.addRequest(pending);
     nextSendSequence = window.getEndSequence();
     steadySequence = nextSendSequence;

@@ -47,14 +47,6 @@ final class ClientFixture {
     simulator.runUntil(condition, Duration.ofMinutes(2));
   }
 
-  /** Repeats {@code request} until the session counts its gateway's frames as steady. */
-  void streamResults(RivanneClient client, Request request) {
-    for (int count = 0; count < 250; count++) {
-      var _ = client.submitRequest(request);
-      runForMs(10);
-    }
-  }
-
   void runForMs(long durationMs) {
     simulator.runFor(Duration.ofMillis(durationMs));
   }

@@ -193,29 +193,6 @@ class RequestDeliveryTest {
   }
 
   @Test
-  void shouldResendEverythingOnAStandbyConnectionAndReportItsRefusalsAsUnknown() {
-    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
-    fixture.streamResults(client, ORDER);
-    int earlierAttemptCount = venue.attemptCount;
-    venue.getCurrentGateway().pauseProcess();
-    venue.refusalPolicy =
-        _ -> venue.attemptCount > earlierAttemptCount + 60 ? Reason.NO_LEADER : Reason.NONE;
-
-    List<String> ids =
-        IntStream.rangeClosed(1, 100).mapToObj(id -> (id % 2 == 0 ? "id" : "") + id).toList();
-    var futures = ids.stream().map(id -> client.submitRequest(createOrder(id, "AAA"))).toList();
-    fixture.runUntil(() -> venue.attemptCount > earlierAttemptCount);
-    assertThat(venue.attemptCount).isEqualTo(earlierAttemptCount + ids.size());
-    var laterResult = client.submitRequest(createOrder("later", "AAA"));
-
-    List<Result> results = futures.stream().map(fixture::awaitValue).toList();
-    assertThat(results.subList(0, 60)).allMatch(Result::isAccepted);
-    assertThat(venue.orderIdsByClientId.keySet()).containsSequence(ids.subList(0, 60));
-    assertThat(results.subList(60, 100)).extracting(Result::reason).containsOnly(Reason.TIMEOUT);
-    assertThat(fixture.awaitValue(laterResult).reason()).isEqualTo(Reason.NO_LEADER);
-  }
-
-  @Test
   void shouldGiveEachExpiredRequestALastAttemptOfItsOwn() {
     RivanneClient client = fixture.connectClient(RETRYING);
     refuseNewOrders();

@@ -86,7 +86,10 @@ class RivanneClientTest {
   @CsvSource({"170, 1", "260, 2"})
   void shouldLeaveAGatewaySoonerAfterSteadyResults(int pauseMs, int expectedLogonCount) {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
-    fixture.streamResults(client, ORDER);
+    for (int count = 0; count < 250; count++) {
+      var _ = client.submitRequest(ORDER);
+      fixture.runForMs(10);
+    }
     var gateway = venue.getCurrentGateway();
     gateway.pauseProcess();
 
