@@ -34,6 +34,7 @@ Start with the [baseline](baseline.md).
 - [A lagging follower no longer slows its leader](lagging-followers.md)
 - [The gap after a silent failure](failover-at-peak.md)
 - [The nodes' garbage collector](garbage-collector.md)
+- [Log entries without copies](entry-allocation.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [Overload, silent gateways and the gateway's handlers](gateway-overload.md)
 - [Forwarding bytes, and the edge's own tail latency](gateway-forwarding.md)
@@ -61,6 +62,7 @@ Start with the [baseline](baseline.md).
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)
 - [The tick window, and what else the book could save](tick-window.md)
+- [What is left in the book and the decoder](book-roofline.md)
 - [Listing live orders](order-list.md)
 - [Price bands](price-bands.md)
 - [The event log](event-log.md)
