@@ -1,5 +1,6 @@
 package com.rivanne.replication;
 
+import static com.rivanne.codec.ClusterVersions.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.status.Compatibility;
@@ -40,8 +41,8 @@ class DivergenceTest {
     cluster.commitValues(1);
     cluster.runUntilStable();
 
-    assertThat(getCompatibility(0)).isEqualTo(new Compatibility(2, 2, 0, List.of(1)));
-    assertThat(getCompatibility(1)).isEqualTo(new Compatibility(2, 2, 0, List.of(0)));
+    assertThat(getCompatibility(0)).isEqualTo(new Compatibility(LATEST, LATEST, 0, List.of(1)));
+    assertThat(getCompatibility(1)).isEqualTo(new Compatibility(LATEST, LATEST, 0, List.of(0)));
 
     cluster.startNode(2);
     cluster.runUntilStable();
