@@ -176,7 +176,7 @@ final class EventLog {
 
   private void startBlock(long firstSequence, long fillCount) {
     if (packing && encoder instanceof VarintBlockEncoder) {
-      encoder = new EventRows();
+      encoder = new PackedBlockEncoder();
     }
     encoder.startBlock(firstSequence, fillCount);
   }

@@ -4,9 +4,8 @@ import java.util.Arrays;
 
 /** The values of one column, which {@link ColumnPacker} packs. Not thread-safe. */
 public final class ColumnWriter {
-  // Holds a default block without growing. Not a power of two, so that columns differ in cache
-  // sets.
-  private static final int INITIAL_CAPACITY = 1096;
+  // Not a power of two, so that columns differ in cache sets.
+  private static final int INITIAL_CAPACITY = 37;
 
   long[] values = new long[INITIAL_CAPACITY];
   int count;
@@ -15,24 +14,31 @@ public final class ColumnWriter {
     count = 0;
   }
 
-  public void addValue(long value) {
-    addValueIf(value, 1);
+  public int getCount() {
+    return count;
   }
 
-  /** Adds {@code value} if {@code condition} is 1 and not if it is 0, without a branch on it. */
-  public void addValueIf(long value, int condition) {
-    if (count == values.length) {
-      values = Arrays.copyOf(values, 2 * count);
+  public void addValue(long value) {
+    // The compiler merges an unsigned comparison with the bounds check.
+    if (Integer.compareUnsigned(count, values.length) >= 0) {
+      growArray(count + 1);
     }
-    values[count] = value;
-    count += condition;
+    values[count++] = value;
+  }
+
+  public void incrementLastValue() {
+    values[count - 1]++;
   }
 
   /** Returns the array of values, which has at least {@code capacity} elements. */
   long[] ensureCapacity(int capacity) {
     if (values.length < capacity) {
-      values = Arrays.copyOf(values, capacity + capacity / 2);
+      growArray(capacity);
     }
     return values;
+  }
+
+  private void growArray(int capacity) {
+    values = Arrays.copyOf(values, Math.max(capacity, 2 * values.length));
   }
 }

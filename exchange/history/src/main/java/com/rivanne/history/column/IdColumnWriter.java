@@ -1,64 +1,66 @@
 package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
 
 /**
- * Packs a list of firms, each with a client order ID. A number is stored as the change from the
- * firm's previous one if {@link LatestIds} has that. Text is stored without the prefix that it
- * shares with the previous text. Reusable and not thread-safe.
+ * A list of firms, each with a client order ID, which {@link IdColumnPacker} packs. Text is stored
+ * without the prefix that it shares with the previous text. Reusable and not thread-safe.
  */
 public final class IdColumnWriter {
   /** Marks the firm of an ID that is text or empty. */
   static final long TEXT_FLAG = 1L << Integer.SIZE;
 
-  private final ColumnWriter firms = new ColumnWriter();
-  private final ColumnWriter firstNumbers = new ColumnWriter();
-  private final ColumnWriter numberChanges = new ColumnWriter();
-  private final ColumnWriter prefixLengths = new ColumnWriter();
-  private final ColumnWriter suffixLengths = new ColumnWriter();
-  private final ColumnWriter[] columns = {
-    firms, firstNumbers, numberChanges, prefixLengths, suffixLengths
-  };
-  private final ByteWriter suffixes = new ByteWriter();
-  private final LatestIds latestIds = new LatestIds();
+  final ColumnWriter firms = new ColumnWriter();
+  final ColumnWriter ids = new ColumnWriter();
+  final ColumnWriter prefixLengths = new ColumnWriter();
+  final ColumnWriter suffixLengths = new ColumnWriter();
+  final ByteWriter suffixes = new ByteWriter();
+  private final IdWords words;
   private long previousText = IdWords.EMPTY;
 
-  /** Adds the ID that {@code words} represents as {@code id}. */
-  public void addId(int firm, long id, IdWords words) {
-    if (id <= 0) {
-      addText(firm, id, words);
-      return;
-    }
-    int slot = LatestIds.getSlot(firm);
-    int hitCount = latestIds.countHits(slot, firm);
-    long change = id - latestIds.getId(slot);
-    latestIds.setId(slot, firm, id);
-    firms.addValue(Integer.toUnsignedLong(firm));
-    firstNumbers.addValueIf(id, 1 - hitCount);
-    // The change modulo 2^63 in zigzag encoding, which is never negative.
-    long wrapped = (change << 1) >> 1;
-    numberChanges.addValueIf((wrapped << 1) ^ (wrapped >> (Long.SIZE - 1)), hitCount);
+  /** Creates a list that stores its text IDs in {@code words}. */
+  public IdColumnWriter(IdWords words) {
+    this.words = words;
   }
 
-  /** Appends the list to {@code target}, and empties it. */
-  public void drainIds(ColumnPacker packer, ByteWriter target) {
-    for (ColumnWriter column : columns) {
-      packer.packColumn(column, target);
-      column.clear();
+  /** Adds {@code id}, and returns its {@linkplain IdWords word}. */
+  public long addId(int firm, ClientOrderId id) {
+    if (!id.isNumber()) {
+      return addText(firm, id);
     }
-    target.writeVarInt(suffixes.getLength());
-    target.writeBytes(suffixes);
+    firms.addValue(Integer.toUnsignedLong(firm));
+    ids.addValue(id.getNumber());
+    return id.getNumber();
+  }
+
+  public boolean containsId(int firm, ClientOrderId id) {
+    for (int index = 0; index < firms.count; index++) {
+      if ((int) firms.values[index] == firm && words.isWordOf(ids.values[index], id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void clear() {
+    firms.clear();
+    ids.clear();
+    prefixLengths.clear();
+    suffixLengths.clear();
     suffixes.clear();
-    latestIds.clear();
     previousText = IdWords.EMPTY;
   }
 
-  private void addText(int firm, long id, IdWords words) {
-    int prefixLength = words.getPrefixLength(id, previousText);
+  private long addText(int firm, ClientOrderId id) {
+    long word = words.storeId(id);
+    int prefixLength = words.getPrefixLength(previousText, id);
     firms.addValue(TEXT_FLAG | Integer.toUnsignedLong(firm));
+    ids.addValue(word);
     prefixLengths.addValue(prefixLength);
-    suffixLengths.addValue(IdWords.getLength(id) - (long) prefixLength);
-    words.writeSuffix(id, prefixLength, suffixes);
-    previousText = id;
+    suffixLengths.addValue(id.getTextLength() - (long) prefixLength);
+    suffixes.writeBytes(id.getTextBytes(), prefixLength, id.getTextLength() - prefixLength);
+    previousText = word;
+    return word;
   }
 }
