@@ -26,7 +26,6 @@ final class FirmIdTable {
   private final ClientOrderIdPool pool;
   // For each kind of ID, the reference and then the word of each firm.
   private final long[][] rows;
-  private final BitSet[] markedFirms = {new BitSet(), new BitSet()};
   private final ClientOrderId storedId = new ClientOrderId();
 
   /** Receives a counter that has an ID. */
@@ -114,22 +113,19 @@ final class FirmIdTable {
     }
   }
 
-  void markCounter(int counter) {
-    markedFirms[getKind(counter)].set(getFirm(counter));
-  }
-
-  /** Unmarks all counters, and returns those that were marked, in the order of a visit. */
-  int[] drainMarkedCounters() {
-    int[] counters = new int[markedFirms[NUMBER].cardinality() + markedFirms[TEXT].cardinality()];
+  /** Sorts distinct counters into the order of {@link #visitCounters}. */
+  static void sortCounters(int[] counters) {
+    BitSet[] firmsByKind = {new BitSet(), new BitSet()};
+    for (int counter : counters) {
+      firmsByKind[getKind(counter)].set(getFirm(counter));
+    }
     int count = 0;
     for (int kind = NUMBER; kind <= TEXT; kind++) {
-      BitSet firms = markedFirms[kind];
+      BitSet firms = firmsByKind[kind];
       for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
         counters[count++] = 2 * firm + kind;
       }
-      firms.clear();
     }
-    return counters;
   }
 
   /** Copies the table, and returns its encoder for any thread. */

@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,14 @@ final class RisingIds {
 
   private final EventLog log;
   private final SpanLog spans;
-  // The counters with an unindexed ID in the open span are marked.
   private final FirmIdTable highestIds = new FirmIdTable();
   // Each word is the last block with an unindexed ID before the open span.
   private final FirmIdTable lowestUnindexedIds = new FirmIdTable();
   // Valid while the counter is not UNINDEXED, in which case its highest ID is the bound.
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
+  // The counters with an unindexed ID in the open span. A bitmap would cost a cache miss an ID.
+  private int[] spanCounters = new int[16];
+  private int spanCounterCount;
   private long spanFirstBlock;
   private boolean enabled;
 
@@ -87,7 +90,7 @@ final class RisingIds {
     }
     long blockOffset = log.getOpenBlockNumber() - spanFirstBlock;
     highestIds.setWord(counter, word | (1L << (BLOCKS_SHIFT + blockOffset)));
-    highestIds.markCounter(counter);
+    addSpanCounter(counter, word >>> BLOCKS_SHIFT);
     return true;
   }
 
@@ -159,7 +162,7 @@ final class RisingIds {
       highestIds.visitCounters(
           (counter, word) -> {
             if (word >>> BLOCKS_SHIFT != 0) {
-              highestIds.markCounter(counter);
+              addSpanCounter(counter, 0);
             }
           });
     }
@@ -191,8 +194,19 @@ final class RisingIds {
         : spanFirstBlock + Long.SIZE - 1 - Long.numberOfLeadingZeros(blockMask);
   }
 
+  /** Lists the counter if {@code earlierBlockMask} is 0, without a branch on that. */
+  private void addSpanCounter(int counter, long earlierBlockMask) {
+    if (spanCounterCount == spanCounters.length) {
+      spanCounters = Arrays.copyOf(spanCounters, 2 * spanCounterCount);
+    }
+    spanCounters[spanCounterCount] = counter;
+    spanCounterCount += (int) ((earlierBlockMask - 1) >>> (Long.SIZE - 1));
+  }
+
   private void startNextSpan() {
-    int[] counters = highestIds.drainMarkedCounters();
+    int[] counters = Arrays.copyOf(spanCounters, spanCounterCount);
+    spanCounterCount = 0;
+    FirmIdTable.sortCounters(counters);
     // These two loops have no unpredictable branch, so their cache misses overlap.
     long sum = 0;
     for (int counter : counters) {
