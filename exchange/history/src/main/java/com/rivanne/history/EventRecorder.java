@@ -25,6 +25,8 @@ final class EventRecorder {
   private @Nullable ReportGenerator liveReports;
   private SequenceGaps gaps = SequenceGaps.NONE;
   private long lastSequence;
+  // An event that starts below this sequence is in the open block.
+  private long blockEndSequence;
   private int lateBeforeDay;
   private boolean orderInProgress;
 
@@ -235,10 +237,18 @@ final class EventRecorder {
 
   private void startEvent(EventType type) {
     event.sequence = lastSequence + 1;
+    if (event.sequence >= blockEndSequence) {
+      locateBlock();
+    }
+    event.setType(type);
+  }
+
+  private void locateBlock() {
     if (getBlockNumber(event.sequence) != log.getOpenBlockNumber()) {
       startNextBlock();
     }
-    event.setType(type);
+    long denseEndSequence = (log.getOpenBlockNumber() + 1) << layout.sequencesPerBlockLog2();
+    blockEndSequence = event.sequence + denseEndSequence - gaps.toDenseSequence(event.sequence);
   }
 
   private void startNextBlock() {

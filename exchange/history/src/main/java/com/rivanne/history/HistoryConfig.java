@@ -26,7 +26,7 @@ public record HistoryConfig(
   public static final HistoryConfig DEFAULT =
       new HistoryConfig(
           new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0),
-          8,
+          32,
           64,
           4096,
           8,
