@@ -5,6 +5,7 @@ import com.rivanne.history.column.IdColumnWriter;
 import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,10 @@ final class PackedBlockEncoder implements BlockEncoder {
   private final InstrumentSlots slots = new InstrumentSlots();
   private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(256, 0.5f, NO_SLOT);
   private final KnownOrders orders = new KnownOrders(1);
-  // Direct-mapped. An index that an earlier block left cannot match, so it is never cleared.
-  private final int[] orderBySequence = new int[ORDER_TABLE_SIZE];
+  // Direct-mapped, and valid where this block has set a bit of usedOrderSlots. The bits stay in
+  // the CPU cache, and answer for most earlier orders.
+  private final char[] orderBySequence = new char[ORDER_TABLE_SIZE];
+  private final long[] usedOrderSlots = new long[ORDER_TABLE_SIZE / Long.SIZE];
   private long firstSequence;
   private long earlierFillCount;
   private long epoch;
@@ -85,6 +88,7 @@ final class PackedBlockEncoder implements BlockEncoder {
     slots.clear();
     slotIndexByInstrument.clear();
     orders.clear();
+    Arrays.fill(usedOrderSlots, 0);
   }
 
   @Override
@@ -283,10 +287,13 @@ final class PackedBlockEncoder implements BlockEncoder {
   }
 
   private int findOrder(long orderSequence, int firm, ClientOrderId id) {
-    int order = orderBySequence[(int) orderSequence & (ORDER_TABLE_SIZE - 1)];
+    int slot = (int) orderSequence & (ORDER_TABLE_SIZE - 1);
+    if ((usedOrderSlots[slot / Long.SIZE] & (1L << slot)) == 0) {
+      return KnownOrders.NONE;
+    }
+    int order = orderBySequence[slot];
     boolean found =
         orders.getSequence(order) == orderSequence
-            && order < orders.getCount()
             && orders.getFirm(order) == firm
             && ids.isWordOf(orders.getId(order), id);
     return found ? order : KnownOrders.NONE;
@@ -305,7 +312,9 @@ final class PackedBlockEncoder implements BlockEncoder {
 
   private int addKnownOrder(long orderSequence, int firm, long id, long price, long remainder) {
     int order = orders.addOrder(orderSequence, firm, id, price, remainder);
-    orderBySequence[(int) orderSequence & (ORDER_TABLE_SIZE - 1)] = order;
+    int slot = (int) orderSequence & (ORDER_TABLE_SIZE - 1);
+    orderBySequence[slot] = (char) order;
+    usedOrderSlots[slot / Long.SIZE] |= 1L << slot;
     return order;
   }
 
