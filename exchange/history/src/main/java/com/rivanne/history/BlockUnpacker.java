@@ -10,7 +10,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 
-/** Decodes the events that {@link PackedBlockEncoder} encoded. Not thread-safe. */
+/** Decodes the events that {@link BlockPacker} packed. Not thread-safe. */
 final class BlockUnpacker implements EventDecoder.Body {
   private final Event event;
   private final IdWords ids = new IdWords();

@@ -21,6 +21,9 @@ final class EventKinds {
   static final int CONTINUATION = 3;
   static final int PADDING = 4;
   static final int GAP = 5;
+  // These two occur only in EventRows.
+  static final int FILL = 6;
+  static final int CLOCK = 7;
 
   // OrderRequest.getAttributes, and the positions of its fields.
   private static final int ATTRIBUTES_MASK = 0x7F;

@@ -176,7 +176,7 @@ final class EventLog {
 
   private void startBlock(long firstSequence, long fillCount) {
     if (packing && encoder instanceof VarintBlockEncoder) {
-      encoder = new PackedBlockEncoder();
+      encoder = new EventRows();
     }
     encoder.startBlock(firstSequence, fillCount);
   }

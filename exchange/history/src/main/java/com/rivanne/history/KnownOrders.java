@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * The resting orders that a packed block has stated so far, in that order. A later fill, cancel or
- * replace stores only a link to one. The encoder and the unpacker update the list alike.
+ * replace stores only a link to one. The packer and the unpacker update the list alike.
  */
 final class KnownOrders {
   static final int NONE = -1;

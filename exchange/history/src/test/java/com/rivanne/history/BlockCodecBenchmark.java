@@ -21,7 +21,7 @@ final class BlockCodecBenchmark {
   private final List<byte[]> packedBlocks = new ArrayList<>();
   private final List<byte[]> varintBlocks = new ArrayList<>();
   private final VarintBlockEncoder varints = new VarintBlockEncoder();
-  private final PackedBlockEncoder columns = new PackedBlockEncoder();
+  private final EventRows rows = new EventRows();
   private long requestCount;
 
   public static void main(String[] arguments) {
@@ -37,7 +37,7 @@ final class BlockCodecBenchmark {
         new BlockRange(log, Math.max(0, endBlock - MAX_BLOCK_COUNT), endBlock, List.of());
     range.visitBlocks(
         block -> {
-          byte[] packed = encodeBlock(block, columns).copyBlock();
+          byte[] packed = encodeBlock(block, rows).copyBlock();
           if (new EventDecoder(block).isPacked() && !Arrays.equals(packed, block)) {
             throw new IllegalStateException(
                 "block " + packedBlocks.size() + " was packed differently");
@@ -64,13 +64,13 @@ final class BlockCodecBenchmark {
       double varintDecodeNs = measureNs(index -> decodeBlock(varintBlocks.get(index)));
       double decodeNs = measureNs(index -> decodeBlock(packedBlocks.get(index)));
       double varintNs = measureNs(index -> encodeBlock(packedBlocks.get(index), varints));
-      double columnNs = measureNs(index -> encodeBlock(packedBlocks.get(index), columns));
-      double packNs = measureNs(index -> encodeBlock(packedBlocks.get(index), columns).copyBlock());
+      double rowNs = measureNs(index -> encodeBlock(packedBlocks.get(index), rows));
+      double packNs = measureNs(index -> encodeBlock(packedBlocks.get(index), rows).copyBlock());
       double scanNs =
           measureNs(index -> EventDecoder.mightUseId(packedBlocks.get(index), 1, id::equals));
       System.out.printf(
-          "ns per request: varints encode %.0f decode %.0f; columns %.0f pack %.0f decode %.0f scan %.0f%n",
-          varintNs - decodeNs, varintDecodeNs, columnNs - decodeNs, packNs - columnNs, decodeNs, scanNs);
+          "ns per request: varints encode %.0f decode %.0f; rows %.0f pack %.0f decode %.0f scan %.0f%n",
+          varintNs - decodeNs, varintDecodeNs, rowNs - decodeNs, packNs - rowNs, decodeNs, scanNs);
     }
   }
 

@@ -20,7 +20,7 @@ public final class IdWords {
     text.clear();
   }
 
-  long storeId(ClientOrderId id) {
+  public long storeId(ClientOrderId id) {
     int length = id.getTextLength();
     if (length == 0) {
       return id.getNumber();
@@ -39,11 +39,22 @@ public final class IdWords {
     }
   }
 
+  /** Returns whether {@code word}, which may be any long, represents the non-empty {@code id}. */
   public boolean isWordOf(long word, ClientOrderId id) {
+    if (id.isNumber()) {
+      return word == id.getNumber();
+    }
+    int offset = getOffset(word);
     int length = id.getTextLength();
-    return length == 0
-        ? word == id.getNumber()
-        : word < 0 && getLength(word) == length && getPrefixLength(word, id) == length;
+    return word < 0
+        && getLength(word) == length
+        && offset >= 0
+        && offset <= text.getLength() - length
+        && Arrays.equals(text.getArray(), offset, offset + length, id.getTextBytes(), 0, length);
+  }
+
+  public boolean areEqual(long first, long second) {
+    return first == second || ((first & second) < 0 && findMismatch(first, second) < 0);
   }
 
   /** Returns the length of a text or empty ID. */
@@ -52,12 +63,14 @@ public final class IdWords {
   }
 
   /** Returns how many leading characters two text or empty IDs share. */
-  int getPrefixLength(long word, ClientOrderId id) {
-    int offset = getOffset(word);
-    int mismatch =
-        Arrays.mismatch(
-            text.getArray(), offset, offset + getLength(word), id.getTextBytes(), 0, id.getTextLength());
-    return mismatch < 0 ? id.getTextLength() : mismatch;
+  int getPrefixLength(long first, long second) {
+    int mismatch = findMismatch(first, second);
+    return mismatch < 0 ? getLength(first) : mismatch;
+  }
+
+  void writeSuffix(long word, int prefixLength, ByteWriter target) {
+    target.writeBytes(
+        text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength);
   }
 
   /** Stores the start of the ID {@code prefixWord}, followed by a range of {@code suffix}. */
@@ -65,6 +78,18 @@ public final class IdWords {
     text.writeBytes(text.getArray(), getOffset(prefixWord), prefixLength);
     text.writeBytes(suffix, offset, suffixLength);
     return prefixLength + suffixLength == 0 ? EMPTY : createWord(prefixLength + suffixLength);
+  }
+
+  private int findMismatch(long first, long second) {
+    int firstOffset = getOffset(first);
+    int secondOffset = getOffset(second);
+    return Arrays.mismatch(
+        text.getArray(),
+        firstOffset,
+        firstOffset + getLength(first),
+        text.getArray(),
+        secondOffset,
+        secondOffset + getLength(second));
   }
 
   /** Returns the word of the last {@code length} characters. */
