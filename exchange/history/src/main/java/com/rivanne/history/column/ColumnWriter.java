@@ -4,9 +4,8 @@ import java.util.Arrays;
 
 /** The values of one column, which {@link ColumnPacker} packs. Not thread-safe. */
 public final class ColumnWriter {
-  // Holds a default block without growing. Not a power of two, so that columns differ in cache
-  // sets.
-  private static final int INITIAL_CAPACITY = 1096;
+  // Not a power of two, so that columns differ in cache sets.
+  private static final int INITIAL_CAPACITY = 37;
 
   long[] values = new long[INITIAL_CAPACITY];
   int count;
@@ -16,23 +15,26 @@ public final class ColumnWriter {
   }
 
   public void addValue(long value) {
-    addValueIf(value, 1);
+    if (count == values.length) {
+      growArray(count + 1);
+    }
+    values[count++] = value;
   }
 
-  /** Adds {@code value} if {@code condition} is 1 and not if it is 0, without a branch on it. */
-  public void addValueIf(long value, int condition) {
-    if (count == values.length) {
-      values = Arrays.copyOf(values, 2 * count);
-    }
-    values[count] = value;
-    count += condition;
+  /** Declares that the caller has stored the values in the array of {@link #ensureCapacity}. */
+  public void setCount(int valueCount) {
+    count = valueCount;
   }
 
   /** Returns the array of values, which has at least {@code capacity} elements. */
-  long[] ensureCapacity(int capacity) {
+  public long[] ensureCapacity(int capacity) {
     if (values.length < capacity) {
-      values = Arrays.copyOf(values, capacity + capacity / 2);
+      growArray(capacity);
     }
     return values;
+  }
+
+  private void growArray(int capacity) {
+    values = Arrays.copyOf(values, 2 * capacity);
   }
 }
