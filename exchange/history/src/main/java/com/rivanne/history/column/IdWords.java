@@ -1,6 +1,7 @@
 package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.LittleEndian;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
 
@@ -25,7 +26,7 @@ public final class IdWords {
     if (length == 0) {
       return id.getNumber();
     }
-    text.writeBytes(id.getTextBytes(), 0, length);
+    appendCharacters(id.getTextBytes(), 0, length, text);
     return createWord(length);
   }
 
@@ -70,8 +71,9 @@ public final class IdWords {
   }
 
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
-    target.writeBytes(
-        text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength);
+    if (word != EMPTY) {
+      appendCharacters(text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength, target);
+    }
   }
 
   /** Stores the start of the ID {@code prefixWord}, followed by a range of {@code suffix}. */
@@ -79,6 +81,19 @@ public final class IdWords {
     text.writeBytes(text.getArray(), getOffset(prefixWord), prefixLength);
     text.writeBytes(suffix, offset, suffixLength);
     return prefixLength + suffixLength == 0 ? EMPTY : createWord(prefixLength + suffixLength);
+  }
+
+  /**
+   * Always copies the length of the longest ID, because a copy branches on its length. Leaves room
+   * for such a copy from any offset of the result.
+   */
+  private static void appendCharacters(byte[] source, int offset, int length, ByteWriter target) {
+    target.ensureWritable(2 * ClientOrderId.MAX_LENGTH);
+    byte[] bytes = target.getArray();
+    int targetOffset = target.reserveBytes(length);
+    for (int index = 0; index < ClientOrderId.MAX_LENGTH; index += Long.BYTES) {
+      LittleEndian.putLong(bytes, targetOffset + index, LittleEndian.getLong(source, offset + index));
+    }
   }
 
   private int findMismatch(long first, long second) {
