@@ -22,15 +22,8 @@ final class EventKinds {
   static final int PADDING = 4;
   static final int GAP = 5;
   // These two occur only in EventRows.
-  static final int REFERENCE = 6;
-  // The original ID of a rejected request.
-  static final int NAMED_ID = 7;
-
-  /** The action of the reference to a fill's passive order. */
-  static final Action FILL_ACTION = Action.NEW;
-
-  /** The number of kinds that have only attributes, a side and a category. A power of two. */
-  static final int BASIC_KIND_COUNT = 1 << 11;
+  static final int FILL = 6;
+  static final int CLOCK = 7;
 
   // OrderRequest.getAttributes, and the positions of its fields.
   private static final int ATTRIBUTES_MASK = 0x7F;
@@ -45,7 +38,6 @@ final class EventKinds {
   private static final int CATEGORY_SHIFT = 8;
   private static final int CATEGORY_MASK = 0b111;
   private static final int EARLIER_DAY_SHIFT = 11;
-  private static final int AGE_SHIFT = 11;
   private static final int DETAIL_SHIFT = 12;
   private static final int OPTIONS_SHIFT = 20;
   private static final int LATE_DAY_SHIFT = 28;
@@ -83,16 +75,8 @@ final class EventKinds {
     return (int) (kind >>> CATEGORY_SHIFT) & CATEGORY_MASK;
   }
 
-  /** {@code age} counts the sequences since the order's acceptance. */
-  static long createReference(Action action, int sideCode, long age) {
-    return createKind(REFERENCE)
-        | action.getCode()
-        | ((long) sideCode << SIDE_SHIFT)
-        | (age << AGE_SHIFT);
-  }
-
-  static long getAge(long referenceKind) {
-    return referenceKind >> AGE_SHIFT;
+  static boolean isNewOrder(long kind) {
+    return (kind & (ACTION_MASK | (CATEGORY_MASK << CATEGORY_SHIFT))) == Action.NEW.getCode();
   }
 
   static Action getAction(long kind) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * The resting orders that a packed block has stated so far, in that order. A later fill, cancel or
- * replace stores only a link to one. {@link RowSplitter} numbers the orders alike.
+ * replace stores only a link to one. The packer and the unpacker update the list alike.
  */
 final class KnownOrders {
   static final int NONE = -1;
@@ -28,6 +28,14 @@ final class KnownOrders {
     words = new long[Math.max(1, capacity) * ORDER_WORDS];
   }
 
+  int getCount() {
+    return count;
+  }
+
+  void clear() {
+    count = 0;
+  }
+
   /** Returns the new order's index. {@code id} is an {@code IdWords} word. */
   int addOrder(long sequence, int firm, long id, long price, long remainder) {
     int offset = count * ORDER_WORDS;
@@ -43,10 +51,8 @@ final class KnownOrders {
   }
 
   /** {@code lastPassive} is the order that the side last traded, which is the likeliest one. */
-  static int encodeLink(int order, int orderCount, int lastPassive) {
-    int difference = order ^ lastPassive;
-    return LAST_PASSIVE_LINK
-        + ((orderCount - order) & ((difference | -difference) >> (Integer.SIZE - 1)));
+  int encodeLink(int order, int lastPassive) {
+    return order == lastPassive ? LAST_PASSIVE_LINK : LAST_PASSIVE_LINK + count - order;
   }
 
   int decodeLink(int link, int lastPassive) {

@@ -4,8 +4,9 @@ import java.util.Arrays;
 
 /** The values of one column, which {@link ColumnPacker} packs. Not thread-safe. */
 public final class ColumnWriter {
-  // Not a power of two, so that columns differ in cache sets.
-  private static final int INITIAL_CAPACITY = 37;
+  // Holds a default block without growing. Not a power of two, so that columns differ in cache
+  // sets.
+  private static final int INITIAL_CAPACITY = 1096;
 
   long[] values = new long[INITIAL_CAPACITY];
   int count;
@@ -15,26 +16,23 @@ public final class ColumnWriter {
   }
 
   public void addValue(long value) {
-    if (count == values.length) {
-      growArray(count + 1);
-    }
-    values[count++] = value;
+    addValueIf(value, 1);
   }
 
-  /** Declares that the caller has stored the values in the array of {@link #ensureCapacity}. */
-  public void setCount(int valueCount) {
-    count = valueCount;
+  /** Adds {@code value} if {@code condition} is 1 and not if it is 0, without a branch on it. */
+  public void addValueIf(long value, int condition) {
+    if (count == values.length) {
+      values = Arrays.copyOf(values, 2 * count);
+    }
+    values[count] = value;
+    count += condition;
   }
 
   /** Returns the array of values, which has at least {@code capacity} elements. */
-  public long[] ensureCapacity(int capacity) {
+  long[] ensureCapacity(int capacity) {
     if (values.length < capacity) {
-      growArray(capacity);
+      values = Arrays.copyOf(values, capacity + capacity / 2);
     }
     return values;
-  }
-
-  private void growArray(int capacity) {
-    values = Arrays.copyOf(values, 2 * capacity);
   }
 }

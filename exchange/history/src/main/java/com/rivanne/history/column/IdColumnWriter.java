@@ -16,83 +16,49 @@ public final class IdColumnWriter {
   private final ColumnWriter numberChanges = new ColumnWriter();
   private final ColumnWriter prefixLengths = new ColumnWriter();
   private final ColumnWriter suffixLengths = new ColumnWriter();
+  private final ColumnWriter[] columns = {
+    firms, firstNumbers, numberChanges, prefixLengths, suffixLengths
+  };
   private final ByteWriter suffixes = new ByteWriter();
   private final LatestIds latestIds = new LatestIds();
-  private long[] ids = {};
-  private int[] numberIndexes = {};
-  private long[] texts = {};
+  private long previousText = IdWords.EMPTY;
 
-  /** Starts a list, each of whose entries the caller must then {@linkplain #setId set}. */
-  public void setCount(int count) {
-    int capacity = firms.ensureCapacity(count).length;
-    firms.setCount(count);
-    if (ids.length < count) {
-      ids = new long[capacity];
-      numberIndexes = new int[capacity];
-      texts = new long[capacity];
+  /** Adds the ID that {@code words} represents as {@code id}. */
+  public void addId(int firm, long id, IdWords words) {
+    if (id <= 0) {
+      addText(firm, id, words);
+      return;
     }
+    int slot = LatestIds.getSlot(firm);
+    int hitCount = latestIds.countHits(slot, firm);
+    long change = id - latestIds.getId(slot);
+    latestIds.setId(slot, firm, id);
+    firms.addValue(Integer.toUnsignedLong(firm));
+    firstNumbers.addValueIf(id, 1 - hitCount);
+    // The change modulo 2^63 in zigzag encoding, which is never negative.
+    long wrapped = (change << 1) >> 1;
+    numberChanges.addValueIf((wrapped << 1) ^ (wrapped >> (Long.SIZE - 1)), hitCount);
   }
 
-  /** {@code id} is an {@link IdWords} word. */
-  public void setId(int index, int firm, long id) {
-    firms.values[index] =
-        (TEXT_FLAG & ((id - 1) >> (Long.SIZE - 1))) | Integer.toUnsignedLong(firm);
-    ids[index] = id;
-  }
-
-  /** Appends the list, whose text is in {@code words}, to {@code target}. */
-  public void packIds(IdWords words, ColumnPacker packer, ByteWriter target) {
-    // A branch on the kind of ID would be unpredictable where firms differ in it.
-    int textCount = 0;
-    for (int index = 0; index < firms.count; index++) {
-      numberIndexes[index - textCount] = index;
-      texts[textCount] = ids[index];
-      textCount += (int) (firms.values[index] >>> Integer.SIZE);
+  /** Appends the list to {@code target}, and empties it. */
+  public void drainIds(ColumnPacker packer, ByteWriter target) {
+    for (ColumnWriter column : columns) {
+      packer.packColumn(column, target);
+      column.clear();
     }
-    splitNumbers(firms.count - textCount);
-    splitTexts(textCount, words);
-    packer.packColumn(firms, target);
-    packer.packColumn(firstNumbers, target);
-    packer.packColumn(numberChanges, target);
-    packer.packColumn(prefixLengths, target);
-    packer.packColumn(suffixLengths, target);
     target.writeVarInt(suffixes.getLength());
     target.writeBytes(suffixes);
-  }
-
-  /** Writes each number to both columns and counts it in one, which needs no branch. */
-  private void splitNumbers(int count) {
-    long[] firstValues = firstNumbers.ensureCapacity(count);
-    long[] changeValues = numberChanges.ensureCapacity(count);
-    int changeCount = 0;
-    latestIds.clear();
-    for (int index = 0; index < count; index++) {
-      long id = ids[numberIndexes[index]];
-      int firm = (int) firms.values[numberIndexes[index]];
-      int slot = LatestIds.getSlot(firm);
-      // The change modulo 2^63, whose zigzag encoding is never negative.
-      long change = ((id - latestIds.getId(slot)) << 1) >> 1;
-      firstValues[index - changeCount] = id;
-      changeValues[changeCount] = (change << 1) ^ (change >> (Long.SIZE - 1));
-      changeCount += latestIds.countHits(slot, firm);
-      latestIds.setId(slot, firm, id);
-    }
-    firstNumbers.setCount(count - changeCount);
-    numberChanges.setCount(changeCount);
-  }
-
-  private void splitTexts(int count, IdWords words) {
-    prefixLengths.clear();
-    suffixLengths.clear();
     suffixes.clear();
-    long previousText = IdWords.EMPTY;
-    for (int index = 0; index < count; index++) {
-      long text = texts[index];
-      int prefixLength = words.getPrefixLength(text, previousText);
-      prefixLengths.addValue(prefixLength);
-      suffixLengths.addValue(IdWords.getLength(text) - (long) prefixLength);
-      words.writeSuffix(text, prefixLength, suffixes);
-      previousText = text;
-    }
+    latestIds.clear();
+    previousText = IdWords.EMPTY;
+  }
+
+  private void addText(int firm, long id, IdWords words) {
+    int prefixLength = words.getPrefixLength(id, previousText);
+    firms.addValue(TEXT_FLAG | Integer.toUnsignedLong(firm));
+    prefixLengths.addValue(prefixLength);
+    suffixLengths.addValue(IdWords.getLength(id) - (long) prefixLength);
+    words.writeSuffix(id, prefixLength, suffixes);
+    previousText = id;
   }
 }

@@ -54,9 +54,8 @@ public final class IdWords {
         && Arrays.equals(text.getArray(), offset, offset + length, id.getTextBytes(), 0, length);
   }
 
-  /** Returns 0 only if two words represent the same ID. Does not branch on that for numbers. */
-  public long getDifference(long first, long second) {
-    return (first & second) < 0 ? findMismatch(first, second) + 1L : first ^ second;
+  public boolean areEqual(long first, long second) {
+    return first == second || ((first & second) < 0 && findMismatch(first, second) < 0);
   }
 
   /** Returns the length of a text or empty ID. */
