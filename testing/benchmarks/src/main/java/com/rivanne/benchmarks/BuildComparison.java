@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Alternates the {@link ShardBenchmark} of several builds in one JVM, in slices so short that a
- * host's changing load affects all alike. The arguments are a {@link Traffic} and each build's class
- * path, whose first element names it.
+ * host's changing load affects all alike. The arguments are a {@link Traffic} and each build's
+ * class path, whose first element names it.
  */
 public final class BuildComparison {
   private static final int REQUESTS_PER_SLICE = 100_000;
@@ -56,7 +56,10 @@ public final class BuildComparison {
       finished.getClass().getMethod("verifyAndClose").invoke(finished);
       double[] ownNs = timesNs[build];
       double[] ratios =
-          IntStream.range(0, SLICE_COUNT).mapToDouble(slice -> ownNs[slice] / timesNs[0][slice]).sorted().toArray();
+          IntStream.range(0, SLICE_COUNT)
+              .mapToDouble(slice -> ownNs[slice] / timesNs[0][slice])
+              .sorted()
+              .toArray();
       System.out.printf(
           "%s: mean %.0f ns, median ratio %.3f%n",
           Path.of(arguments[build + 1].split(File.pathSeparator, 2)[0]).getFileName(),

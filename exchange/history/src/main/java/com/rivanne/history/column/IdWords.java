@@ -71,7 +71,8 @@ public final class IdWords {
 
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
     if (word != EMPTY) {
-      appendCharacters(text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength, target);
+      appendCharacters(
+          text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength, target);
     }
   }
 
@@ -91,7 +92,8 @@ public final class IdWords {
     byte[] bytes = target.getArray();
     int targetOffset = target.reserveBytes(length);
     for (int index = 0; index < ClientOrderId.MAX_LENGTH; index += Long.BYTES) {
-      LittleEndian.putLong(bytes, targetOffset + index, LittleEndian.getLong(source, offset + index));
+      LittleEndian.putLong(
+          bytes, targetOffset + index, LittleEndian.getLong(source, offset + index));
     }
   }
 

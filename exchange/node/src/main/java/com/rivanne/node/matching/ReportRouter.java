@@ -70,7 +70,8 @@ final class ReportRouter {
   }
 
   private void updateOrderEventsSelected() {
-    boolean selected = filters.stream().anyMatch(filter -> filter.selectsAnyFirm(ReportKind.ACCEPTED));
+    boolean selected =
+        filters.stream().anyMatch(filter -> filter.selectsAnyFirm(ReportKind.ACCEPTED));
     orderEventFirmMask = selected ? -1 : 0;
   }
 
