@@ -33,6 +33,7 @@ Start with the [baseline](baseline.md).
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [A lagging follower no longer slows its leader](lagging-followers.md)
 - [The gap after a silent failure](failover-at-peak.md)
+- [A gateway that pauses and resumes](silent-gateways.md)
 - [The nodes' garbage collector](garbage-collector.md)
 - [Log entries without copies](entry-allocation.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
