@@ -47,11 +47,11 @@ final class Sockets {
   }
 
   static Channel createChannel() {
-    return USES_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    return USES_EPOLL ? CongestionControl.replaceBbr(new EpollSocketChannel()) : new NioSocketChannel();
   }
 
   static ServerChannel createServerChannel() {
-    return USES_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return USES_EPOLL ? CongestionControl.replaceBbr(new EpollServerSocketChannel()) : new NioServerSocketChannel();
   }
 
   /**
