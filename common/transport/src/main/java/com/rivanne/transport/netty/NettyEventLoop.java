@@ -5,6 +5,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameDecoder;
+import com.rivanne.transport.IntervalBatcher;
 import com.rivanne.transport.LoopStatistics;
 import com.rivanne.transport.PacedQueue;
 import io.netty.channel.IoEventLoop;
@@ -47,6 +48,7 @@ final class NettyEventLoop implements EventLoop {
           MIN_LOW_PRIORITY_FLUSHES_PER_MS,
           MAX_LOW_PRIORITY_DELAY_MS,
           NettyConnection::runLowPriorityFlush);
+  private final IntervalBatcher streamBatcher = new IntervalBatcher(this);
   private final DirectWriter directWriter = new DirectWriter();
   private final Map<PeerKind, FrameDecoder> sharedDecoders = new EnumMap<>(PeerKind.class);
   // Netty drains its queue before it polls sockets again, so a task that resubmits itself would
@@ -126,6 +128,9 @@ final class NettyEventLoop implements EventLoop {
   public void deferUntilWrite(@Nullable Connection connection, Runnable task) {
     if (connection instanceof NettyConnection nettyConnection) {
       nettyConnection.addTaskBeforeFlush(task);
+    } else if (connection instanceof LinkStream) {
+      // A stream is flushed in every iteration, which would make batches of single requests.
+      streamBatcher.addTask(task, writeIntervalController.getRoundTripNs());
     } else {
       defer(task);
     }

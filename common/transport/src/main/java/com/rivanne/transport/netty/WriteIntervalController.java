@@ -20,6 +20,7 @@ final class WriteIntervalController {
   private final PathStatistics paths;
   private long windowStartNs;
   private long writeCount;
+  private long roundTripNs;
   private double backoff = 1;
   private long intervalNs = FlushScheduler.WRITE_INTERVAL_NS;
 
@@ -38,6 +39,11 @@ final class WriteIntervalController {
     return paths;
   }
 
+  /** Returns {@link PathStatistics#computeRoundTripNs} as of the last change of the interval. */
+  long getRoundTripNs() {
+    return roundTripNs;
+  }
+
   /** Returns the interval, which changes at most once in {@link PathStatistics#WINDOW_NS}. */
   long updateIntervalNs(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
@@ -46,6 +52,7 @@ final class WriteIntervalController {
       boolean congested = 2 * writeCount * intervalNs >= elapsedNs && paths.isLossWidespread(nowNs);
       backoff = congested ? backoff * BACKOFF_FACTOR : backoff * DECAY_FACTOR;
       backoff = Math.max(1, Math.min(backoff, MAX_BACKOFF));
+      roundTripNs = paths.computeRoundTripNs();
       intervalNs = (long) (computeBaseIntervalNs() * backoff);
       windowStartNs = nowNs;
       writeCount = 0;
@@ -56,6 +63,6 @@ final class WriteIntervalController {
   private long computeBaseIntervalNs() {
     return Math.max(
         FlushScheduler.WRITE_INTERVAL_NS,
-        paths.computeRoundTripNs() * loopCount / WRITES_PER_ROUND_TRIP);
+        roundTripNs * loopCount / WRITES_PER_ROUND_TRIP);
   }
 }
