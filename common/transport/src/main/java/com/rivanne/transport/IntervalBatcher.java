@@ -15,7 +15,10 @@ public final class IntervalBatcher {
     lastRunNs = loop.getTimeNs();
   }
 
-  /** Defers {@code task} until {@code intervalNs} after the previous group, or to this iteration's end. */
+  /**
+   * Defers {@code task} until {@code intervalNs} after the previous group, or to this iteration's
+   * end.
+   */
   public void addTask(Runnable task, long intervalNs) {
     tasks.add(task);
     if (tasks.size() == 1) {

@@ -25,11 +25,19 @@ final class FlushScheduler<T> {
   /** A longer interval lengthens a round, but heartbeats must arrive within an election timeout. */
   static final long MAX_NODE_ROUND_NS = 16_000_000;
 
+  /** Between hosts, a shorter round would let a thousand connections override the interval. */
+  static final int MIN_ROUND_TRIPS_PER_ROUND = 64;
+
   private final Queue<T> nodeConnections = new ArrayDeque<>();
   private final Queue<T> clientConnections = new ArrayDeque<>();
   private double clientTokens = BURST_WRITE_COUNT;
   private double nodeTokens;
   private long writeIntervalNs = WRITE_INTERVAL_NS;
+  private long roundTripNs;
+
+  void setRoundTripNs(long newRoundTripNs) {
+    roundTripNs = newRoundTripNs;
+  }
 
   void setWriteIntervalNs(long intervalNs) {
     writeIntervalNs = intervalNs;
@@ -50,7 +58,10 @@ final class FlushScheduler<T> {
 
   /** Adds the tokens for the {@code elapsedNs} since the previous call. */
   void addTokens(long elapsedNs) {
-    long roundNs = MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS;
+    long roundNs =
+        Math.max(
+            MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS,
+            MIN_ROUND_TRIPS_PER_ROUND * roundTripNs);
     double newClientTokens = computeTokens(clientConnections, roundNs, elapsedNs);
     double newNodeTokens =
         isThrottled()

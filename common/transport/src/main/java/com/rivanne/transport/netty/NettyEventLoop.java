@@ -70,7 +70,11 @@ final class NettyEventLoop implements EventLoop {
   NettyEventLoop(
       String threadName, int loopCount, Dialer dialer, Consumer<Throwable> failureHandler) {
     writeIntervalController =
-        new WriteIntervalController(dialer.getPathStatistics(), loopCount, lastFlushNs);
+        new WriteIntervalController(
+            dialer.getPathStatistics(),
+            loopCount,
+            Runtime.getRuntime().availableProcessors(),
+            lastFlushNs);
     this.dialer = dialer;
     this.failureHandler = failureHandler;
     ThreadFactory threadFactory =
@@ -276,6 +280,7 @@ final class NettyEventLoop implements EventLoop {
   private void flushConnections() {
     long nowNs = getTimeNs();
     unflushedConnections.setWriteIntervalNs(writeIntervalController.updateIntervalNs(nowNs));
+    unflushedConnections.setRoundTripNs(writeIntervalController.getRoundTripNs());
     unflushedConnections.addTokens(nowNs - lastFlushNs);
     lastFlushNs = nowNs;
     NettyConnection connection;
@@ -298,6 +303,7 @@ final class NettyEventLoop implements EventLoop {
 
   /** Sleeps outside the poll of sockets, so that the writes of peers need not wake this thread. */
   private void waitForTokens() {
+    profiler.endIteration(getTimeNs());
     LockSupport.parkNanos(lastWakeNs + unflushedConnections.getMinIterationNs() - getTimeNs());
     lastWakeNs = getTimeNs();
   }

@@ -47,11 +47,15 @@ final class Sockets {
   }
 
   static Channel createChannel() {
-    return USES_EPOLL ? CongestionControl.replaceBbr(new EpollSocketChannel()) : new NioSocketChannel();
+    return USES_EPOLL
+        ? CongestionControl.replaceBbr(new EpollSocketChannel())
+        : new NioSocketChannel();
   }
 
   static ServerChannel createServerChannel() {
-    return USES_EPOLL ? CongestionControl.replaceBbr(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+    return USES_EPOLL
+        ? CongestionControl.replaceBbr(new EpollServerSocketChannel())
+        : new NioServerSocketChannel();
   }
 
   /**

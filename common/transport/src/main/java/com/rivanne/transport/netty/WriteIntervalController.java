@@ -10,13 +10,18 @@ package com.rivanne.transport.netty;
  */
 final class WriteIntervalController {
   /** For each kind of connection, over all loops of the process. */
-  static final int WRITES_PER_ROUND_TRIP = 32;
+  static final int MAX_WRITES_PER_ROUND_TRIP = 32;
+
+  static final int MIN_WRITES_PER_ROUND_TRIP = 16;
 
   static final double BACKOFF_FACTOR = 1.4;
   static final double MAX_BACKOFF = 16;
   private static final double DECAY_FACTOR = 0.98;
+  // A small host also needs its CPUs for the packets of these writes.
+  private static final int WRITES_PER_CPU = 4;
 
   private final int loopCount;
+  private final int writesPerRoundTrip;
   private final PathStatistics paths;
   private long windowStartNs;
   private long writeCount;
@@ -25,9 +30,13 @@ final class WriteIntervalController {
   private long intervalNs = FlushScheduler.WRITE_INTERVAL_NS;
 
   /** {@code loopCount} loops share the packet rate of this host. */
-  WriteIntervalController(PathStatistics paths, int loopCount, long nowNs) {
+  WriteIntervalController(PathStatistics paths, int loopCount, int cpuCount, long nowNs) {
     this.paths = paths;
     this.loopCount = loopCount;
+    writesPerRoundTrip =
+        Math.max(
+            MIN_WRITES_PER_ROUND_TRIP,
+            Math.min(WRITES_PER_CPU * cpuCount, MAX_WRITES_PER_ROUND_TRIP));
     windowStartNs = nowNs;
   }
 
@@ -61,8 +70,6 @@ final class WriteIntervalController {
   }
 
   private long computeBaseIntervalNs() {
-    return Math.max(
-        FlushScheduler.WRITE_INTERVAL_NS,
-        roundTripNs * loopCount / WRITES_PER_ROUND_TRIP);
+    return Math.max(FlushScheduler.WRITE_INTERVAL_NS, roundTripNs * loopCount / writesPerRoundTrip);
   }
 }

@@ -51,6 +51,15 @@ class FlushSchedulerTest {
   }
 
   @Test
+  void shouldKeepTheIntervalWithAThousandConnectionsToOtherHosts() {
+    scheduler.setWriteIntervalNs(125_000);
+    scheduler.setRoundTripNs(2_000_000);
+    addConnections(PeerKind.CLIENT, 1000);
+
+    assertThat(runForMs(50)).hasSizeBetween(BURST_WRITE_COUNT + 399, BURST_WRITE_COUNT + 400);
+  }
+
+  @Test
   void shouldWriteEveryNodeWithinItsRoundAtAnyInterval() {
     scheduler.setWriteIntervalNs(10_000_000);
     addConnections(PeerKind.CLIENT, 5000);

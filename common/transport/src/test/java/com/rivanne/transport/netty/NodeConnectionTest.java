@@ -144,6 +144,19 @@ class NodeConnectionTest extends HostFixture {
   }
 
   @Test
+  void shouldSendFramesOfTasksThatAwaitTheNextWrite() throws Exception {
+    RecordingHandler handler = connectAndSend(dialerLoop, ECHO_SERVICE);
+    Connection connection = handler.awaitOpen();
+
+    for (int round = 0; round < 3; round++) {
+      dialerLoop.execute(
+          () -> dialerLoop.deferUntilWrite(connection, () -> sendFrame(connection, PAYLOAD)));
+
+      assertThat(handler.awaitFrame()).isEqualTo(PAYLOAD);
+    }
+  }
+
+  @Test
   void shouldDialAgainAfterLastConnectionHasClosed() throws Exception {
     Connection first = connectAndSend(dialerLoop, ECHO_SERVICE).awaitOpen();
     dialerLoop.execute(first::close);

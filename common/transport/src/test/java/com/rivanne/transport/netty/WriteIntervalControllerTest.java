@@ -5,7 +5,7 @@ import static com.rivanne.transport.netty.PathStatistics.MAX_ROUND_TRIP_NS;
 import static com.rivanne.transport.netty.PathStatistics.WINDOW_NS;
 import static com.rivanne.transport.netty.WriteIntervalController.BACKOFF_FACTOR;
 import static com.rivanne.transport.netty.WriteIntervalController.MAX_BACKOFF;
-import static com.rivanne.transport.netty.WriteIntervalController.WRITES_PER_ROUND_TRIP;
+import static com.rivanne.transport.netty.WriteIntervalController.MAX_WRITES_PER_ROUND_TRIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -15,11 +15,12 @@ class WriteIntervalControllerTest {
   private static final int LOOP_COUNT = 4;
   private static final int PEER_COUNT = 5;
   private static final long ROUND_TRIP_NS = 2_000_000;
-  private static final long BASE_INTERVAL_NS = ROUND_TRIP_NS * LOOP_COUNT / WRITES_PER_ROUND_TRIP;
+  private static final long BASE_INTERVAL_NS =
+      ROUND_TRIP_NS * LOOP_COUNT / MAX_WRITES_PER_ROUND_TRIP;
 
   private final PathStatistics paths = new PathStatistics();
   private final WriteIntervalController controller =
-      new WriteIntervalController(paths, LOOP_COUNT, 0);
+      new WriteIntervalController(paths, LOOP_COUNT, /* cpuCount= */ 64, 0);
   private long nowNs;
   private long intervalNs = WRITE_INTERVAL_NS;
 
@@ -46,10 +47,18 @@ class WriteIntervalControllerTest {
   }
 
   @Test
+  void shouldHalveTheRateOnASmallHost() {
+    addSamples(PEER_COUNT, ROUND_TRIP_NS, 0);
+    var smallHost = new WriteIntervalController(paths, LOOP_COUNT, /* cpuCount= */ 3, 0);
+
+    assertThat(smallHost.updateIntervalNs(WINDOW_NS)).isEqualTo(2 * BASE_INTERVAL_NS);
+  }
+
+  @Test
   void shouldLimitTheIntervalForDistantPeers() {
     addSamples(PEER_COUNT, 80_000_000, 0);
 
-    assertThat(endWindow(1)).isEqualTo(MAX_ROUND_TRIP_NS * LOOP_COUNT / WRITES_PER_ROUND_TRIP);
+    assertThat(endWindow(1)).isEqualTo(MAX_ROUND_TRIP_NS * LOOP_COUNT / MAX_WRITES_PER_ROUND_TRIP);
   }
 
   @Test
