@@ -18,11 +18,7 @@ public final class FeedFilter {
   }
 
   public boolean isSelected(int firm, ReportKind kind) {
-    return getFirms(kind).get(firm);
-  }
-
-  public boolean selectsAnyFirm(ReportKind kind) {
-    return !getFirms(kind).isEmpty();
+    return (kind == ReportKind.FILL ? fillFirms : orderEventFirms).get(firm);
   }
 
   public void applyUpdate(FeedUpdate update) {
@@ -35,10 +31,6 @@ public final class FeedFilter {
   public void addSelection(ReportSelection selection) {
     setFirms(fillFirms, selection.fillFirms(), true);
     setFirms(orderEventFirms, selection.orderEventFirms(), true);
-  }
-
-  private BitSet getFirms(ReportKind kind) {
-    return kind == ReportKind.FILL ? fillFirms : orderEventFirms;
   }
 
   private static void setFirms(BitSet bits, FirmSet firms, boolean selected) {

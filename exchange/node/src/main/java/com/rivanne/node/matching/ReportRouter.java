@@ -26,8 +26,6 @@ final class ReportRouter {
   private final BitSet openLinks = new BitSet();
   private final RouteTable fillRoutes = new RouteTable();
   private final RouteTable orderEventRoutes = new RouteTable();
-  // All bits while a link selects order events. A branch would deoptimize at the first such link.
-  private int orderEventFirmMask;
 
   /** Returns the index of a new link, whose filter is empty. */
   int addLink() {
@@ -44,7 +42,6 @@ final class ReportRouter {
     filters.set(linkIndex, new FeedFilter());
     fillRoutes.clearRoutes();
     orderEventRoutes.clearRoutes();
-    updateOrderEventsSelected();
   }
 
   FeedFilter getFilter(int linkIndex) {
@@ -57,22 +54,11 @@ final class ReportRouter {
       fillRoutes.clearRoutes(changed.fillFirms());
       orderEventRoutes.clearRoutes(changed.orderEventFirms());
     }
-    updateOrderEventsSelected();
   }
 
   /** Returns link indexes in an array that must not be modified. */
   int[] findLinks(int firm, ReportKind kind) {
-    if (kind == ReportKind.FILL) {
-      return fillRoutes.findLinks(firm, kind);
-    }
-    // Without a selected firm all routes are empty, and that of firm 0 stays in the CPU cache.
-    return orderEventRoutes.findLinks(firm & orderEventFirmMask, kind);
-  }
-
-  private void updateOrderEventsSelected() {
-    boolean selected =
-        filters.stream().anyMatch(filter -> filter.selectsAnyFirm(ReportKind.ACCEPTED));
-    orderEventFirmMask = selected ? -1 : 0;
+    return (kind == ReportKind.FILL ? fillRoutes : orderEventRoutes).findLinks(firm, kind);
   }
 
   /**
