@@ -82,6 +82,7 @@ Start with the [baseline](baseline.md).
 - [Catching up after sessions move](shared-report-scans.md)
 - [Deterministic simulation](simulation.md)
 - [Packed event blocks](packed-blocks.md)
+- [The CPU time of recording history](history-recording.md)
 - [The bytes of background writes](background-bytes.md)
 - [The time of an event](event-times.md)
 - [The one-hour soak](soak.md)
