@@ -45,6 +45,8 @@ Start with the [baseline](baseline.md).
 - [History and duplicate detection](history.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
 - [Why a shard with a backlog did not catch up](backlog-recovery.md)
+- [Admission for each entry, and references to requests in flight](grouped-admission.md)
+- [What an old retry and a storm of retries cost](retry-costs.md)
 - [The HTTP API](http-api.md)
 - [The ledger's layout, and statements](ledger-layout.md)
 - [Where scaling stops](ledger-scaling.md)

@@ -64,7 +64,7 @@ The gateway's overload rule and the client's retries are unchanged, since `open`
   about 600 times a second, but its commit time doubled with the depth, so its loop may be the limit. It was not profiled.
 - In `resends`, each node's admission waits for 1,300 to 3,100 searches a second, and each node loads about 900 blocks a
   second. The rule that loads a block after two misses suits a storm, and may be waste for retries of any age.
-- Admission still takes about 12% of a matching loop.
+- Admission still takes about 12% of a matching loop. [A later entry](grouped-admission.md) continues here.
 
 ## An undated repeat from an outdated session
 
