@@ -98,7 +98,7 @@ like the load balancer's transfers, but I did not confirm that.
 
 **A wrong guess: that pacing would approach the skeleton's p99 of 17 ms.** It removes the collapse, but the median stays
 at 30 ms or more at every rate. The skeleton had 6 links between gateways and matching nodes where the product has 150,
-and it ran on another set of machines. What makes up the 30 ms was not measured.
+and it ran on another set of machines. [Shared links](shared-links.md) continues from here.
 
 Not measured: the gain of the backoff alone, which no sampled loop triggered at 300,000/s; thousands of connections on
 a loop; and a 2 ms network without a packet limit, where pacing only adds delay. Random loss on all paths also looks
