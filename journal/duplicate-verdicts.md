@@ -104,3 +104,23 @@ storm in flight, where the leader cannot resolve them.
 - The ended-ID cache, the retry cache and the latest uses all remain. Exact answers to late cancels need the first,
   and retries that follow their originals at once the last.
 - A firm that restarts its IDs each day is indexed until it passes its highest ID of earlier days.
+
+## A doubled order after an archiving
+
+Reading `VerdictWriter` for the references of cluster version 3 found nothing, and 1,500 simulated runs passed. Then
+`VerdictEquivalenceTest` interleaved two channels, prefetches, entries in flight, closes and archivings, and compared the
+results with a shard that applies no verdicts. It failed on 4 of its first 200 seeds (46, 66, 93 and 183). In seed 66, a retry
+got a second order ID. The cause was older than the references:
+
+1. A seal that archives a day is proposed. A request behind it gets the verdict "repeat" from a use on that day. A repeat
+   uses no ID, so its key does not count as in flight.
+2. The seal is applied. A retry of the request now finds no use and no key in flight, and gets the verdict "new".
+3. The first request's verdict is outdated, so the replicas look it up and execute it. Then they execute the retry.
+
+| Option | Verdict |
+|---|---|
+| Count the keys of repeats as in flight | Each storm of retries would pay for a daily event, and a cancel's original ID has the same gap. Not built. |
+| **After the days change, admit nothing until the requests in flight are applied** | Chosen. One commit's delay at a close or an archiving, and one comparison for each request (not measured). No format changes. |
+
+The four seeds pass with only that change. The earlier model tests could not find the defect, because they applied every
+entry in flight before a seal.

@@ -20,7 +20,8 @@ import org.agrona.collections.LongArrayQueue;
  *
  * <p>A verdict holds until its request is applied unless an earlier request in flight uses the same
  * ID, or a day is closed or archived. The first leaves the ID unresolved, if possible with a
- * reference to that request. The second leaves the entry unresolved.
+ * reference to that request. The second leaves the entry unresolved. Its repeats may then use IDs
+ * after all, so later requests wait until it is applied.
  *
  * <pre>
  * verdicts = openDay archivedDay (precedingDefaultCount verdict)*
@@ -44,10 +45,10 @@ public final class VerdictWriter {
   private long addedCount;
   private long appliedCount;
   private boolean referencesEnabled;
-  // The days of the latest window, and the applied count from which prefetches and results had
-  // them.
+  // The days of the latest window, and the number of requests that were added under earlier ones,
+  // or -1 until they first change.
   private DayEnds dayEnds = DayEnds.NONE;
-  private long minValidCount;
+  private long outdatedCount = -1;
   // For each request of the window, the hash of its own and then of its original key.
   private long[] hashes = {};
 
@@ -79,7 +80,7 @@ public final class VerdictWriter {
   public void startWindow(OrderRequest[] requests, int requestCount) {
     if (!dayEnds.equals(days.getDayEnds())) {
       dayEnds = days.getDayEnds();
-      minValidCount = appliedCount + 1;
+      outdatedCount = addedCount;
     }
     if (hashes.length < 2 * requestCount) {
       hashes = new long[2 * requests.length];
@@ -107,6 +108,9 @@ public final class VerdictWriter {
    *     or an entry has been applied
    */
   public boolean addRequest(int index, OrderRequest request, PrefetchedRequests prefetched) {
+    if (appliedCount < outdatedCount) {
+      return false;
+    }
     long ownHash = hashes[2 * index];
     long originalHash = hashes[2 * index + 1];
     if (!verdict.isDefault()) {
@@ -213,7 +217,7 @@ public final class VerdictWriter {
   private boolean isStillDefault(long ownHash, PrefetchedRequests prefetched) {
     // An original ID stays used, but any later request could have used the own one.
     long count = prefetched.getCountAtDefaultVerdict();
-    return count >= Math.max(minValidCount, inFlightKeys.getReleasedCount())
+    return count >= Math.max(outdatedCount + 1, inFlightKeys.getReleasedCount())
         && count >= inFlightKeys.getUser(ownHash);
   }
 
@@ -288,7 +292,7 @@ public final class VerdictWriter {
 
   /** Returns whether a retained request is known to have used its ID on the open day. */
   private boolean hasResult(long number) {
-    return number >= minValidCount && latestRequests.getResult(number) != RecentResults.NO_RESULT;
+    return number > outdatedCount && latestRequests.getResult(number) != RecentResults.NO_RESULT;
   }
 
   private boolean hasKnownCarrier(long hash) {

@@ -99,6 +99,24 @@ class EntryBuilderTest {
   }
 
   @Test
+  void shouldHoldARetryUntilAnEntryWithOutdatedVerdictsIsApplied() {
+    shard.submitRequest(createBuy("1", 1, 100).setTradingDay(1));
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
+    List<OrderRequest> reuse = List.of(createBuy("1", 2, 100).setTradingDay(2, DaySource.SESSION));
+    byte[] outdatedRepeat = shard.buildEntry(reuse.getFirst());
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 1, new DaySchedule(1, 1, 1)));
+
+    int addedCount = shard.getBuilder().addRecords(encodeBatch(reuse), 1, new PrefetchedRequests());
+    shard.awaitWorkers();
+    addedCount += shard.getBuilder().addRecords(encodeBatch(reuse), 1, new PrefetchedRequests());
+    Result firstResult = shard.applyOwnEntries(List.of(outdatedRepeat)).getFirst();
+
+    assertThat(addedCount).isZero();
+    assertThat(firstResult.reason()).isEqualTo(Reason.NONE);
+    assertThat(submitAlone(reuse.getFirst())).isEqualTo(firstResult);
+  }
+
+  @Test
   void shouldNotWaitForOriginalsThatAreFarBackInFlight() {
     List<byte[]> entries = new ArrayList<>();
     // Their fills push the first order's block out of memory.

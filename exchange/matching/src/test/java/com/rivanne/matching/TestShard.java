@@ -150,7 +150,7 @@ final class TestShard implements ReportSink {
         entries.add(builder.takeEntry(0, false, 0).toByteArray());
         results.addAll(applyOwnEntries(entries));
         entries.clear();
-        simulator.runFor(SEARCH_DURATION);
+        runSearches();
       }
       if (index % 3 == 2 || index == requests.size() - 1) {
         entries.add(builder.takeEntry(0, false, 0).toByteArray());
@@ -176,6 +176,10 @@ final class TestShard implements ReportSink {
       builder.onEntryApplied();
     }
     return results;
+  }
+
+  void runSearches() {
+    simulator.runFor(SEARCH_DURATION);
   }
 
   /** Lets the workers finish their writes and merges. */

@@ -1,0 +1,190 @@
+package com.rivanne.matching;
+
+import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.createMassCancel;
+import static com.rivanne.matching.Requests.createReplace;
+import static com.rivanne.matching.Requests.createSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.PrefetchedRequests;
+import com.rivanne.matching.TestShard.Result;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Checks that a leader's verdicts change no result, however admission, prefetches, refusals, days,
+ * snapshots and the start of a cluster version interleave. The oracle applies no verdicts.
+ */
+class VerdictEquivalenceTest {
+  private static final int STEP_COUNT = 8_000;
+
+  private final TestShard leader = createShard();
+  private final TestShard follower = createShard();
+  private final TestShard oracle = createShard();
+  private final List<Channel> channels = List.of(new Channel(), new Channel());
+  private final List<OrderRequest> sentRequests = new ArrayList<>();
+  private final ByteWriter openRecords = new ByteWriter();
+  private final Queue<LogEntry> unappliedEntries = new ArrayDeque<>();
+  private SplittableRandom random;
+  private int closedDay;
+  private int archivedDay;
+
+  /** {@code withVerdicts} is null unless the entry has requests. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record LogEntry(byte[] withoutVerdicts, byte @Nullable [] withVerdicts) {}
+
+  private static final class Channel {
+    final List<byte[]> records = new ArrayList<>();
+    final PrefetchedRequests prefetched = new PrefetchedRequests();
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("verdicts.seedCount", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldGiveTheResultsOfALogWithoutVerdicts(int seed) {
+    random = new SplittableRandom(seed);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      Channel channel = channels.get(random.nextInt(channels.size()));
+      switch (random.nextInt(16)) {
+        case 0, 1, 2, 3, 4, 5 -> sendRequest(channel);
+        case 6, 7 -> prefetchRecords(channel);
+        case 8, 9, 10 -> admitRecords(channel);
+        case 11, 12 -> leader.runSearches();
+        case 13 -> proposeRequests();
+        case 14 -> applyEntries(random.nextInt(4));
+        default -> runRareStep();
+      }
+    }
+    proposeRequests();
+    applyEntries(Integer.MAX_VALUE);
+    assertThat(oracle.getState().getHistory().getLastSequence()).isGreaterThan(STEP_COUNT / 20);
+  }
+
+  private void sendRequest(Channel channel) {
+    boolean isRetry = !sentRequests.isEmpty() && random.nextInt(3) == 0;
+    OrderRequest request =
+        isRetry ? new OrderRequest().copyFrom(sentRequests.get(drawSentIndex())) : drawRequest();
+    if (!isRetry || random.nextInt(5) == 0) {
+      int day = Math.max(1, closedDay + 1 - random.nextInt(7) / 5);
+      request.setTradingDay(day, DaySource.fromCode(random.nextInt(DaySource.values().length)));
+    }
+    sentRequests.add(request);
+    channel.records.add(leader.encodeRecords(List.of(request)).toByteArray());
+  }
+
+  private OrderRequest drawRequest() {
+    String id = formatId(random.nextInt(5) == 0 ? drawSentIndex() : sentRequests.size());
+    String originalId = formatId(drawSentIndex() + random.nextInt(4));
+    long quantity = random.nextInt(1, 4);
+    long price = random.nextInt(99, 102);
+    return switch (random.nextInt(20)) {
+      case 0 -> createMassCancel(id);
+      case 1, 2, 3, 4, 5 -> createCancel(id, originalId);
+      case 6, 7, 8 -> createReplace(originalId, createBuy(id, quantity, price));
+      case 9, 10, 11, 12, 13 -> createSell(id, quantity, price);
+      default -> createBuy(id, quantity, price);
+    };
+  }
+
+  /** Returns an index whose distance from the end is log-uniform. */
+  private int drawSentIndex() {
+    return Math.max(0, sentRequests.size() - 1 - random.nextInt(1 << random.nextInt(11)));
+  }
+
+  private static String formatId(int index) {
+    return (index % 4 == 0 ? "text-" : "") + (index + 1);
+  }
+
+  private void prefetchRecords(Channel channel) {
+    PrefetchedRequests prefetched = channel.prefetched;
+    for (int index = prefetched.getCount();
+        index < channel.records.size() && index == prefetched.getCount();
+        index++) {
+      ByteReader record = new ByteReader(channel.records.get(index));
+      leader.getBuilder().prefetchRecords(record, prefetched, Integer.MAX_VALUE);
+    }
+  }
+
+  private void admitRecords(Channel channel) {
+    while (!channel.records.isEmpty()) {
+      ByteReader record = new ByteReader(channel.records.getFirst());
+      if (leader.getBuilder().addRecords(record, 1, channel.prefetched) == 0) {
+        return;
+      }
+      openRecords.writeBytes(channel.records.removeFirst());
+    }
+  }
+
+  private void proposeRequests() {
+    boolean diskFull = random.nextInt(8) == 0;
+    unappliedEntries.add(
+        new LogEntry(
+            ShardEntries.encodeRequests(openRecords, 0, diskFull),
+            leader.getBuilder().takeEntry(0, diskFull, 0).toByteArray()));
+    openRecords.clear();
+  }
+
+  private void runRareStep() {
+    switch (random.nextInt(40)) {
+      case 0 -> {
+        closedDay++;
+        proposeSchedule();
+      }
+      case 1 -> {
+        archivedDay = random.nextInt(archivedDay, closedDay + 1);
+        proposeSchedule();
+      }
+      case 2 -> proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
+      case 3, 4, 5 -> follower.restartFromSnapshot();
+      default -> {}
+    }
+  }
+
+  /** Each day has one epoch. */
+  private void proposeSchedule() {
+    var schedule = new DaySchedule(closedDay, closedDay, archivedDay);
+    proposeEntry(ShardEntries.encodeSealEpoch(closedDay, Math.max(0, closedDay - 1), schedule));
+  }
+
+  private void proposeEntry(byte[] payload) {
+    unappliedEntries.add(new LogEntry(payload, null));
+  }
+
+  private void applyEntries(int maxCount) {
+    for (int count = 0; count < maxCount && !unappliedEntries.isEmpty(); count++) {
+      LogEntry entry = unappliedEntries.remove();
+      boolean hasRequests = entry.withVerdicts() != null;
+      List<Result> expected = oracle.applyEntry(entry.withoutVerdicts());
+      for (TestShard shard : List.of(leader, follower)) {
+        assertThat(shard.applyEntry(hasRequests ? entry.withVerdicts() : entry.withoutVerdicts()))
+            .isEqualTo(expected);
+        assertThat(shard.getLastResultDay()).isEqualTo(oracle.getLastResultDay());
+        assertThat(shard.getState().getDigest()).isEqualTo(oracle.getState().getDigest());
+      }
+      if (hasRequests) {
+        leader.getBuilder().onEntryApplied();
+      }
+    }
+  }
+
+  private static TestShard createShard() {
+    return new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V2);
+  }
+}
