@@ -3,6 +3,7 @@ package com.rivanne.server;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
+import com.rivanne.deployment.Address;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.operator.status.NodeReport;
 import java.util.HashMap;
@@ -44,12 +45,12 @@ final class WarmUpPolicy {
   /** {@code cpuCount} is that of the machine if the node pins its loops, and otherwise 0. */
   boolean shouldWarmUp(int cpuCount, long freeDiskBytes) {
     long nodeCount =
-        deployment.selectLocalNodes(List.of()).stream()
-            .filter(other -> other.role() != Role.LEDGER)
+        deployment.config().nodes().stream()
+            .filter(other -> other.role() != Role.LEDGER && isOnSameHost(other))
             .count();
     boolean isLarge =
         deployment.config().getShardCount() >= MIN_SHARD_COUNT
-            && cpuCount >= MIN_CPUS_PER_NODE * Math.max(1, nodeCount);
+            && cpuCount >= MIN_CPUS_PER_NODE * nodeCount;
     long reservedDiskBytes = (long) deployment.storage().minFreeDiskMib() << 20;
     return node.role() != Role.LEDGER
         && Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, String.valueOf(isLarge)))
@@ -82,5 +83,13 @@ final class WarmUpPolicy {
     return own.getState() == NodeReport.State.UP && own.getUnreachableShards().isEmpty()
         ? ClusterState.IDLE
         : ClusterState.STARTING;
+  }
+
+  /** Resolves no name, because the node's start would wait for a slow DNS server. */
+  private boolean isOnSameHost(NodeConfig other) {
+    Address ownAddress = deployment.getAddresses(node).nodePort().advertised();
+    Address otherAddress = deployment.getAddresses(other).nodePort().advertised();
+    return ownAddress.host().equals(otherAddress.host())
+        || (ownAddress.isLoopback() && otherAddress.isLoopback());
   }
 }

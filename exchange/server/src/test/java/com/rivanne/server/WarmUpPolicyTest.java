@@ -2,15 +2,18 @@ package com.rivanne.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.server.WarmUpPolicy.ClusterState;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WarmUpPolicyTest {
@@ -26,6 +29,24 @@ class WarmUpPolicyTest {
     assertThat(createPolicy(64, "gateway-1").shouldWarmUp(32, 10 * GIB)).isTrue();
     assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 10 * GIB)).isFalse();
     assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 10 * GIB)).isFalse();
+  }
+
+  /** Behind NAT, no interface of the machine has the advertised address. */
+  @Test
+  void shouldCountTheNodesOfItsHostByTheirAdvertisedAddresses() {
+    ClusterConfig config = createDeployment(64).config();
+    List<NodeAddresses> addresses =
+        config.nodes().stream()
+            .map(node -> "192.0.2." + node.id() / 2 + ":" + (7000 + node.id()))
+            .map(address -> NodeAddresses.Port.parse(address, null))
+            .map(port -> new NodeAddresses(port, null, Map.of(), 0, null))
+            .toList();
+    var deployment = new Deployment(config, addresses);
+    var policy = new WarmUpPolicy(deployment, deployment.getNode("matching-1"));
+
+    assertThat(policy.shouldWarmUp(12, 3 * GIB)).isTrue();
+    assertThat(policy.shouldWarmUp(11, 3 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(12, 3 * GIB - 1)).isFalse();
   }
 
   @Test
@@ -56,8 +77,11 @@ class WarmUpPolicyTest {
   }
 
   private static WarmUpPolicy createPolicy(int shardCount, String nodeName) {
-    Deployment deployment =
-        new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(new Machine(32, 64 * GIB));
+    Deployment deployment = createDeployment(shardCount);
     return new WarmUpPolicy(deployment, deployment.getNode(nodeName));
+  }
+
+  private static Deployment createDeployment(int shardCount) {
+    return new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(new Machine(32, 64 * GIB));
   }
 }
