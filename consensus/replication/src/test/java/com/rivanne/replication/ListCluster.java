@@ -29,6 +29,7 @@ final class ListCluster {
   final MemoryDisk[] disks = new MemoryDisk[3];
   final SimulatedHost[] hosts = new SimulatedHost[3];
   final ReplicaHost[] replicaHosts = new ReplicaHost[3];
+  final NodeReplicas[] nodeReplicas = new NodeReplicas[3];
   final ListMachine[] machines = new ListMachine[3];
   final List<ListMachine> allMachines = new ArrayList<>();
   final List<Integer> committedValues = new ArrayList<>();
@@ -46,12 +47,17 @@ final class ListCluster {
   }
 
   ListCluster(int groupCount, ReplicationConfig config) {
+    this(groupCount, config, 1);
+  }
+
+  /** {@link #replicaHosts} lists only the first loop of each node. */
+  ListCluster(int groupCount, ReplicationConfig config, int loopCount) {
     this.config = config;
     topology =
         new ClusterConfig(
             new UUID(1, 2),
             IntStream.range(0, 3)
-                .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, 1))
+                .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, loopCount))
                 .toList(),
             Collections.nCopies(groupCount, List.of(0, 1, 2)),
             List.of(),
@@ -66,7 +72,8 @@ final class ListCluster {
   }
 
   void startNode(int nodeId) {
-    SimulatedHost host = simulator.startNode(nodeId, 1);
+    int loopCount = topology.getNode(nodeId).eventLoopCount();
+    SimulatedHost host = simulator.startNode(nodeId, loopCount);
     host.attachDisk(disks[nodeId]);
     hosts[nodeId] = host;
     machines[nodeId] = null;
@@ -80,6 +87,10 @@ final class ListCluster {
           }
           return machine;
         };
+    nodeReplicas[nodeId] = node.getReplicas();
+    for (int loopIndex : IntStream.range(1, loopCount).toArray()) {
+      host.getEventLoop(loopIndex).execute(() -> new ReplicaHost(host, loopIndex, node, factory));
+    }
     replicaHosts[nodeId] = callOnLoop(nodeId, () -> new ReplicaHost(host, 0, node, factory));
   }
 

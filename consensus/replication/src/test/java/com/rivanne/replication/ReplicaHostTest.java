@@ -49,6 +49,21 @@ class ReplicaHostTest {
     cluster.assertReplicasConverge();
   }
 
+  /** The simulator overwrites a frame as soon as the loop that received it has handled it. */
+  @Test
+  void shouldKeepEntriesThatArriveOnTheLoopWhichAFollowerHasLeft() {
+    ListCluster twoLoops = new ListCluster(1, ListCluster.CONFIG, 2);
+
+    for (int loopIndex : List.of(1, 0, 1, 0)) {
+      twoLoops.nodeReplicas[2].moveReplica(0, loopIndex);
+      twoLoops.commitValues(5);
+      twoLoops.runUntilStable();
+
+      assertThat(twoLoops.replicaHosts[2].getStatuses()).hasSize(1 - loopIndex);
+      assertThat(twoLoops.machines[2].values).isEqualTo(twoLoops.committedValues);
+    }
+  }
+
   @Test
   void shouldRecycleTheLogWhileAFollowerIsDownAndThenSendItASnapshot() {
     cluster.commitValues(100);
