@@ -82,6 +82,7 @@ class WarmUpPolicyTest {
   }
 
   private static Deployment createDeployment(int shardCount) {
-    return new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(new Machine(32, 64 * GIB));
+    return new ClusterPlan(shardCount, 3, 2, 1, List.of())
+        .createDeployment(new Machine(32, 64 * GIB));
   }
 }
