@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
  * links to nodes then take turns at the same rate.
  */
 final class FlushScheduler<T> {
-  /** The shortest interval, which is right where only CPU time limits writes. */
+  /** The interval at the start. A longer one from the controller means that packets are scarce. */
   static final long WRITE_INTERVAL_NS = 35_000;
+
+  /**
+   * Where only CPU time limits writes, the interval is this multiple of their median duration. A
+   * loop then spends the same share of its time on sockets on a slow machine as on a fast one.
+   */
+  static final double INTERVAL_PER_WRITE_DURATION = 4.5;
+
+  static final long MAX_CPU_INTERVAL_NS = 3 * WRITE_INTERVAL_NS;
+  private static final long CPU_INTERVAL_STEP_NS = 32;
 
   static final int BURST_WRITE_COUNT = 16;
 
@@ -31,6 +40,7 @@ final class FlushScheduler<T> {
   private final Queue<T> nodeConnections = new ArrayDeque<>();
   private final Queue<T> clientConnections = new ArrayDeque<>();
   private double clientTokens = BURST_WRITE_COUNT;
+  private long cpuIntervalNs = WRITE_INTERVAL_NS;
   private double nodeTokens;
   private long writeIntervalNs = WRITE_INTERVAL_NS;
   private long roundTripNs;
@@ -41,6 +51,13 @@ final class FlushScheduler<T> {
 
   void setWriteIntervalNs(long intervalNs) {
     writeIntervalNs = intervalNs;
+  }
+
+  /** Moves the interval one step toward this write's, so that a pause hardly changes it. */
+  void recordWriteDuration(long durationNs) {
+    long targetNs =
+        Math.min((long) (INTERVAL_PER_WRITE_DURATION * (double) durationNs), MAX_CPU_INTERVAL_NS);
+    cpuIntervalNs += CPU_INTERVAL_STEP_NS * Long.signum(targetNs - cpuIntervalNs);
   }
 
   /** Returns whether the network, and not CPU time, sets the rate. */
@@ -95,7 +112,8 @@ final class FlushScheduler<T> {
   }
 
   private double computeTokens(Queue<T> connections, long roundNs, long elapsedNs) {
-    double writesPerNs = Math.max(1.0 / writeIntervalNs, (double) connections.size() / roundNs);
+    long intervalNs = isThrottled() ? writeIntervalNs : cpuIntervalNs;
+    double writesPerNs = Math.max(1.0 / intervalNs, (double) connections.size() / roundNs);
     return writesPerNs * (double) elapsedNs;
   }
 

@@ -276,7 +276,9 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
     encoder = null;
     if (state == State.OPEN && tlsEngine != null) {
+      long startNs = loop.getTimeNs();
       writeFrames(tlsEngine, frames.getArray(), frames.getLength());
+      loop.recordWriteDuration(loop.getTimeNs() - startNs);
     }
     loop.getEncoders().releaseEncoder(frames);
   }

@@ -212,6 +212,10 @@ final class NettyEventLoop implements EventLoop {
     return decoder;
   }
 
+  void recordWriteDuration(long durationNs) {
+    unflushedConnections.recordWriteDuration(durationNs);
+  }
+
   boolean isThrottled() {
     return unflushedConnections.isThrottled();
   }

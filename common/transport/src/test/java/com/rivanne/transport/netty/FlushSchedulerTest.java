@@ -60,6 +60,17 @@ class FlushSchedulerTest {
   }
 
   @Test
+  void shouldFollowTheMedianWriteDurationAndIgnorePauses() {
+    for (int index = 0; index < 10_000; index++) {
+      scheduler.recordWriteDuration(index % 10 == 0 ? 50_000_000 : 20_000);
+    }
+    addConnections(PeerKind.CLIENT, 80);
+    runIteration(0);
+
+    assertThat(runForMs(5)).hasSize(55);
+  }
+
+  @Test
   void shouldWriteEveryNodeWithinItsRoundAtAnyInterval() {
     scheduler.setWriteIntervalNs(10_000_000);
     addConnections(PeerKind.CLIENT, 5000);

@@ -31,7 +31,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
   // At low rates nearly every message takes a system call of its own.
   private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
-  private static final int CORES_PER_THREAD = 8;
+  private static final double CORES_PER_THREAD = 6.4;
   private static final int MAX_THREAD_COUNT = 256;
 
   /** Creates a runner for a temporary cluster. Its loops are unpinned, like those of the nodes. */
@@ -55,7 +55,8 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
 
   /** Returns a thread count that suits the peak rate of {@code workload} and this machine. */
   public static int chooseThreadCount(Workload workload) {
-    int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+    int maxCount =
+        Math.max(1, (int) (Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD));
     return Math.clamp((long) Math.ceil(workload.computePeakRate() / RATE_PER_THREAD), 1, maxCount);
   }
 

@@ -48,9 +48,9 @@ public record Machine(int coreCount, long memoryBytes) {
   int getEventLoopCount(Role role, int roleNodeCount) {
     int roleCoreCount =
         switch (role) {
-          case MATCHING -> coreCount * 9 / 16;
-          // More than two gateways serve many connections, and so make many more socket writes.
-          case GATEWAY -> coreCount * Math.clamp(roleNodeCount, 2, 4) / 16;
+          case MATCHING -> coreCount / 2 + 1;
+          // More than three gateways serve many connections, and so make many more socket writes.
+          case GATEWAY -> coreCount * Math.clamp(roleNodeCount, 3, 4) / 16;
           case LEDGER -> roleNodeCount;
         };
     return Math.clamp(roleCoreCount / roleNodeCount, 1, MAX_EVENT_LOOP_COUNT);
