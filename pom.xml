@@ -16,6 +16,7 @@
 
     <module>consensus/raft</module>
     <module>consensus/storage</module>
+    <module>consensus/replication-api</module>
     <module>consensus/replication</module>
 
     <module>exchange/cluster</module>
@@ -145,6 +146,11 @@
       <dependency>
         <groupId>com.rivanne</groupId>
         <artifactId>rivanne-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-replication-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

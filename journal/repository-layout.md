@@ -45,8 +45,16 @@ was the ledger. It now sees a count of outputs, a cut number and a position as o
 It also asked for the shard count and the ledger's group ID, where it needed only to know which groups can move.
 `ArchitectureTest` now refuses any access from the consensus modules to a member whose name has a concept of the exchange.
 
-`replication` still takes 15 types from `cluster`: the topology, service IDs, status values, and the backup and recovery
-messages. Removing that module dependency needs `ClusterConfig` split into a topology and a listing, and was not attempted.
+`replication` also took 15 types from `cluster`: the topology, service IDs, status values, and the backup and recovery
+messages. I had assumed that removing this dependency needs `ClusterConfig` split into a topology and a listing. An interface suffices.
+
+| Option | Decision | Reason |
+|---|---|---|
+| Move the shared types into `replication` | No | `cluster`'s status messages contain three of them, so the gateway, settlement and the operator's tools would depend on Raft. |
+| Move them into `transport` | No | Firms would get the backup and recovery protocols with the client library. |
+| A module `replication-api` below both | Done | Eight types moved there, and it needs only `transport`. `ClusterConfig` implements its `Topology`, which also names the groups' directories. No stored or sent byte changes. |
+
+The tests of `replication` now run on a topology of their own, without any module of the exchange on their class path.
 
 ## Two sets of checkers
 

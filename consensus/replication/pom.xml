@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-cluster</artifactId>
+      <artifactId>rivanne-replication-api</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>

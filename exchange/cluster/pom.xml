@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-transport</artifactId>
+      <artifactId>rivanne-replication-api</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,10 +1,10 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.backup.BackupRequest;
-import com.rivanne.cluster.backup.BackupResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replicationapi.BackupRequest;
+import com.rivanne.replicationapi.BackupResponse;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;

@@ -1,10 +1,10 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.OperatorAccess;
-import com.rivanne.cluster.backup.BackupRequest;
-import com.rivanne.cluster.backup.BackupResponse;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.replicationapi.BackupRequest;
+import com.rivanne.replicationapi.BackupResponse;
+import com.rivanne.replicationapi.OperatorAccess;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
@@ -13,11 +13,13 @@ import java.util.function.Consumer;
 
 /** Hands the requests of one operator connection to the {@link BackupPin}s of a node's replicas. */
 final class BackupService implements ConnectionHandler {
+  private final Topology cluster;
   private final NodeReplicas replicas;
   private final SerialResponder responder;
 
-  BackupService(EventLoop loop, NodeReplicas replicas) {
+  BackupService(EventLoop loop, Topology cluster, NodeReplicas replicas) {
     this.responder = new SerialResponder(loop);
+    this.cluster = cluster;
     this.replicas = replicas;
   }
 
@@ -27,8 +29,7 @@ final class BackupService implements ConnectionHandler {
     responder.beginRequest(connection);
     BackupRequest request = BackupRequest.readFrom(frame);
     if (request.step() == BackupRequest.Step.PIN) {
-      OperatorAccess.logAction(
-          connection, "backup", GroupNames.getDirectoryName(request.groupId()));
+      OperatorAccess.logAction(connection, "backup", cluster.getGroupName(request.groupId()));
     }
     HostedReplica replica = replicas.getRequestedReplica(request.groupId());
     Consumer<BackupResponse> callback =

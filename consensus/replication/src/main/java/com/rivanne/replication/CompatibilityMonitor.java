@@ -1,9 +1,8 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.status.Compatibility;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.replicationapi.Compatibility;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +94,9 @@ final class CompatibilityMonitor {
     if (!halted && (clusterVersion > maxClusterVersion || divergedIndex != 0)) {
       halted = true;
       LOGGER.error(
-          "Halting {}: {}", GroupNames.getDirectoryName(groupId), getStatus().describeHalt());
+          "Halting {}: {}",
+          binding.getContext().getCluster().getGroupName(groupId),
+          getStatus().describeHalt());
       // The cause lies in the build or the machine, so the node's other replicas should not lead.
       binding.getContext().leadershipFlags().avoidLeadership();
     }

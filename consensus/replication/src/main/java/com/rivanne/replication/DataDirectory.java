@@ -1,10 +1,9 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.GroupNames;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.StoredState;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.FileFormat;
@@ -68,7 +67,7 @@ public final class DataDirectory {
    * does one whose cluster has a later revision than 0, and thus is not new.
    */
   public static void formatDirectory(
-      Directory root, ClusterConfig cluster, int nodeId, WalConfig config) {
+      Directory root, Topology cluster, int nodeId, WalConfig config) {
     if (root.hasFile(IDENTITY_FILE_NAME)) {
       throw new StorageException("the data directory of node " + nodeId + " is already in use");
     }
@@ -90,7 +89,7 @@ public final class DataDirectory {
   }
 
   static DataDirectory open(
-      Directory root, ClusterConfig cluster, int nodeId, WalConfig config, Host host) {
+      Directory root, Topology cluster, int nodeId, WalConfig config, Host host) {
     String expectedIdentity = describeIdentity(cluster, nodeId);
     Identity identity = readIdentity(root);
     if (identity != null && !identity.description().equals(expectedIdentity)) {
@@ -120,21 +119,20 @@ public final class DataDirectory {
   }
 
   /** Returns the groups that {@code cluster} assigns to the node, and any others that it stores. */
-  List<StoredReplica> recoverReplicas(ClusterConfig cluster, int nodeId) {
+  List<StoredReplica> recoverReplicas(Topology cluster, int nodeId) {
     Set<Integer> groupIds = new TreeSet<>(cluster.getGroupIds(nodeId));
     groupIds.addAll(recoveredWal.groups().subMap(0, cluster.getMovableGroupCount()).keySet());
     // A group may have moved away while the log was lost, and its files must still be deleted.
     IntStream.range(0, cluster.getMovableGroupCount())
-        .filter(groupId -> root.hasSubdirectory(GroupNames.getDirectoryName(groupId)))
+        .filter(groupId -> root.hasSubdirectory(cluster.getGroupName(groupId)))
         .forEach(groupIds::add);
-    return groupIds.stream()
-        .map(groupId -> recoverReplica(groupId, cluster.getReplicaNodeIds(groupId)))
-        .toList();
+    return groupIds.stream().map(groupId -> recoverReplica(cluster, groupId)).toList();
   }
 
-  private StoredReplica recoverReplica(int groupId, List<Integer> configuredNodeIds) {
-    SnapshotStore snapshots =
-        new SnapshotStore(root.openSubdirectory(GroupNames.getDirectoryName(groupId)));
+  private StoredReplica recoverReplica(Topology cluster, int groupId) {
+    String groupName = cluster.getGroupName(groupId);
+    List<Integer> configuredNodeIds = cluster.getReplicaNodeIds(groupId);
+    SnapshotStore snapshots = new SnapshotStore(root.openSubdirectory(groupName));
 
     Snapshot snapshot = null;
     try {
@@ -142,8 +140,7 @@ public final class DataDirectory {
     } catch (CorruptDataException e) {
       // If the log has released entries in favor of it, the replica starts as damaged. The file
       // stays until a later snapshot replaces it.
-      LOGGER.warn(
-          "Ignoring the snapshot of {}: {}", GroupNames.getDirectoryName(groupId), e.getMessage());
+      LOGGER.warn("Ignoring the snapshot of {}: {}", groupName, e.getMessage());
     }
     StoredState state = WalCodec.decodeState(recoveredWal, groupId, snapshot, configuredNodeIds);
     StorageLoss loss = findLoss(groupId, state, snapshots, snapshot);
@@ -151,7 +148,7 @@ public final class DataDirectory {
       LOGGER.warn(
           "The {} of {} is lost; its files stay unchanged until a leader can replace them",
           loss == StorageLoss.LOG ? "log" : "snapshot",
-          GroupNames.getDirectoryName(groupId));
+          groupName);
     }
     return new StoredReplica(
         groupId,
@@ -177,7 +174,7 @@ public final class DataDirectory {
     return store.hasBytesBeyond(snapshot.files()) ? StorageLoss.LOG : StorageLoss.NONE;
   }
 
-  private static String describeIdentity(ClusterConfig cluster, int nodeId) {
+  private static String describeIdentity(Topology cluster, int nodeId) {
     return "node " + nodeId + " of cluster " + cluster.clusterId();
   }
 

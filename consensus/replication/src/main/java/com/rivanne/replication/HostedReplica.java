@@ -1,7 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.Message;
@@ -11,6 +9,8 @@ import com.rivanne.raft.RaftReplica;
 import com.rivanne.raft.Trust;
 import com.rivanne.replication.ApplyScheduler.Priority;
 import com.rivanne.replication.DataDirectory.StoredReplica;
+import com.rivanne.replicationapi.DiskCondition;
+import com.rivanne.replicationapi.Topology;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -73,7 +73,12 @@ final class HostedReplica implements ApplyScheduler.Applier {
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
     policy = context.factory().getGroupPolicy();
-    leadership = new LeadershipPolicy(raft, groupId, policy, context.getElectionTimeoutNs());
+    leadership =
+        new LeadershipPolicy(
+            raft,
+            context.getCluster().getGroupName(groupId),
+            policy,
+            context.getElectionTimeoutNs());
   }
 
   int getGroupId() {
@@ -318,7 +323,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
 
   /** A group that cannot move has nodes of its own, and so has no load to spread either. */
   private void followPlacement() {
-    ClusterConfig cluster = binding.getContext().getCluster();
+    Topology cluster = binding.getContext().getCluster();
     if (groupId < cluster.getMovableGroupCount()) {
       List<Integer> nodeIds = cluster.getReplicaNodeIds(groupId);
       raft.requestPlacement(new Placement(cluster.revision(), nodeIds));

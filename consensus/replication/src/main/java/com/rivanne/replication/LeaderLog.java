@@ -1,9 +1,7 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.NodeConfig;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.transport.NodeEvent;
 
 /** Logs each change of the leader that one replica knows. Owned by the replica's event loop. */
@@ -11,18 +9,18 @@ final class LeaderLog {
   private int leaderId = RaftReplica.NO_LEADER;
   private long term;
 
-  void logChange(ClusterConfig cluster, int groupId, RaftReplica raft) {
+  void logChange(Topology cluster, int groupId, RaftReplica raft) {
     boolean reelected = leaderId != RaftReplica.NO_LEADER && raft.getTerm() != term;
     if (raft.getLeaderId() != leaderId || reelected) {
       leaderId = raft.getLeaderId();
       term = raft.getTerm();
       NodeEvent.LEADER_CHANGED.logEvent(
           "group",
-          GroupNames.getDirectoryName(groupId),
+          cluster.getGroupName(groupId),
           "term",
           term,
           "leader",
-          cluster.findNode(leaderId).map(NodeConfig::name).orElse("none"));
+          cluster.findNode(leaderId).map(Topology.Node::name).orElse("none"));
     }
   }
 }

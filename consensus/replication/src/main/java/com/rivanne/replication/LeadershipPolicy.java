@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
 import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.transport.NodeEvent;
@@ -52,7 +51,7 @@ final class LeadershipPolicy {
       boolean balanced) {}
 
   private final RaftReplica raft;
-  private final int groupId;
+  private final String groupName;
   private final SustainedCondition leaderless;
   private final SustainedCondition commitStalled;
   private final SustainedCondition betterConnectedSuccessor;
@@ -64,9 +63,9 @@ final class LeadershipPolicy {
   // Set from a resignation until entries commit again. Its longer log would win the election.
   private boolean resigned;
 
-  LeadershipPolicy(RaftReplica raft, int groupId, GroupPolicy policy, long electionTimeoutNs) {
+  LeadershipPolicy(RaftReplica raft, String groupName, GroupPolicy policy, long electionTimeoutNs) {
     this.raft = raft;
-    this.groupId = groupId;
+    this.groupName = groupName;
     coldCheckCount = raft.getTerm() > 0 ? COLD_PERIOD_MS / CHECK_INTERVAL_MS : 0;
     long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
     leaderless = new SustainedCondition(electionTimeoutMs);
@@ -126,8 +125,7 @@ final class LeadershipPolicy {
 
     if (mustResign) {
       // A transfer needs a follower with the whole log.
-      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent(
-          "group", GroupNames.getDirectoryName(groupId), "cause", "commits_stalled");
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "commits_stalled");
       resigned = true;
       raft.stepDown();
     } else if (!local.healthy()) {
@@ -135,8 +133,7 @@ final class LeadershipPolicy {
           .ifPresent(this::transferLeadership);
     } else if (betterConnected) {
       FollowerStatus successor = best.orElseThrow();
-      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent(
-          "group", GroupNames.getDirectoryName(groupId), "cause", "lower_connectivity");
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "lower_connectivity");
       betterConnectedSuccessor.reset();
       transferLeadership(successor);
     } else if (local.newLeader() && !local.loopCaughtUp()) {

@@ -1,7 +1,7 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.ClusterView;
+import com.rivanne.replicationapi.Topology;
+import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import java.util.concurrent.TimeUnit;
@@ -11,14 +11,14 @@ record LoopContext(
     Host host,
     int loopIndex,
     EventLoop loop,
-    ClusterView view,
+    TopologyView view,
     int nodeId,
     ReplicationConfig config,
     LoopDisk disk,
     PeerNetwork network,
     StateMachineFactory factory,
     LeadershipFlags leadershipFlags) {
-  ClusterConfig getCluster() {
+  Topology getCluster() {
     return view.getConfig();
   }
 

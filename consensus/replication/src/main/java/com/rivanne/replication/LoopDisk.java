@@ -1,10 +1,10 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.status.DiskCondition;
-import com.rivanne.cluster.status.DurationHistogram;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.StoredState;
+import com.rivanne.replicationapi.DiskCondition;
+import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WriteAheadLog;

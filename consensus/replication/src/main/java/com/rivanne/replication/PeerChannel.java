@@ -1,11 +1,11 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.MessageCodec;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,12 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.ClusterView;
-import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.raft.Message;
+import com.rivanne.replicationapi.DiskCondition;
+import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.replicationapi.Topology;
+import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
@@ -48,8 +47,8 @@ final class PeerNetwork {
 
   private final EventLoop loop;
   private final int loopIndex;
-  private final ClusterView cluster;
-  private final NodeConfig node;
+  private final TopologyView cluster;
+  private final Topology.Node node;
   private final int nodeId;
   private final PeerChannel.Listener listener;
   private final Int2ObjectHashMap<Route> routeByPeerId = new Int2ObjectHashMap<>();
@@ -59,15 +58,21 @@ final class PeerNetwork {
   private int openedRevision = -1;
 
   PeerNetwork(
-      Host host, int loopIndex, ClusterView cluster, int nodeId, PeerChannel.Listener listener) {
+      Host host, int loopIndex, TopologyView cluster, int nodeId, PeerChannel.Listener listener) {
     this.loop = host.getEventLoops().get(loopIndex);
     this.loopIndex = loopIndex;
     this.cluster = cluster;
     this.node = cluster.getConfig().getNode(nodeId);
     this.nodeId = nodeId;
     this.listener = listener;
-    host.listen(loopIndex, ServiceId.RAFT_CONTROL, _ -> new Inbound(ServiceId.RAFT_CONTROL));
-    host.listen(loopIndex, ServiceId.RAFT_ENTRIES, _ -> new Inbound(ServiceId.RAFT_ENTRIES));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.RAFT_CONTROL,
+        _ -> new Inbound(ReplicationServiceId.RAFT_CONTROL));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.RAFT_ENTRIES,
+        _ -> new Inbound(ReplicationServiceId.RAFT_ENTRIES));
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(cluster.getConfig().electionTimeoutMs()),
         this::checkChannels);
@@ -78,12 +83,7 @@ final class PeerNetwork {
    * Returns whether {@code peerId} is another node that may hold replicas of this node's groups.
    */
   boolean isPeer(int peerId) {
-    return peerId != nodeId
-        && cluster
-            .getConfig()
-            .findNode(peerId)
-            .filter(peer -> peer.role() == node.role())
-            .isPresent();
+    return peerId != nodeId && cluster.getConfig().canShareGroups(node, peerId);
   }
 
   /**
@@ -100,7 +100,7 @@ final class PeerNetwork {
    */
   @Nullable Route openRoute(int peerId) {
     Route route = routeByPeerId.get(peerId);
-    NodeConfig peer = route == null ? cluster.getConfig().findNode(peerId).orElse(null) : null;
+    Topology.Node peer = route == null ? cluster.getConfig().findNode(peerId).orElse(null) : null;
     if (peer != null) {
       int peerLoopCount = peer.eventLoopCount();
       int loopCount = node.eventLoopCount();
@@ -126,7 +126,7 @@ final class PeerNetwork {
 
   /** Any of the node's replicas may move to this loop, and must not wait for a connection then. */
   private void openConfiguredRoutes() {
-    ClusterConfig config = cluster.getConfig();
+    Topology config = cluster.getConfig();
     if (config.revision() > openedRevision) {
       openedRevision = config.revision();
       config.getPeers(nodeId).forEach(peer -> openRoute(peer.id()));
@@ -144,14 +144,14 @@ final class PeerNetwork {
           if (!isPeer(endpoint.nodeId())) {
             Optional.ofNullable(links.remove(endpoint)).ifPresent(ReconnectingLink::close);
           } else if (nodeId > endpoint.nodeId()
-              && endpoint.serviceId() == ServiceId.RAFT_CONTROL
+              && endpoint.serviceId() == ReplicationServiceId.RAFT_CONTROL
               && channel.getPeerDisk() == null) {
             PeerChannel.sendHandshake(loop.connect(endpoint, (_, _) -> {}), loopIndex);
           }
         });
   }
 
-  private void logConnectionChange(NodeConfig peer) {
+  private void logConnectionChange(Topology.Node peer) {
     boolean lost = findPeerDisk(peer.id()) == null;
     if (lost != lostPeerIds.get(peer.id())) {
       lostPeerIds.set(peer.id(), lost);
@@ -161,8 +161,9 @@ final class PeerNetwork {
 
   private Route openChannels(int peerId, int peerLoopIndex) {
     return new Route(
-        openChannel(new Endpoint.Service(peerId, peerLoopIndex, ServiceId.RAFT_CONTROL)),
-        openChannel(new Endpoint.Service(peerId, peerLoopIndex, ServiceId.RAFT_ENTRIES)));
+        openChannel(new Endpoint.Service(peerId, peerLoopIndex, ReplicationServiceId.RAFT_CONTROL)),
+        openChannel(
+            new Endpoint.Service(peerId, peerLoopIndex, ReplicationServiceId.RAFT_ENTRIES)));
   }
 
   private PeerChannel openChannel(Endpoint.Service endpoint) {

@@ -1,8 +1,8 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterView;
-import com.rivanne.cluster.NodeConfig;
 import com.rivanne.replication.DataDirectory.StoredReplica;
+import com.rivanne.replicationapi.Topology;
+import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.wal.WriteAheadLog;
 import com.rivanne.transport.Host;
@@ -15,18 +15,18 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** A node's storage after recovery, from which each {@link ReplicaHost} starts. Thread-safe. */
 public final class RecoveredNode {
   private final Directory root;
-  private final ClusterView cluster;
+  private final TopologyView cluster;
   private final int nodeId;
   private final ReplicationConfig config;
   private final WriteAheadLog log;
-  private final NodeConfig node;
+  private final Topology.Node node;
   private final ReplicaProvisioner provisioner;
   private final NodeReplicas replicas;
   private final Map<Integer, StoredReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
 
   /** Reads the write-ahead log and the snapshots in {@code root}. Blocks. */
   public RecoveredNode(
-      Host host, Directory root, ClusterView cluster, int nodeId, ReplicationConfig config) {
+      Host host, Directory root, TopologyView cluster, int nodeId, ReplicationConfig config) {
     this.root = root;
     this.cluster = cluster;
     this.nodeId = nodeId;
@@ -57,7 +57,7 @@ public final class RecoveredNode {
     return root;
   }
 
-  ClusterView getCluster() {
+  TopologyView getCluster() {
     return cluster;
   }
 

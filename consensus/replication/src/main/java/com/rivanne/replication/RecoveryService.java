@@ -1,11 +1,11 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.OperatorAccess;
-import com.rivanne.cluster.recovery.RecoveryRequest;
-import com.rivanne.cluster.recovery.RecoveryResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.replicationapi.OperatorAccess;
+import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.replicationapi.RecoveryResponse;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
@@ -24,12 +24,14 @@ final class RecoveryService implements ConnectionHandler {
   private static final byte[] NO_POSITION = {};
 
   private final EventLoop loop;
+  private final Topology cluster;
   private final NodeReplicas replicas;
   private final SerialResponder responder;
 
-  RecoveryService(EventLoop loop, NodeReplicas replicas) {
+  RecoveryService(EventLoop loop, Topology cluster, NodeReplicas replicas) {
     this.loop = loop;
     this.responder = new SerialResponder(loop);
+    this.cluster = cluster;
     this.replicas = replicas;
   }
 
@@ -55,7 +57,7 @@ final class RecoveryService implements ConnectionHandler {
   }
 
   /** Runs on the event loop that owns {@code replica}. */
-  private static RecoveryResponse answerRequest(RecoveryRequest request, HostedReplica replica) {
+  private RecoveryResponse answerRequest(RecoveryRequest request, HostedReplica replica) {
     RaftReplica raft = replica.getRaft();
     byte[] position = runStep(request, raft, replica.getLifecycle());
     replica.requestFlush();
@@ -69,7 +71,7 @@ final class RecoveryService implements ConnectionHandler {
   }
 
   /** Returns null unless the step is done. */
-  private static byte @Nullable [] runStep(
+  private byte @Nullable [] runStep(
       RecoveryRequest request, RaftReplica raft, StateMachineLifecycle lifecycle) {
     StateMachineDriver driver = lifecycle.getDriver();
     boolean leaderless = raft.getLeaderId() == RaftReplica.NO_LEADER;
@@ -104,7 +106,7 @@ final class RecoveryService implements ConnectionHandler {
     };
   }
 
-  private static byte @Nullable [] runIf(boolean allowed, Runnable step) {
+  private byte @Nullable [] runIf(boolean allowed, Runnable step) {
     if (!allowed) {
       return null;
     }
@@ -112,7 +114,7 @@ final class RecoveryService implements ConnectionHandler {
     return NO_POSITION;
   }
 
-  private static void forceLeadership(
+  private void forceLeadership(
       RecoveryRequest request,
       RaftReplica raft,
       StateMachineLifecycle lifecycle,
@@ -126,7 +128,7 @@ final class RecoveryService implements ConnectionHandler {
             raft.getLastIndex());
     LOGGER.warn(
         "The operator restarts {} from this replica; entries after index {} are lost",
-        GroupNames.getDirectoryName(request.groupId()),
+        cluster.getGroupName(request.groupId()),
         keptIndex);
     raft.forceLeadership(keptIndex);
     // These precede the first heartbeat, so no follower becomes trusted without them.

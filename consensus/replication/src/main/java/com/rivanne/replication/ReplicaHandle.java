@@ -1,9 +1,9 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.replication.Replica.ReadCallback;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.transport.WorkerKind;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,11 +1,10 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterView;
-import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.status.Activity;
-import com.rivanne.cluster.status.Hop;
 import com.rivanne.raft.Message;
 import com.rivanne.replication.DataDirectory.StoredReplica;
+import com.rivanne.replicationapi.DurationHistogram;
+import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
@@ -41,7 +40,7 @@ public final class ReplicaHost {
   /** Starts the replicas of loop {@code loopIndex}. Call on that loop. */
   public ReplicaHost(Host host, int loopIndex, RecoveredNode node, StateMachineFactory factory) {
     EventLoop loop = host.getEventLoops().get(loopIndex);
-    ClusterView cluster = node.getCluster();
+    TopologyView cluster = node.getCluster();
     ReplicationConfig config = node.getConfig();
     long stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(cluster.getConfig().electionTimeoutMs());
     var disk = new LoopDisk(loop, node.getLog(), stallTimeoutNs);
@@ -71,9 +70,16 @@ public final class ReplicaHost {
     }
     snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
     new Scrubber(context, replicas).startScrubbing();
-    host.listen(loopIndex, ServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, nodeReplicas));
-    host.listen(loopIndex, ServiceId.BACKUP, _ -> new BackupService(loop, nodeReplicas));
-    host.listen(loopIndex, ServiceId.RECOVERY, _ -> new RecoveryService(loop, nodeReplicas));
+    host.listen(
+        loopIndex, ReplicationServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, nodeReplicas));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.BACKUP,
+        _ -> new BackupService(loop, cluster.getConfig(), nodeReplicas));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.RECOVERY,
+        _ -> new RecoveryService(loop, cluster.getConfig(), nodeReplicas));
     nodeReplicas.addHost(loopIndex, this);
     loop.scheduleRepeating(TICK_NS, this::onTick);
     if (config.trustRestartedDisk()) {
@@ -81,8 +87,9 @@ public final class ReplicaHost {
     }
   }
 
-  public void collectActivity(Activity total) {
-    total.getHop(Hop.LOG_SYNC).addHistogram(context.disk().getSyncDurations());
+  /** Returns the times from this loop's submissions to the log until it learned of their sync. */
+  public DurationHistogram getSyncDurations() {
+    return context.disk().getSyncDurations();
   }
 
   public List<ReplicaStatus> getStatuses() {

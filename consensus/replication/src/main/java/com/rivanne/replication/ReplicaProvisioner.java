@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.Membership;
 import com.rivanne.raft.Message;
@@ -73,12 +72,12 @@ final class ReplicaProvisioner {
         || !claimedGroupIds.add(groupId)) {
       return;
     }
-    LOGGER.info("Joining {}", GroupNames.getDirectoryName(groupId));
+    LOGGER.info("Joining {}", context.getCluster().getGroupName(groupId));
     StoredState state = StoredState.createEmpty(new HardState(message.term(), true, membership));
     fileWorker.execute(
         () -> {
           var snapshots =
-              new SnapshotStore(root.openSubdirectory(GroupNames.getDirectoryName(groupId)));
+              new SnapshotStore(root.openSubdirectory(context.getCluster().getGroupName(groupId)));
           deleteFiles(snapshots);
           var stored =
               new StoredReplica(
@@ -96,7 +95,7 @@ final class ReplicaProvisioner {
   void deleteReplica(LoopContext context, HostedReplica replica) {
     int groupId = replica.getGroupId();
     LOGGER.info(
-        "Deleting {}, which has moved to other nodes", GroupNames.getDirectoryName(groupId));
+        "Deleting {}, which has moved to other nodes", context.getCluster().getGroupName(groupId));
     Membership membership = replica.getRaft().getMembership();
     tombstoneByGroupId.put(groupId, membership);
     StoredState tombstone =

@@ -1,8 +1,8 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.status.Compatibility;
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.raft.RaftStatus;
+import com.rivanne.replicationapi.Compatibility;
+import com.rivanne.replicationapi.DiskCondition;
 
 /**
  * The state of one replica.

@@ -1,9 +1,8 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.GroupNames;
-import com.rivanne.cluster.recovery.RecoveryRequest;
 import com.rivanne.raft.HardState;
+import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
@@ -27,7 +26,7 @@ public final class RestoredGroups {
    */
   public static void installGroups(
       Directory root,
-      ClusterConfig cluster,
+      Topology cluster,
       int nodeId,
       WalConfig config,
       BiFunction<Integer, SnapshotStore, Snapshot> groupRestorer,
@@ -41,7 +40,7 @@ public final class RestoredGroups {
     try (WriteAheadLog log = wal.log()) {
       WalAppender appender = log.createAppender(Runnable::run);
       for (int groupId : cluster.getGroupIds(nodeId)) {
-        var store = new SnapshotStore(root.openSubdirectory(GroupNames.getDirectoryName(groupId)));
+        var store = new SnapshotStore(root.openSubdirectory(cluster.getGroupName(groupId)));
         Snapshot snapshot = groupRestorer.apply(groupId, store);
         long round = RecoveryRequest.computeNextRound(snapshot.term());
         long term = new RecoveryRequest(RecoveryRequest.Step.FENCE, groupId, round).getFenceTerm();

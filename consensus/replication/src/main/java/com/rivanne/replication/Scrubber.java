@@ -1,6 +1,6 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
@@ -27,6 +27,7 @@ final class Scrubber {
   private static final long MIN_STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
+  private final Topology cluster;
   private final Executor worker;
   private final ScrubPacer pacer;
   // The live list of the loop's replicas, which only the loop reads.
@@ -37,6 +38,7 @@ final class Scrubber {
 
   Scrubber(LoopContext context, List<HostedReplica> replicas) {
     this.loop = context.loop();
+    this.cluster = context.getCluster();
     this.worker = context.host().createWorker("scrubber", WorkerKind.BACKGROUND);
     this.replicas = replicas;
     pacer = new ScrubPacer(loop.getTimeNs());
@@ -90,9 +92,7 @@ final class Scrubber {
       return snapshot.state().length;
     }
     if (expectedIndex > 0) {
-      LOG.warn(
-          "Replacing the corrupt snapshot of {}",
-          GroupNames.getDirectoryName(replica.getGroupId()));
+      LOG.warn("Replacing the corrupt snapshot of {}", cluster.getGroupName(replica.getGroupId()));
       replica
           .getExecutor()
           .execute(() -> replica.getSnapshotRequests().requestSnapshot(expectedIndex));

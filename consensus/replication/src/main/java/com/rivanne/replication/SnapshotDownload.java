@@ -1,8 +1,8 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.raft.Membership;
+import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
 import java.util.List;
@@ -76,7 +76,7 @@ final class SnapshotDownload {
   }
 
   void startAttempt() {
-    ClusterConfig cluster = context.getCluster();
+    Topology cluster = context.getCluster();
     List<Integer> peerIds =
         listPeerIds().stream().filter(id -> cluster.findNode(id).isPresent()).toList();
     if (peerIds.isEmpty()) {
@@ -85,7 +85,7 @@ final class SnapshotDownload {
     int peerId = peerIds.get(nextPeerIndex % peerIds.size());
     source =
         new SnapshotSource(
-            context, groupId, cluster.getEndpoint(peerId, groupId, ServiceId.SNAPSHOT));
+            context, groupId, cluster.getEndpoint(peerId, groupId, ReplicationServiceId.SNAPSHOT));
     nextPeerIndex = (nextPeerIndex + 1) % peerIds.size();
     int failedRoundCount = attemptsSinceProgress++ / peerIds.size();
     if (progress != null && failedRoundCount % 2 == 0) {

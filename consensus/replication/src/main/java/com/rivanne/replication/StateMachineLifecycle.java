@@ -1,6 +1,5 @@
 package com.rivanne.replication;
 
-import com.rivanne.cluster.GroupNames;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.raft.Trust;
@@ -65,7 +64,7 @@ final class StateMachineLifecycle {
     this.raft = raft;
     this.requestFlush = requestFlush;
     groupId = stored.groupId();
-    groupName = GroupNames.getDirectoryName(groupId);
+    groupName = binding.getContext().getCluster().getGroupName(groupId);
     store = stored.snapshots();
     lossAtStart = stored.loss();
     fileWorker = binding.getContext().host().createWorker("replica-files", WorkerKind.BACKGROUND);

@@ -2,8 +2,8 @@ package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.testkit.SimulatedHost;

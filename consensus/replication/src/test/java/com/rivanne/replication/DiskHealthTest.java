@@ -2,7 +2,7 @@ package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.status.DiskCondition;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.StorageException;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.rivanne.replication;
 import static com.rivanne.codec.ClusterVersions.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.status.Compatibility;
+import com.rivanne.replicationapi.Compatibility;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,19 +2,15 @@ package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.Role;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -35,7 +31,7 @@ final class ListCluster {
   final List<Integer> committedValues = new ArrayList<>();
 
   private final ReplicationConfig config;
-  private final ClusterConfig topology;
+  private final Topology topology;
 
   ListCluster() {
     this(1);
@@ -53,16 +49,7 @@ final class ListCluster {
   /** {@link #replicaHosts} lists only the first loop of each node. */
   ListCluster(int groupCount, ReplicationConfig config, int loopCount) {
     this.config = config;
-    topology =
-        new ClusterConfig(
-            new UUID(1, 2),
-            IntStream.range(0, 3)
-                .mapToObj(id -> new NodeConfig(id, "m" + id, Role.MATCHING, loopCount))
-                .toList(),
-            Collections.nCopies(groupCount, List.of(0, 1, 2)),
-            List.of(),
-            1,
-            200);
+    topology = new ThreeNodeTopology(groupCount, loopCount);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       disks[nodeId] = new MemoryDisk(nodeId);
       DataDirectory.formatDirectory(disks[nodeId].getRoot(), topology, nodeId, config.wal());
@@ -77,7 +64,7 @@ final class ListCluster {
     host.attachDisk(disks[nodeId]);
     hosts[nodeId] = host;
     machines[nodeId] = null;
-    var node = new RecoveredNode(host, disks[nodeId].getRoot(), topology, nodeId, config);
+    var node = new RecoveredNode(host, disks[nodeId].getRoot(), () -> topology, nodeId, config);
     StateMachineFactory factory =
         (replica, files, state) -> {
           ListMachine machine = new ListMachine(replica, files, state);

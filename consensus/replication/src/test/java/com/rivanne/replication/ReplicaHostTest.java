@@ -3,7 +3,6 @@ package com.rivanne.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.rivanne.cluster.GroupNames;
 import com.rivanne.raft.RaftRole;
 import com.rivanne.raft.Trust;
 import com.rivanne.storage.SnapshotStore;
@@ -227,7 +226,7 @@ class ReplicaHostTest {
     for (ListMachine machine : groups.allMachines) {
       if (machine.replica.isLeader()) {
         indexByGroupName.put(
-            GroupNames.getDirectoryName(machine.replica.getGroupId()),
+            "shard-" + machine.replica.getGroupId(),
             groups.callOnLoop(0, () -> machine.replica.proposeEntry(payload)));
       }
     }

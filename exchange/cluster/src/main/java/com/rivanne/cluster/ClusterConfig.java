@@ -1,6 +1,7 @@
 package com.rivanne.cluster;
 
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.transport.Endpoint;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public record ClusterConfig(
     int firmCount,
     int electionTimeoutMs,
     int revision)
-    implements ClusterView {
+    implements ClusterView, Topology {
   public static final int MAX_SHARD_COUNT = 1024;
   public static final int MAX_FIRM_COUNT = 1_000_000;
 
@@ -79,17 +80,19 @@ public record ClusterConfig(
     return shardReplicas.size();
   }
 
-  /** Returns the bound on the IDs of the groups whose replicas can move, which are the shards. */
+  /** The shards' replicas can move, and the ledger's cannot. */
+  @Override
   public int getMovableGroupCount() {
     return getShardCount();
   }
 
+  @Override
   public NodeConfig getNode(int nodeId) {
     return findNode(nodeId)
         .orElseThrow(() -> new IllegalArgumentException("no node has the ID " + nodeId));
   }
 
-  /** Returns nothing for a node that was removed, or added in a later revision. */
+  @Override
   public Optional<NodeConfig> findNode(int nodeId) {
     int index = Math.min(nodeId, nodes.size() - 1);
     while (index >= 0 && nodes.get(index).id() > nodeId) {
@@ -109,14 +112,14 @@ public record ClusterConfig(
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
-  /** Returns the node IDs of the replicas of {@code groupId}, the preferred leader first. */
+  @Override
   public List<Integer> getReplicaNodeIds(int groupId) {
     return groupId == LEDGER_GROUP_ID
         ? getNodes(Role.LEDGER).stream().map(NodeConfig::id).toList()
         : shardReplicas.get(groupId);
   }
 
-  /** Returns the groups that have a replica on {@code nodeId}, in ascending order. */
+  @Override
   public List<Integer> getGroupIds(int nodeId) {
     return IntStream.concat(IntStream.range(0, getShardCount()), IntStream.of(LEDGER_GROUP_ID))
         .filter(groupId -> getReplicaNodeIds(groupId).contains(nodeId))
@@ -124,7 +127,7 @@ public record ClusterConfig(
         .toList();
   }
 
-  /** Returns the other nodes that share a group with {@code nodeId}. */
+  @Override
   public List<NodeConfig> getPeers(int nodeId) {
     return getGroupIds(nodeId).stream()
         .flatMap(groupId -> getReplicaNodeIds(groupId).stream())
@@ -134,13 +137,15 @@ public record ClusterConfig(
         .toList();
   }
 
-  /**
-   * Returns {@code serviceId} on the loop where a node's replica of {@code groupId} starts. That
-   * loop forwards requests once the replica has moved.
-   */
-  public Endpoint.Service getEndpoint(int nodeId, int groupId, int serviceId) {
-    int loopIndex = findNode(nodeId).map(node -> node.getInitialLoopIndex(groupId)).orElse(0);
-    return new Endpoint.Service(nodeId, loopIndex, serviceId);
+  @Override
+  public boolean canShareGroups(Node node, int peerId) {
+    return node instanceof NodeConfig config
+        && findNode(peerId).filter(peer -> peer.role() == config.role()).isPresent();
+  }
+
+  @Override
+  public String getGroupName(int groupId) {
+    return GroupNames.getDirectoryName(groupId);
   }
 
   /**

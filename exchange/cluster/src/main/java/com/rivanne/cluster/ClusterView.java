@@ -1,11 +1,13 @@
 package com.rivanne.cluster;
 
+import com.rivanne.replicationapi.TopologyView;
+
 /**
  * The configuration of a running cluster, whose matching nodes and shard placement can change.
  * Thread-safe, and cheap enough to poll.
  */
 @FunctionalInterface
-public interface ClusterView {
-  /** Returns the latest known configuration. Its revision never falls. */
+public interface ClusterView extends TopologyView {
+  @Override
   ClusterConfig getConfig();
 }

@@ -1,5 +1,6 @@
 package com.rivanne.cluster;
 
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.transport.Endpoint;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,7 +10,8 @@ import java.util.stream.IntStream;
  *
  * @param id counts from 0 in order of addition, and is never used again
  */
-public record NodeConfig(int id, String name, Role role, int eventLoopCount) {
+public record NodeConfig(int id, String name, Role role, int eventLoopCount)
+    implements Topology.Node {
   public static final int MAX_EVENT_LOOP_COUNT = 64;
 
   /** Returns {@code serviceId} on each event loop. */
@@ -19,7 +21,7 @@ public record NodeConfig(int id, String name, Role role, int eventLoopCount) {
         .toList();
   }
 
-  /** Returns the event loop on which this node's replica of {@code groupId} starts. */
+  @Override
   public int getInitialLoopIndex(int groupId) {
     return groupId == ClusterConfig.LEDGER_GROUP_ID ? 0 : groupId % eventLoopCount;
   }

@@ -1,15 +1,14 @@
 package com.rivanne.cluster;
 
+import com.rivanne.replicationapi.ReplicationServiceId;
+
 /** The services on a node port. The values are part of the protocol between nodes. */
 public final class ServiceId {
-  /** Raft votes, heartbeats and handshakes, which must not queue behind entries. */
-  public static final int RAFT_CONTROL = 1;
+  public static final int RAFT_CONTROL = ReplicationServiceId.RAFT_CONTROL;
 
-  /** Raft entries and their acknowledgements. */
-  public static final int RAFT_ENTRIES = 2;
+  public static final int RAFT_ENTRIES = ReplicationServiceId.RAFT_ENTRIES;
 
-  /** Snapshot downloads between replicas. */
-  public static final int SNAPSHOT = 3;
+  public static final int SNAPSHOT = ReplicationServiceId.SNAPSHOT;
 
   /** Requests, queries and reports between a gateway and a matching node. */
   public static final int SHARD = 4;
@@ -26,14 +25,12 @@ public final class ServiceId {
   /** The operator's status requests, on loop 0 of every node. */
   public static final int STATUS = 8;
 
-  /** The operator's steps for a group that has lost its majority. */
-  public static final int RECOVERY = 9;
+  public static final int RECOVERY = ReplicationServiceId.RECOVERY;
 
   /** The operator's announcements of replaced nodes, on loop 0 of every node. */
   public static final int REPLACEMENT = 10;
 
-  /** The operator's downloads of a backup. */
-  public static final int BACKUP = 12;
+  public static final int BACKUP = ReplicationServiceId.BACKUP;
 
   /** The operator's commands to a shard's leader. */
   public static final int CONTROL = 15;

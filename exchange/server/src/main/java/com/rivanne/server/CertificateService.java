@@ -1,7 +1,6 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -12,6 +11,7 @@ import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.storage.StorageException;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;

@@ -18,7 +18,7 @@ final class ClassPreloader {
   private static final Pattern ORDER_PATH_ENTRY =
       Pattern.compile(
           "com/rivanne/(cluster|codec|gateway|history|matching|node|protocol|raft|replication"
-              + "|settlement|storage|transport)/[\\w/$]+\\.class");
+              + "|replicationapi|settlement|storage|transport)/[\\w/$]+\\.class");
 
   private ClassPreloader() {}
 

@@ -1,7 +1,6 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.FormatVersions;
@@ -10,6 +9,7 @@ import com.rivanne.gateway.Gateway;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.replication.NodeReplicas;
 import com.rivanne.replication.ReplicaLoad;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.Host;

@@ -1,12 +1,12 @@
 package com.rivanne.server;
 
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Replacement;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.storage.StorageException;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;

@@ -1,7 +1,6 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
@@ -14,6 +13,7 @@ import com.rivanne.deployment.ClusterFileResolver;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.TopologyEditor;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.storage.StorageException;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;

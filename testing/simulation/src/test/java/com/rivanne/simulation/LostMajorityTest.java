@@ -164,7 +164,7 @@ class LostMajorityTest {
 
     assertThat(plan.survivors())
         .isNotEmpty()
-        .allMatch(survivor -> survivor.state().decodePosition().settledEpoch() > 0);
+        .allMatch(survivor -> survivor.decodePosition().settledEpoch() > 0);
     assertThat(members.stream().map(node -> hashRetainedFiles(node, groupId))).isEqualTo(expected);
     assertThat(recoverAndCheck(scenario) == Outcome.REFUSED).isEqualTo(!plan.refusals().isEmpty());
   }
@@ -322,7 +322,7 @@ class LostMajorityTest {
     MajorityRecovery recovery = createRecovery(scenario);
     RecoveryPlan plan = recovery.createPlan();
     assertThat(plan.survivors())
-        .flatExtracting(survivor -> survivor.state().decodePosition().totals())
+        .flatExtracting(survivor -> survivor.decodePosition().totals())
         .allMatch(totals -> totals.fillCount() == 0 || totals.lastFillTerm() > 0);
     if (!plan.refusals().isEmpty()) {
       return Outcome.REFUSED;

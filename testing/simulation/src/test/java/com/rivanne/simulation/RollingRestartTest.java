@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.backup.BackupRequest;
-import com.rivanne.cluster.backup.BackupResponse;
 import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.replicationapi.BackupRequest;
+import com.rivanne.replicationapi.BackupResponse;
 import com.rivanne.storage.Directory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -60,7 +60,7 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** Consensus takes the topology from {@code cluster}, but no concept of the exchange. */
+  /** Consensus depends on no module of the exchange, and declares none of its concepts either. */
   @Test
   void shouldKeepTheExchangeOutOfConsensus() {
     String conceptPattern =
@@ -68,7 +68,10 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "com.rivanne.raft..", "com.rivanne.storage..", "com.rivanne.replication..")
+            "com.rivanne.raft..",
+            "com.rivanne.storage..",
+            "com.rivanne.replication..",
+            "com.rivanne.replicationapi..")
         .should()
         .accessTargetWhere(
             describe(
@@ -84,23 +87,24 @@ class ArchitectureTest {
   @CsvSource(
       textBlock =
           """
-          codec,       codec
-          transport,   codec
-          protocol,    codec
-          raft,        codec
-          storage,     codec
-          client,      codec|protocol|transport
-          cluster,     codec|protocol|transport
-          load,        codec|protocol|transport|client
-          fix,         codec|protocol|transport|client
-          gateway,     codec|protocol|transport|cluster
-          operator,    codec|protocol|transport|cluster
-          web,         codec|protocol|transport|cluster|client|gateway|operator
-          console,     codec|protocol|cluster
-          settlement,  codec|protocol|cluster|storage
-          replication, codec|transport|cluster|storage|raft
-          history,     codec|protocol|transport|cluster|storage|replication
-          matching,    codec|protocol|transport|cluster|storage|replication|history|settlement
+          codec,          codec
+          transport,      codec
+          protocol,       codec
+          raft,           codec
+          storage,        codec
+          client,         codec|protocol|transport
+          replicationapi, codec|transport
+          cluster,        codec|protocol|transport|replicationapi
+          load,           codec|protocol|transport|client
+          fix,            codec|protocol|transport|client
+          gateway,        codec|protocol|transport|replicationapi|cluster
+          operator,       codec|protocol|transport|replicationapi|cluster
+          web,            codec|protocol|transport|replicationapi|cluster|client|gateway|operator
+          console,        codec|protocol|replicationapi|cluster
+          settlement,     codec|protocol|replicationapi|cluster|storage
+          replication,    codec|transport|replicationapi|storage|raft
+          history,        codec|protocol|transport|replicationapi|cluster|storage|replication
+          matching,       codec|protocol|transport|cluster|storage|replication|history|settlement
           """)
   void shouldDependOnlyOnLowerModules(String module, String allowedModules) {
     noClasses()

@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
+import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.transport.LoopStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,6 +3,8 @@ package com.rivanne.cluster.status;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.replicationapi.Compatibility;
+import com.rivanne.replicationapi.DiskCondition;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package com.rivanne.node.control;
 
 import com.rivanne.cluster.InstrumentConfig;
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.Requester;

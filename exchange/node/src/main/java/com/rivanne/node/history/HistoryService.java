@@ -1,6 +1,5 @@
 package com.rivanne.node.history;
 
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.history.BlocksRequest;
 import com.rivanne.cluster.history.DigestRequest;
@@ -17,6 +16,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.history.HistoryDays;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.replication.Replica;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.Requester;

@@ -1,6 +1,5 @@
 package com.rivanne.node.ledger;
 
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.BalancesRequest;
@@ -11,6 +10,7 @@ import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;

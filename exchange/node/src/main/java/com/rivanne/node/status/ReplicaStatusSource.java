@@ -3,6 +3,7 @@ package com.rivanne.node.status;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
+import com.rivanne.cluster.status.Hop;
 import com.rivanne.raft.RaftStatus;
 import com.rivanne.raft.Trust;
 import com.rivanne.replication.ReplicaHost;
@@ -34,7 +35,7 @@ public final class ReplicaStatusSource implements StatusSource {
 
   @Override
   public void collectActivity(Activity total) {
-    replicas.collectActivity(total);
+    total.getHop(Hop.LOG_SYNC).addHistogram(replicas.getSyncDurations());
     activityCollector.accept(total);
   }
 

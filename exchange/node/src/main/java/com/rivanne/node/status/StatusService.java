@@ -1,6 +1,5 @@
 package com.rivanne.node.status;
 
-import com.rivanne.cluster.OperatorAccess;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
@@ -10,6 +9,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.replication.NodeReplicas;
+import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;

@@ -2,12 +2,12 @@ package com.rivanne.web.api;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
-import com.rivanne.cluster.status.DurationHistogram;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.replicationapi.DurationHistogram;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package com.rivanne.web.monitoring;
 
-import com.rivanne.cluster.status.DurationHistogram;
+import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.web.server.WebResponse;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;

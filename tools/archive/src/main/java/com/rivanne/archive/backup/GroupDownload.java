@@ -1,10 +1,10 @@
 package com.rivanne.archive.backup;
 
-import com.rivanne.cluster.backup.BackupRequest;
-import com.rivanne.cluster.recovery.RecoveryRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.operator.AsyncLoop;
+import com.rivanne.replicationapi.BackupRequest;
+import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;

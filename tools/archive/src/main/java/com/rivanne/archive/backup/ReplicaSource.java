@@ -2,14 +2,14 @@ package com.rivanne.archive.backup;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.backup.BackupRequest;
-import com.rivanne.cluster.backup.BackupRequest.Step;
-import com.rivanne.cluster.backup.BackupResponse;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.replicationapi.BackupRequest;
+import com.rivanne.replicationapi.BackupRequest.Step;
+import com.rivanne.replicationapi.BackupResponse;
 import com.rivanne.storage.Extent;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -73,7 +73,7 @@ public final class RecoverCommand extends ClusterCommand {
               "Continue %s from %s, whose log reaches epoch %d%n",
               survivor.getGroupName(),
               survivor.node().name(),
-              survivor.state().decodePosition().sealedEpoch());
+              survivor.decodePosition().sealedEpoch());
     }
     if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
       getOut().println("Epochs that only the lost replicas had settle again with the same nets.");

@@ -2,13 +2,13 @@ package com.rivanne.operator.recovery;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.recovery.ClientAccess;
-import com.rivanne.cluster.recovery.RecoveryRequest;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;

@@ -3,14 +3,14 @@ package com.rivanne.operator.recovery;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.recovery.RecoveryRequest;
-import com.rivanne.cluster.recovery.RecoveryRequest.Step;
-import com.rivanne.cluster.recovery.RecoveryResponse;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.recovery.RecoveryPlan.Survivor;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
+import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.replicationapi.RecoveryRequest.Step;
+import com.rivanne.replicationapi.RecoveryResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,11 +80,7 @@ public final class MajorityRecovery {
               survivor.state().lastLogIndex(),
               plan.settledEpoch(),
               survivor.keptIndex(),
-              survivor
-                  .state()
-                  .decodePosition()
-                  .getTotals(groupId, plan.settledEpoch())
-                  .fillCount()));
+              survivor.decodePosition().getTotals(groupId, plan.settledEpoch()).fillCount()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
@@ -102,10 +98,9 @@ public final class MajorityRecovery {
     // The ledger's leader may hold deltas from the lost replicas and settle them at any later time.
     // Its successor receives deltas only from the replicas that remain.
     long resignedTerm = client.runStepOnLeader(createRequest(Step.RESIGN, LEDGER), 0).term();
-    SettlementPosition ledger =
-        client
-            .runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1)
-            .decodePosition();
+    RecoveryResponse response =
+        client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
+    SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
     List<Survivor> survivors = lostShards.stream().map(this::selectSurvivor).toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
@@ -114,7 +109,7 @@ public final class MajorityRecovery {
   private static Optional<String> checkShard(Survivor survivor, SettlementPosition ledger) {
     int shard = survivor.groupId();
     long epoch = ledger.settledEpoch();
-    SettlementPosition position = survivor.state().decodePosition();
+    SettlementPosition position = survivor.decodePosition();
     if (position.sealedEpoch() < epoch) {
       return Optional.of(
           "the best copy of shard %d, on %s, ends after epoch %d, but epoch %d is settled"
@@ -144,14 +139,17 @@ public final class MajorityRecovery {
       } else {
         var response =
             client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
-        discardedEpoch = Math.max(discardedEpoch, response.decodePosition().settledEpoch());
+        discardedEpoch =
+            Math.max(
+                discardedEpoch,
+                SettlementPosition.decode(response.encodedPosition()).settledEpoch());
       }
     }
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
     Survivor survivor = selectSurvivor(status.getLedger());
-    long epoch = survivor.state().decodePosition().settledEpoch();
+    long epoch = survivor.decodePosition().settledEpoch();
     if (epoch < discardedEpoch) {
       refusals.add(
           "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"

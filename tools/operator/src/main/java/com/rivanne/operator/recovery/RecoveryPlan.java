@@ -2,7 +2,8 @@ package com.rivanne.operator.recovery;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.recovery.RecoveryResponse;
+import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.replicationapi.RecoveryResponse;
 import java.util.List;
 
 /**
@@ -23,6 +24,10 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
       RecoveryResponse state,
       long keptIndex,
       long round) {
+    public SettlementPosition decodePosition() {
+      return SettlementPosition.decode(state.encodedPosition());
+    }
+
     public String getGroupName() {
       return GroupNames.getDisplayName(groupId);
     }

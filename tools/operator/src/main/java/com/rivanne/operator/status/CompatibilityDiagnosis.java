@@ -2,8 +2,8 @@ package com.rivanne.operator.status;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.status.Compatibility;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.replicationapi.Compatibility;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

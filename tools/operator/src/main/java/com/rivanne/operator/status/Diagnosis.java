@@ -2,9 +2,9 @@ package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.recovery.ClientAccess;
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
+import com.rivanne.replicationapi.DiskCondition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.status.DiskCondition;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.replicationapi.DiskCondition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

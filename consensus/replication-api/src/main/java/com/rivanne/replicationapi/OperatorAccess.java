@@ -1,4 +1,4 @@
-package com.rivanne.cluster;
+package com.rivanne.replicationapi;
 
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.transport.Connection;

@@ -1,13 +1,13 @@
-package com.rivanne.cluster.backup;
+package com.rivanne.replicationapi;
 
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
 
 /**
- * An operator's request to {@link ServiceId#BACKUP}. Each gets one {@link BackupResponse}.
+ * An operator's request to {@link ReplicationServiceId#BACKUP}. Each gets one {@link
+ * BackupResponse}.
  *
  * @param backupId chosen at random for each attempt
  * @param position the epoch for {@link Step#PIN}, or the offset of a read

@@ -1,4 +1,4 @@
-package com.rivanne.cluster.status;
+package com.rivanne.replicationapi;
 
 /** The health of a replica's storage. The ordinal is the code on the wire. */
 public enum DiskCondition {

@@ -1,4 +1,4 @@
-package com.rivanne.cluster.recovery;
+package com.rivanne.replicationapi;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -26,10 +26,6 @@ public record RecoveryResponse(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBytes(reader.getRemaining()));
-  }
-
-  public SettlementPosition decodePosition() {
-    return SettlementPosition.decode(encodedPosition);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -1,4 +1,4 @@
-package com.rivanne.cluster.recovery;
+package com.rivanne.replicationapi;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;

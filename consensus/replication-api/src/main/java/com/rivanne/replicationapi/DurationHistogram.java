@@ -1,4 +1,4 @@
-package com.rivanne.cluster.status;
+package com.rivanne.replicationapi;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -49,12 +49,12 @@ public final class DurationHistogram {
   }
 
   /** Replaces the content with the output of {@link #writeTo}. */
-  void readFrom(ByteReader reader) {
+  public void readFrom(ByteReader reader) {
     Arrays.setAll(counts, _ -> reader.readVarLong());
     sumUs = reader.readVarLong();
   }
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     Arrays.stream(counts).forEach(writer::writeVarLong);
     writer.writeVarLong(sumUs);
   }

@@ -1,9 +1,7 @@
-package com.rivanne.cluster.status;
+package com.rivanne.replicationapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -29,24 +27,5 @@ class DurationHistogramTest {
     histogram.recordDuration(Long.MAX_VALUE, 2);
 
     assertThat(histogram.getCounts()).startsWith(1, 0).endsWith(0, 2);
-  }
-
-  @Test
-  void shouldKeepHopsApartWhenActivitiesAreAddedAndEncoded() {
-    var loopActivity = new Activity(0);
-    for (Hop hop : Hop.values()) {
-      loopActivity.recordHop(hop, 1000, hop.ordinal() + 1);
-    }
-    var total = new Activity(1);
-    total.addActivity(loopActivity);
-    total.addActivity(loopActivity);
-    var writer = new ByteWriter();
-    total.writeTo(writer);
-
-    Activity decoded = Activity.readFrom(new ByteReader(writer.toByteArray()));
-
-    for (Hop hop : Hop.values()) {
-      assertThat(decoded.getHop(hop).getCounts()).startsWith(2L * (hop.ordinal() + 1), 0);
-    }
   }
 }

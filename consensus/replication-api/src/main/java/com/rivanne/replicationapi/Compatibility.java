@@ -1,4 +1,4 @@
-package com.rivanne.cluster.status;
+package com.rivanne.replicationapi;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -37,7 +37,7 @@ public record Compatibility(
             .formatted(clusterVersion, maxClusterVersion);
   }
 
-  static Compatibility readFrom(ByteReader reader) {
+  public static Compatibility readFrom(ByteReader reader) {
     return new Compatibility(
         reader.readVarInt(),
         reader.readVarInt(),
@@ -45,7 +45,7 @@ public record Compatibility(
         ListCodec.readList(reader, ByteReader::readVarInt));
   }
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeVarInt(clusterVersion);
     writer.writeVarInt(maxClusterVersion);
     writer.writeVarLong(divergedIndex);
