@@ -24,19 +24,15 @@ and work in flight rebases through it.
 The Maven version stays `0.1.0-SNAPSHOT`, because the client's documented coordinates contain it. A separate property names
 the release in `--version` and in the archive.
 
-## Packages that stay flat
+## Packages by job
 
-`gateway` and `replication` have about 50 classes each in one package. I assigned each class to a job by its name, and counted
-the references between the jobs.
+`gateway` and `replication` had about 50 classes each in one package. I first assigned each class to one of four or five jobs by
+its name, found 12 pairs of packages that would depend on each other, and left both flat. That conclusion was wrong. With the shared
+state in a package below the jobs, and the dispatchers in one above them, only three references formed cycles: replication's
+`LoopContext` named `HostedReplica` and `NodeReplicas`, and `FirmThrottle` read a constant of the gateway's `LoopContext`.
 
-| Package | Jobs | Package-private classes that would become public | Pairs of packages that would depend on each other |
-|---|---|---|---|
-| `gateway` | Sessions, feeds, routing, limits, health | 26 of 45 | 7 |
-| `replication` | Snapshots, state machine, peers, log | 29 of 39 | 5 |
-
-Today the compiler keeps other modules away from those classes, which is worth more than a shorter listing. In `replication`,
-23 classes also lie on one cycle through `HostedReplica`. The gateway's classes have almost no cycles, so a split by layer is
-possible there, but it would not be a split by job.
+A script then moved the classes. It resolved every reference with the compiler, and made a declaration public only if another
+package uses it. The cost is that 79 of the 105 classes are public, where about 20 were.
 
 ## What consensus knows of the exchange
 

@@ -3,6 +3,9 @@ package com.rivanne.replication;
 import static com.rivanne.codec.ClusterVersions.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.replication.machine.DigestComparator;
+import com.rivanne.replication.peer.DigestSample;
+import com.rivanne.replication.peer.ReplicaReport;
 import com.rivanne.replicationapi.Compatibility;
 import java.time.Duration;
 import java.util.List;

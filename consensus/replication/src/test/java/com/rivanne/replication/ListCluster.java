@@ -3,6 +3,11 @@ package com.rivanne.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.replication.disk.DataDirectory;
+import com.rivanne.replication.host.NodeReplicas;
+import com.rivanne.replication.host.RecoveredNode;
+import com.rivanne.replication.host.ReplicaHost;
+import com.rivanne.replication.host.ReplicaStatus;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.testkit.SimulatedHost;

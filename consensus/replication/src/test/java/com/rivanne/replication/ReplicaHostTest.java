@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.raft.RaftRole;
 import com.rivanne.raft.Trust;
+import com.rivanne.replication.host.ReplicaStatus;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.disk.MemoryDisk;

@@ -2,6 +2,7 @@ package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.replication.host.SnapshotScheduler;
 import com.rivanne.storage.wal.WalConfig;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderIds;

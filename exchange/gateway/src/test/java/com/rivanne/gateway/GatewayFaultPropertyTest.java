@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;

@@ -5,6 +5,8 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.gateway.context.Authenticator;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;

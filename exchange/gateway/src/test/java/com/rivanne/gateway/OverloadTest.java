@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;

@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tests the path on which results and reports reach a client through {@link AnswerBuffers}. */
+/** Tests the path on which results and reports reach a client through {@code AnswerBuffers}. */
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3, 4, 5, 6})
 class PackedForwardingTest {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package com.rivanne.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.status.Activity;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;

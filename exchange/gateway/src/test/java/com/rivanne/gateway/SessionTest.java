@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderIds;

@@ -2,6 +2,8 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;

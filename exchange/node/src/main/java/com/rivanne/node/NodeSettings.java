@@ -1,6 +1,6 @@
 package com.rivanne.node;
 
-import com.rivanne.gateway.GatewayLimits;
+import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.node.matching.MatchingConfig;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.settlement.LedgerConfig;

@@ -20,7 +20,7 @@ import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
-import com.rivanne.replication.NodeReplicas;
+import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.NodeEvent;

@@ -10,7 +10,7 @@ import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.node.status.StatusService;
-import com.rivanne.replication.NodeReplicas;
+import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.disk.FileDamage;

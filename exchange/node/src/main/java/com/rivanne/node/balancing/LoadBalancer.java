@@ -2,8 +2,8 @@ package com.rivanne.node.balancing;
 
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.replication.NodeReplicas;
-import com.rivanne.replication.ReplicaLoad;
+import com.rivanne.replication.host.NodeReplicas;
+import com.rivanne.replication.host.ReplicaLoad;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.RateLimiter;

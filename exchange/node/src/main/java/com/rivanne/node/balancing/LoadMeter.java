@@ -1,6 +1,6 @@
 package com.rivanne.node.balancing;
 
-import com.rivanne.replication.ReplicaLoad;
+import com.rivanne.replication.host.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.replication.NodeReplicas;
+import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;

@@ -2,7 +2,7 @@ package com.rivanne.node.balancing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.replication.ReplicaLoad;
+import com.rivanne.replication.host.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

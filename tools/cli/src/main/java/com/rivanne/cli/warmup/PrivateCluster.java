@@ -16,7 +16,7 @@ import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.deployment.security.CredentialFiles;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
-import com.rivanne.replication.NodeReplicas;
+import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.Endpoint;

@@ -1,0 +1,44 @@
+package com.rivanne.replication.disk;
+
+import com.rivanne.raft.HardState;
+import com.rivanne.raft.StoredState;
+import java.util.List;
+
+/**
+ * A lost snapshot whose entries are still in the write-ahead log. Raft starts as damaged and
+ * without them, but the log keeps them until a leader replaces them, so that the replica is
+ * complete again if the operator puts the snapshot back. Until then, the log's records show the
+ * loss at every start.
+ */
+public final class DeferredSnapshotLoss {
+  private final long snapshotIndex;
+  private final long snapshotTerm;
+  private final boolean wasMarkedDamaged;
+  private HardState hardState;
+
+  public DeferredSnapshotLoss(StoredState state, boolean wasMarkedDamaged) {
+    this.wasMarkedDamaged = wasMarkedDamaged;
+    snapshotIndex = state.snapshotIndex();
+    snapshotTerm = state.snapshotTerm();
+    hardState = state.hardState();
+  }
+
+  /** Returns the index of the snapshot from which Raft started, or 0 without one. */
+  public long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  /** Notes Raft's {@code damagedState}, and returns it without the mark that the loss caused. */
+  public HardState updateHardState(HardState damagedState) {
+    hardState = damagedState;
+    return new HardState(damagedState.term(), wasMarkedDamaged, damagedState.membership());
+  }
+
+  /**
+   * Returns the state that replaces the group's records. It has the damaged mark, which Raft clears
+   * once it has caught up.
+   */
+  public StoredState createReplacementState() {
+    return new StoredState(hardState, snapshotIndex, snapshotTerm, snapshotIndex + 1, List.of());
+  }
+}

@@ -1,0 +1,93 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replication.leadership.LeadershipFlags;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/** The replicas of one node, whichever event loops own them. Thread-safe. */
+public final class NodeReplicas {
+  private final Map<Integer, HostedReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
+  private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
+  private final ReplicaProvisioner provisioner;
+  private final LeadershipFlags leadershipFlags = new LeadershipFlags();
+
+  NodeReplicas(ReplicaProvisioner provisioner) {
+    this.provisioner = provisioner;
+  }
+
+  /** Returns the groups with data on this node, including those being created or deleted. */
+  public List<Integer> getStoredGroupIds() {
+    return provisioner.getClaimedGroupIds();
+  }
+
+  /** Returns the latest sample of each replica, in order of group ID. */
+  public List<ReplicaLoad> getLoads() {
+    return replicaByGroupId.values().stream().map(HostedReplica::getLoad).toList();
+  }
+
+  /**
+   * Starts to move a replica, with its in-memory state, to another event loop. The move is
+   * abandoned if the replica cannot move within an election timeout.
+   */
+  public void moveReplica(int groupId, int loopIndex) {
+    ReplicaHost target = hostByLoopIndex.get(loopIndex);
+    if (target != null) {
+      runOnOwner(groupId, replica -> replica.startMove(target));
+    }
+  }
+
+  /** Asks {@code LeadershipPolicy} to move a leadership from this node. It may decline. */
+  public void requestLeader(int groupId, int targetNodeId) {
+    runOnOwner(groupId, replica -> replica.requestLeader(targetNodeId));
+  }
+
+  /** While a load balancer places the leaders, they do not return to their preferred replicas. */
+  public void setLeadersBalanced(boolean balanced) {
+    leadershipFlags.setLeadersBalanced(balanced);
+  }
+
+  /** Makes every replica hand over its leadership, and campaign only if no other replica can. */
+  public void prepareShutdown() {
+    leadershipFlags.avoidLeadership();
+  }
+
+  LeadershipFlags getLeadershipFlags() {
+    return leadershipFlags;
+  }
+
+  void addHost(int loopIndex, ReplicaHost host) {
+    hostByLoopIndex.put(loopIndex, host);
+  }
+
+  void addReplica(HostedReplica replica) {
+    replicaByGroupId.put(replica.getGroupId(), replica);
+  }
+
+  void removeReplica(int groupId) {
+    replicaByGroupId.remove(groupId);
+  }
+
+  /** Returns the replica that a frame names, or throws {@link MalformedDataException}. */
+  HostedReplica getRequestedReplica(int groupId) {
+    HostedReplica replica = replicaByGroupId.get(groupId);
+    if (replica == null) {
+      throw new MalformedDataException("group " + groupId + " has no replica on this node");
+    }
+    // Its files may be wrong, so they must reach neither a peer nor a backup.
+    if (replica.getCompatibility().isHalted()) {
+      throw new MalformedDataException("the replica of group " + groupId + " has halted");
+    }
+    return replica;
+  }
+
+  /** Runs {@code action} on the loop that owns the replica of {@code groupId}, if there is one. */
+  void runOnOwner(int groupId, Consumer<HostedReplica> action) {
+    HostedReplica replica = replicaByGroupId.get(groupId);
+    if (replica != null) {
+      replica.getExecutor().execute(() -> action.accept(replica));
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.raft.Message;
+import com.rivanne.replication.ReplicationConfig;
+import com.rivanne.replication.StateMachineFactory;
+import com.rivanne.replication.disk.DataDirectory.StoredReplica;
+import com.rivanne.replication.disk.LoopDisk;
+import com.rivanne.replication.leadership.LeadershipPolicy;
+import com.rivanne.replication.loop.ApplyScheduler;
+import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replication.peer.PeerChannel;
+import com.rivanne.replication.peer.PeerNetwork;
+import com.rivanne.replication.peer.ReplicaReport;
+import com.rivanne.replicationapi.DurationHistogram;
+import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.replicationapi.TopologyView;
+import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Runs the replicas that one event loop owns. Input only marks a replica; at the end of the
+ * iteration all marked replicas emit their writes and messages together, and then apply entries.
+ */
+public final class ReplicaHost {
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(HostedReplica.TICK_MS);
+  private static final int TICKS_PER_HEALTH_CHECK =
+      LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
+  // The longest time for which a follower lets entries accumulate.
+  private static final int TICKS_PER_BATCH = 10;
+
+  private final LoopContext context;
+  private final NodeReplicas nodeReplicas;
+  private final ReplicaProvisioner provisioner;
+  private final List<HostedReplica> replicas = new ArrayList<>();
+  private final Int2ObjectHashMap<HostedReplica> replicaByGroupId = new Int2ObjectHashMap<>();
+  private final ApplyScheduler applyScheduler;
+  private final DeferredTask flushTask;
+  private final SnapshotScheduler snapshots;
+  private List<HostedReplica> markedReplicas = new ArrayList<>();
+  private List<HostedReplica> flushingReplicas = new ArrayList<>();
+  private long tickCount;
+
+  /** Starts the replicas of loop {@code loopIndex}. Call on that loop. */
+  public ReplicaHost(Host host, int loopIndex, RecoveredNode node, StateMachineFactory factory) {
+    EventLoop loop = host.getEventLoops().get(loopIndex);
+    TopologyView cluster = node.getCluster();
+    ReplicationConfig config = node.getConfig();
+    long stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(cluster.getConfig().electionTimeoutMs());
+    var disk = new LoopDisk(loop, node.getLog(), stallTimeoutNs);
+    disk.monitorSpace(
+        node.getRoot(),
+        config.minFreeDiskBytes(),
+        host.createWorker("disk-space", WorkerKind.FOREGROUND));
+    var network = new PeerNetwork(host, loopIndex, cluster, node.getNodeId(), new PeerEvents());
+    context =
+        new LoopContext(
+            host,
+            loopIndex,
+            loop,
+            cluster,
+            node.getNodeId(),
+            config,
+            disk,
+            network,
+            factory,
+            node.getReplicas().getLeadershipFlags());
+    nodeReplicas = node.getReplicas();
+    provisioner = node.getProvisioner();
+    applyScheduler = new ApplyScheduler(loop);
+    flushTask = new DeferredTask(loop, this::flushReplicas);
+    for (StoredReplica stored : node.takeReplicas(loopIndex)) {
+      startReplica(stored);
+    }
+    snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
+    new Scrubber(context, replicas).startScrubbing();
+    host.listen(
+        loopIndex, ReplicationServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, nodeReplicas));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.BACKUP,
+        _ -> new BackupService(loop, cluster.getConfig(), nodeReplicas));
+    host.listen(
+        loopIndex,
+        ReplicationServiceId.RECOVERY,
+        _ -> new RecoveryService(loop, cluster.getConfig(), nodeReplicas));
+    nodeReplicas.addHost(loopIndex, this);
+    loop.scheduleRepeating(TICK_NS, this::onTick);
+    if (config.trustRestartedDisk()) {
+      trustDisk();
+    }
+  }
+
+  /** Returns the times from this loop's submissions to the log until it learned of their sync. */
+  public DurationHistogram getSyncDurations() {
+    return context.disk().getSyncDurations();
+  }
+
+  public List<ReplicaStatus> getStatuses() {
+    return replicas.stream().map(HostedReplica::getStatus).toList();
+  }
+
+  /**
+   * Takes the operator's assertion that the disk holds everything that was ever synced to it.
+   *
+   * @return the groups for which it was refused, because their data is known to be lost or corrupt
+   */
+  public List<Integer> trustDisk() {
+    List<Integer> damagedGroupIds = new ArrayList<>();
+    for (HostedReplica replica : replicas) {
+      if (!replica.trustDisk()) {
+        damagedGroupIds.add(replica.getGroupId());
+      }
+    }
+    return damagedGroupIds;
+  }
+
+  /** Thread-safe. */
+  int getLoopIndex() {
+    return context.loopIndex();
+  }
+
+  private void startReplica(StoredReplica stored) {
+    var replica = new HostedReplica(context, stored, this::markReplica);
+    addReplica(replica);
+    nodeReplicas.addReplica(replica);
+  }
+
+  private void deleteReplica(HostedReplica replica) {
+    nodeReplicas.removeReplica(replica.getGroupId());
+    provisioner.deleteReplica(context, replica);
+    removeReplica(replica);
+  }
+
+  private void removeReplica(HostedReplica replica) {
+    replicas.remove(replica);
+    replicaByGroupId.remove(replica.getGroupId());
+    markedReplicas.remove(replica);
+    applyScheduler.removeReplica(replica);
+  }
+
+  private void addReplica(HostedReplica replica) {
+    replicas.add(replica);
+    replicaByGroupId.put(replica.getGroupId(), replica);
+  }
+
+  private void moveReplicaIfDue(HostedReplica replica) {
+    ReplicaHost target = replica.findDueMove();
+    if (target == null) {
+      return;
+    }
+    replica.detachFromLoop();
+    removeReplica(replica);
+    context.disk().submitAllWrites();
+    // The next iteration starts after the replica's last frames from this loop are written.
+    context.loop().execute(() -> target.receiveReplica(replica));
+  }
+
+  /** Thread-safe. */
+  private void receiveReplica(HostedReplica replica) {
+    Runnable attach =
+        () -> {
+          addReplica(replica);
+          replica.attachToLoop(context, this::markReplica);
+        };
+    context.loop().execute(attach);
+  }
+
+  private void onTick() {
+    for (HostedReplica replica : replicas) {
+      replica.onTick();
+      // The group ID spreads the batches over the ticks.
+      if ((tickCount + replica.getGroupId()) % TICKS_PER_BATCH == 0) {
+        applyScheduler.scheduleBatch(replica);
+      }
+    }
+    if (++tickCount % TICKS_PER_HEALTH_CHECK == 0) {
+      context.network().announceDiskCondition(context.disk().getCondition());
+      long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
+      replicas.forEach(replica -> replica.checkHealth(backlogBytes));
+      replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);
+      snapshots.startDueWork();
+    }
+  }
+
+  private void markReplica(HostedReplica replica) {
+    markedReplicas.add(replica);
+    flushTask.requestRun();
+  }
+
+  private void flushReplicas() {
+    List<HostedReplica> batch = markedReplicas;
+    markedReplicas = flushingReplicas;
+    flushingReplicas = batch;
+    batch.forEach(HostedReplica::flushRaft);
+    context.disk().submitWrites();
+    batch.forEach(applyScheduler::scheduleReplica);
+    applyScheduler.applyLeaders();
+    batch.forEach(this::moveReplicaIfDue);
+    batch.clear();
+  }
+
+  private final class PeerEvents implements PeerChannel.Listener {
+    @Override
+    public void onMessage(int peerId, int groupId, Message message) {
+      HostedReplica replica = replicaByGroupId.get(groupId);
+      if (replica != null) {
+        replica.onMessage(peerId, message);
+      } else {
+        Message copy = message.copy();
+        nodeReplicas.runOnOwner(groupId, owned -> owned.onMessage(peerId, copy));
+        provisioner.createIfMember(context, groupId, message, ReplicaHost.this::startReplica);
+      }
+    }
+
+    @Override
+    public void onReport(int peerId, int groupId, ReplicaReport report) {
+      nodeReplicas.runOnOwner(groupId, owned -> owned.getCompatibility().onReport(peerId, report));
+    }
+
+    @Override
+    public void onConnectionChange(int peerId, int peerLoopIndex, boolean connected) {
+      if (!context.network().isRoute(peerId, peerLoopIndex)) {
+        return;
+      }
+      for (HostedReplica replica : replicas) {
+        if (replica.getRaft().getMembership().isMember(peerId)) {
+          replica.onConnectionChange(peerId, connected);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.raft.HardState;
+import com.rivanne.raft.Membership;
+import com.rivanne.raft.Message;
+import com.rivanne.raft.StoredState;
+import com.rivanne.replication.disk.DataDirectory.StoredReplica;
+import com.rivanne.replication.disk.StorageLoss;
+import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.SnapshotStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates and deletes a node's replicas as their groups' memberships change. Thread-safe.
+ *
+ * <p>A deleted replica leaves a tombstone: a damaged hard state with the membership that excluded
+ * it. Only a newer membership creates the replica again.
+ */
+final class ReplicaProvisioner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProvisioner.class);
+
+  private final Directory root;
+  private final Executor fileWorker;
+  // The groups with a replica, from the start of its creation to the end of its deletion.
+  private final Set<Integer> claimedGroupIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Membership> tombstoneByGroupId = new ConcurrentHashMap<>();
+
+  ReplicaProvisioner(Directory root, Executor fileWorker) {
+    this.root = root;
+    this.fileWorker = fileWorker;
+  }
+
+  List<Integer> getClaimedGroupIds() {
+    return claimedGroupIds.stream().sorted().toList();
+  }
+
+  /** Returns false for a tombstone, after finishing the deletion of its files. Blocks. */
+  boolean claimRecoveredReplica(StoredReplica stored, int nodeId) {
+    HardState hardState = stored.raftState().hardState();
+    if (hardState.membership().isMember(nodeId)
+        || !hardState.damaged()
+        || !stored.raftState().entries().isEmpty()
+        || stored.loss() == StorageLoss.SNAPSHOT
+        || stored.raftState().snapshotIndex() > 0) {
+      return claimedGroupIds.add(stored.groupId());
+    }
+    tombstoneByGroupId.put(stored.groupId(), hardState.membership());
+    deleteFiles(stored.snapshots());
+    return false;
+  }
+
+  /**
+   * Creates an empty replica if {@code message} shows that this node has joined its group, and
+   * passes it to {@code onCreated} on the calling loop.
+   */
+  void createIfMember(
+      LoopContext context, int groupId, Message message, Consumer<StoredReplica> onCreated) {
+    Membership membership = message.findMembership();
+    if (membership == null
+        || !membership.isMember(context.nodeId())
+        || groupId >= context.getCluster().getMovableGroupCount()) {
+      return;
+    }
+    Membership tombstone = tombstoneByGroupId.get(groupId);
+    if ((tombstone != null && !membership.isNewerThan(tombstone))
+        || !claimedGroupIds.add(groupId)) {
+      return;
+    }
+    LOGGER.info("Joining {}", context.getCluster().getGroupName(groupId));
+    StoredState state = StoredState.createEmpty(new HardState(message.term(), true, membership));
+    fileWorker.execute(
+        () -> {
+          var snapshots =
+              new SnapshotStore(root.openSubdirectory(context.getCluster().getGroupName(groupId)));
+          deleteFiles(snapshots);
+          var stored =
+              new StoredReplica(
+                  groupId, snapshots, state, 0, StorageLoss.NONE, /* markedDamaged= */ true);
+          Runnable start =
+              () -> {
+                context.disk().replaceState(groupId, state, () -> {});
+                onCreated.accept(stored);
+              };
+          context.loop().execute(start);
+        });
+  }
+
+  /** Stops {@code replica} and deletes its data. Call on its loop. */
+  void deleteReplica(LoopContext context, HostedReplica replica) {
+    int groupId = replica.getGroupId();
+    LOGGER.info(
+        "Deleting {}, which has moved to other nodes", context.getCluster().getGroupName(groupId));
+    Membership membership = replica.getRaft().getMembership();
+    tombstoneByGroupId.put(groupId, membership);
+    StoredState tombstone =
+        StoredState.createEmpty(new HardState(replica.getRaft().getTerm(), true, membership));
+    Runnable deletion =
+        () -> {
+          deleteFiles(replica.getLifecycle().getStore());
+          claimedGroupIds.remove(groupId);
+        };
+    replica.stop(
+        () -> {
+          context.disk().appendCommitIndex(groupId, 0);
+          context.disk().replaceState(groupId, tombstone, () -> fileWorker.execute(deletion));
+          context.disk().submitWrites();
+        });
+  }
+
+  private static void deleteFiles(SnapshotStore snapshots) {
+    snapshots.deleteSnapshot();
+    snapshots.restoreFiles(List.of());
+  }
+}

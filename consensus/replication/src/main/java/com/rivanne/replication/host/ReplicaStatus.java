@@ -1,0 +1,20 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.raft.RaftStatus;
+import com.rivanne.replicationapi.Compatibility;
+import com.rivanne.replicationapi.DiskCondition;
+
+/**
+ * The state of one replica.
+ *
+ * @param caughtUp whether the state machine runs and has applied nearly all committed entries
+ * @param leading whether it leads and has applied every entry of earlier terms
+ */
+public record ReplicaStatus(
+    int groupId,
+    RaftStatus raft,
+    long appliedIndex,
+    boolean caughtUp,
+    boolean leading,
+    DiskCondition disk,
+    Compatibility compatibility) {}

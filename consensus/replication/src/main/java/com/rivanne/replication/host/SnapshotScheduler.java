@@ -1,0 +1,131 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.replication.disk.LoopDisk;
+import com.rivanne.replication.loop.ApplyScheduler;
+import com.rivanne.replication.snapshot.SnapshotDownload;
+import com.rivanne.storage.wal.WriteAheadLog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/** Staggers the snapshots and snapshot downloads of one event loop's replicas. */
+public final class SnapshotScheduler {
+  // The first capture of a process links its code, which holds the loop for about 20 ms. So it
+  // comes
+  // with the first trickle of requests, and not in a burst.
+  public static final long FIRST_SNAPSHOT_LOG_BYTES = 256 << 10;
+
+  private static final int MAX_CONCURRENT_SAVES = 2;
+  private static final int MAX_CONCURRENT_DOWNLOADS = 4;
+  private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final int LOW_RATE_DIVISOR = 4;
+  private static final int MAX_REPLAY_DIVISOR = 2;
+  private static final long MIN_SKIPPED_BYTES = 4 * ApplyScheduler.BATCH_BYTES;
+
+  private final WriteAheadLog log;
+  private final LoopDisk disk;
+  private final long snapshotLogBytes;
+  // The live list of the loop's replicas. Rotated at every call, so that no replica starves.
+  private final List<HostedReplica> replicas;
+
+  private boolean hasStartedSave;
+
+  SnapshotScheduler(
+      WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
+    this.log = log;
+    this.disk = disk;
+    this.snapshotLogBytes = snapshotLogBytes;
+    this.replicas = replicas;
+  }
+
+  /** Called periodically. Starts at most one snapshot. */
+  void startDueWork() {
+    Collections.rotate(replicas, 1);
+    startSave();
+    startDownloads();
+  }
+
+  private void startSave() {
+    long saveCount =
+        replicas.stream().filter(replica -> replica.getLifecycle().isSavingSnapshot()).count();
+    hasStartedSave |= saveCount > 0;
+    if (saveCount >= MAX_CONCURRENT_SAVES) {
+      return;
+    }
+    List<Integer> pinningGroupIds = log.getPinningGroups();
+    for (HostedReplica replica : replicas) {
+      if (replica
+          .getSnapshotRequests()
+          .saveSnapshotIfDue(pinningGroupIds.contains(replica.getGroupId()))) {
+        return;
+      }
+    }
+    findReplicaWithExcessLog()
+        .ifPresent(
+            replica -> hasStartedSave |= replica.getSnapshotRequests().saveSnapshotIfDue(true));
+  }
+
+  /**
+   * One thread replays the logs of all these replicas after a restart, so their sum is bounded. At
+   * low rates, where snapshots are rare, a lower bound costs little.
+   */
+  private Optional<HostedReplica> findReplicaWithExcessLog() {
+    ToLongFunction<HostedReplica> logBytes =
+        replica ->
+            replica.getLifecycle().isSavingSnapshot()
+                ? 0
+                : replica.getLifecycle().getLogBytesSinceSnapshot();
+    long totalBytes = replicas.stream().mapToLong(logBytes).sum();
+    boolean firstSaveDue = !hasStartedSave && totalBytes > FIRST_SNAPSHOT_LOG_BYTES;
+    if (!firstSaveDue && totalBytes <= snapshotLogBytes / LOW_RATE_DIVISOR) {
+      return Optional.empty();
+    }
+    long minAgeNs = firstSaveDue || totalBytes > snapshotLogBytes ? 0 : OLD_SNAPSHOT_AGE_NS;
+    return replicas.stream()
+        .filter(replica -> replica.getLifecycle().getSnapshotAgeNs() >= minAgeNs)
+        .max(Comparator.comparingLong(logBytes));
+  }
+
+  private void startDownloads() {
+    List<SnapshotDownload> downloads =
+        replicas.stream()
+            .map(replica -> replica.getLifecycle().getDownload())
+            .filter(Objects::nonNull)
+            .toList();
+    if (disk.isReserveExhausted()) {
+      downloads.forEach(SnapshotDownload::endAttempt);
+      return;
+    }
+    if (replicas.stream().filter(replica -> replica.getLifecycle().getDriver() == null).count()
+        < MAX_CONCURRENT_DOWNLOADS) {
+      skipExcessBacklog();
+    }
+    downloads.forEach(SnapshotDownload::checkTimeout);
+    long activeCount = downloads.stream().filter(SnapshotDownload::isAttemptActive).count();
+    downloads.stream()
+        .filter(download -> !download.isAttemptActive())
+        .limit(Math.max(0, MAX_CONCURRENT_DOWNLOADS - activeCount))
+        .forEach(SnapshotDownload::startAttempt);
+  }
+
+  /**
+   * Replay gains on a leader only by the loop's spare time, while a download takes little of the
+   * loop. So on a loop that is far behind, the follower with the largest backlog skips it.
+   */
+  private void skipExcessBacklog() {
+    long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
+    if (backlogBytes <= snapshotLogBytes / MAX_REPLAY_DIVISOR) {
+      return;
+    }
+    replicas.stream()
+        .max(Comparator.comparingLong(HostedReplica::getRunnableBacklogBytes))
+        .filter(replica -> replica.getRunnableBacklogBytes() > MIN_SKIPPED_BYTES)
+        .filter(HostedReplica::hasServingLeader)
+        .ifPresent(
+            replica -> replica.getLifecycle().requestDownload(replica.getRaft().getLeaderId()));
+  }
+}

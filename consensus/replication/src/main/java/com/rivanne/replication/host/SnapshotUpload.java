@@ -1,0 +1,144 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replication.machine.StateMachineLifecycle;
+import com.rivanne.replication.peer.PeerNetwork;
+import com.rivanne.replication.snapshot.SnapshotMessage;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.Extent;
+import com.rivanne.storage.Snapshot;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.WorkerKind;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+
+/**
+ * Serves one peer's {@code SnapshotSource}. It pins no file: if a newer snapshot has deleted one,
+ * the peer gets no bytes and asks again. Owned by the event loop.
+ */
+final class SnapshotUpload implements ConnectionHandler {
+
+  private final EventLoop loop;
+  private final Executor worker;
+  private final NodeReplicas replicas;
+  private final PeerNetwork network;
+  private byte[] encodedSnapshot = {};
+  private int unansweredCount;
+
+  SnapshotUpload(LoopContext context, NodeReplicas replicas) {
+    this.loop = context.loop();
+    this.worker = context.host().createWorker("snapshot-upload", WorkerKind.BACKGROUND);
+    this.replicas = replicas;
+    this.network = context.network();
+  }
+
+  @Override
+  public void onFrame(Connection connection, ByteReader frame) {
+    SnapshotMessage request = SnapshotMessage.readFrom(frame);
+    if (++unansweredCount > SnapshotMessage.MAX_UNANSWERED_REQUESTS) {
+      throw new MalformedDataException(request + " must wait for an earlier response");
+    }
+    int peerId = connection.getPeerNodeId();
+    switch (request) {
+      case SnapshotMessage.Open(int groupId, long minIndex) -> {
+        HostedReplica replica = getReplica(peerId, groupId);
+        Runnable open = () -> worker.execute(() -> openSnapshot(connection, replica, minIndex));
+        replica.getExecutor().execute(() -> replica.getSnapshotRequests().refreshSnapshot(open));
+      }
+      case SnapshotMessage.ReadSnapshot(int position, int length) -> {
+        checkRange(position, length, encodedSnapshot.length);
+        byte[] bytes = Arrays.copyOfRange(encodedSnapshot, position, position + length);
+        sendResponse(connection, new SnapshotMessage.Chunk(bytes));
+      }
+      case SnapshotMessage.ReadFile read -> {
+        checkRange(read.position(), read.length(), Long.MAX_VALUE);
+        HostedReplica replica = getReplica(peerId, read.groupId());
+        worker.execute(() -> readFile(connection, replica, read));
+      }
+      case SnapshotMessage.Mismatch(int groupId, String name, long position) -> {
+        HostedReplica replica = getReplica(peerId, groupId);
+        worker.execute(() -> verifyAndClose(connection, replica, name, position));
+      }
+      default -> throw new MalformedDataException("unexpected snapshot request " + request);
+    }
+  }
+
+  /** Returns a replica that any event loop of this node may own. */
+  private HostedReplica getReplica(int peerId, int groupId) {
+    if (!network.isPeer(peerId)) {
+      throw new MalformedDataException(
+          "node " + peerId + " cannot be a member of group " + groupId);
+    }
+    return replicas.getRequestedReplica(groupId);
+  }
+
+  private void openSnapshot(Connection connection, HostedReplica replica, long minIndex) {
+    Snapshot snapshot = replica.getLifecycle().getStore().findIntactSnapshot();
+    if (snapshot == null || snapshot.index() < minIndex) {
+      replica.getExecutor().execute(() -> replica.getSnapshotRequests().requestSnapshot(minIndex));
+      loop.execute(connection::close);
+      return;
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeBytes(snapshot.state());
+    snapshot.writeMetadata(writer);
+    byte[] encoded = writer.toByteArray();
+    var response = new SnapshotMessage.Opened(snapshot.state().length, encoded.length);
+    replica
+        .getExecutor()
+        .execute(() -> replica.getLifecycle().getLogRetention().retainLogAfter(snapshot.index()));
+    loop.execute(
+        () -> {
+          encodedSnapshot = encoded;
+          sendResponse(connection, response);
+        });
+  }
+
+  private void readFile(
+      Connection connection, HostedReplica replica, SnapshotMessage.ReadFile read) {
+    Directory directory = replica.getLifecycle().getStore().getFilesDirectory();
+    var chunk = new SnapshotMessage.Chunk(readExistingBytes(directory, read));
+    loop.execute(() -> sendResponse(connection, chunk));
+  }
+
+  private static byte[] readExistingBytes(Directory directory, SnapshotMessage.ReadFile read) {
+    try (StorageFile file = directory.openFile(read.name())) {
+      int length = Math.clamp(file.getLength() - read.position(), 0, read.length());
+      return file.readBytes(read.position(), length);
+    } catch (CorruptDataException e) {
+      // The file is missing or unreadable, or ends before the position.
+      return new byte[0];
+    }
+  }
+
+  /** A range may be missing because it is obsolete or not written yet, so the manifest decides. */
+  private void verifyAndClose(
+      Connection connection, HostedReplica replica, String fileName, long position) {
+    StateMachineLifecycle lifecycle = replica.getLifecycle();
+    if (lifecycle.getStore().isCorruptAt(fileName, position)) {
+      replica.getExecutor().execute(() -> lifecycle.onCorruption(fileName));
+    }
+    loop.execute(connection::close);
+  }
+
+  private void sendResponse(Connection connection, SnapshotMessage response) {
+    unansweredCount--;
+    response.sendTo(connection);
+  }
+
+  private static void checkRange(long position, int length, long endPosition) {
+    if (length < 0
+        || length > Extent.MAX_BYTES
+        || position < 0
+        || position > endPosition - length) {
+      throw new MalformedDataException("cannot read " + length + " bytes at position " + position);
+    }
+  }
+}

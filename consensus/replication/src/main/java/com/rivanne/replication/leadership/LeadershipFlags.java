@@ -1,0 +1,24 @@
+package com.rivanne.replication.leadership;
+
+/** The inputs of {@link LeadershipPolicy} that hold for every replica of a node. Thread-safe. */
+public final class LeadershipFlags {
+  private volatile boolean leadersBalanced;
+  private volatile boolean avoidingLeadership;
+
+  public void setLeadersBalanced(boolean balanced) {
+    leadersBalanced = balanced;
+  }
+
+  public boolean areLeadersBalanced() {
+    return leadersBalanced;
+  }
+
+  /** Lasts until the process ends. */
+  public void avoidLeadership() {
+    avoidingLeadership = true;
+  }
+
+  public boolean isAvoidingLeadership() {
+    return avoidingLeadership;
+  }
+}

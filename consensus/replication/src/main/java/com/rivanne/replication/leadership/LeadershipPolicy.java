@@ -1,0 +1,203 @@
+package com.rivanne.replication.leadership;
+
+import com.rivanne.raft.FollowerStatus;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.GroupPolicy;
+import com.rivanne.transport.NodeEvent;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a replica campaigns, and when and to whom a leader gives up its leadership. The
+ * first rule that applies wins:
+ *
+ * <ol>
+ *   <li>A leader that commits nothing, although a majority could without it, resigns.
+ *   <li>An unhealthy leader transfers to the best successor, or else to any electable follower.
+ *   <li>A leader transfers to a successor with higher connectivity.
+ *   <li>A new leader on a loop with a backlog transfers to the best successor.
+ *   <li>A leader transfers to the successor that the load balancer or the placement names.
+ * </ol>
+ *
+ * <p>A successor is electable, in the placement, up to date, and has at least the leader's
+ * connectivity. So no rule undoes an earlier one, and a failure that affects all replicas alike
+ * moves nothing. Timeouts count checks, so a pause of this process expires none. Owned by the event
+ * loop.
+ */
+public final class LeadershipPolicy {
+  public static final int CHECK_INTERVAL_MS = 50;
+
+  private static final int PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS = 4;
+  private static final int COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS = 2;
+  private static final int MIN_COMMIT_TIMEOUT_MS = 1000;
+  // For this long after a restart, the JVM has not compiled all of a busy leader's code.
+  private static final int COLD_PERIOD_MS = 60_000;
+
+  /**
+   * The state of the local replica at one check.
+   *
+   * @param healthy whether it could serve at once if it led
+   * @param loopCaughtUp whether its event loop has capacity for a further leader
+   * @param newLeader whether it has won an election, but cannot serve yet
+   * @param connectivity see {@code StateMachine.getConnectivity}
+   * @param balanced whether a load balancer overrides the preferred leader
+   */
+  public record LocalCondition(
+      boolean healthy,
+      boolean loopCaughtUp,
+      boolean newLeader,
+      int connectivity,
+      boolean balanced) {}
+
+  private final RaftReplica raft;
+  private final String groupName;
+  private final SustainedCondition leaderless;
+  private final SustainedCondition commitStalled;
+  private final SustainedCondition betterConnectedSuccessor;
+  private final SustainedCondition preferredSuccessor;
+  private int preferredLeaderId = RaftReplica.NO_LEADER;
+  private int connectivity;
+  private int coldCheckCount;
+  private long previousCommitIndex;
+  // Set from a resignation until entries commit again. Its longer log would win the election.
+  private boolean resigned;
+
+  public LeadershipPolicy(
+      RaftReplica raft, String groupName, GroupPolicy policy, long electionTimeoutNs) {
+    this.raft = raft;
+    this.groupName = groupName;
+    coldCheckCount = raft.getTerm() > 0 ? COLD_PERIOD_MS / CHECK_INTERVAL_MS : 0;
+    long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
+    leaderless = new SustainedCondition(electionTimeoutMs);
+    commitStalled =
+        new SustainedCondition(
+            Math.max(
+                MIN_COMMIT_TIMEOUT_MS, COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS * electionTimeoutMs));
+    betterConnectedSuccessor = new SustainedCondition(policy.connectivityDelayMs());
+    preferredSuccessor =
+        new SustainedCondition(PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS * electionTimeoutMs);
+  }
+
+  /** Call once in each {@link #CHECK_INTERVAL_MS}. */
+  public void checkLeadership(LocalCondition local) {
+    connectivity = local.connectivity();
+    raft.setConnectivity(connectivity);
+    coldCheckCount = Math.max(0, coldCheckCount - 1);
+    raft.setCampaigningLast(coldCheckCount > 0);
+    applyRules(local);
+
+    resigned &= raft.getCommitIndex() == previousCommitIndex;
+    previousCommitIndex = raft.getCommitIndex();
+    // An unfit replica may have the only log that can win. It leads until it can hand over.
+    boolean leaderOverdue = leaderless.recordCheck(raft.getLeaderId() == RaftReplica.NO_LEADER);
+    raft.setCampaigningAllowed(
+        (local.healthy() && local.loopCaughtUp() && !resigned) || leaderOverdue);
+  }
+
+  public void setPreferredLeader(int nodeId) {
+    preferredLeaderId = nodeId;
+  }
+
+  /** Transfers leadership to {@code nodeId} now, if it is a successor. */
+  public void requestLeader(int nodeId) {
+    raft.getFollowers().stream()
+        .filter(follower -> follower.nodeId() == nodeId && isSuccessor(follower))
+        .forEach(this::transferLeadership);
+  }
+
+  private void applyRules(LocalCondition local) {
+    List<FollowerStatus> candidates =
+        raft.getFollowers().stream()
+            .filter(
+                follower -> follower.electable() && raft.getMembership().isVoter(follower.nodeId()))
+            .toList();
+    List<FollowerStatus> successors = candidates.stream().filter(this::isSuccessor).toList();
+    Optional<FollowerStatus> best = findBest(successors);
+    boolean mustResign = checkCommitStall(candidates);
+    boolean betterConnected =
+        betterConnectedSuccessor.recordCheck(
+            best.isPresent() && best.get().connectivity() > connectivity);
+    boolean preferredReady =
+        preferredSuccessor.recordCheck(
+            !local.balanced()
+                && successors.stream()
+                    .anyMatch(follower -> follower.nodeId() == preferredLeaderId));
+
+    if (mustResign) {
+      // A transfer needs a follower with the whole log.
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "commits_stalled");
+      resigned = true;
+      raft.stepDown();
+    } else if (!local.healthy()) {
+      best.or(() -> candidates.stream().max(Comparator.comparingLong(FollowerStatus::matchIndex)))
+          .ifPresent(this::transferLeadership);
+    } else if (betterConnected) {
+      FollowerStatus successor = best.orElseThrow();
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "lower_connectivity");
+      betterConnectedSuccessor.reset();
+      transferLeadership(successor);
+    } else if (local.newLeader() && !local.loopCaughtUp()) {
+      best.ifPresent(this::transferLeadership);
+    } else if (preferredReady) {
+      preferredSuccessor.reset();
+      requestLeader(preferredLeaderId);
+    }
+  }
+
+  /**
+   * Time counts only while a majority of followers is electable, which those that are slow or short
+   * of disk space are not. It does not restart otherwise, because each reconnect of a stalled
+   * channel makes its follower unelectable for a moment.
+   */
+  private boolean checkCommitStall(List<FollowerStatus> candidates) {
+    boolean stalled =
+        raft.isLeader()
+            && raft.getCommitIndex() == previousCommitIndex
+            && raft.getLastIndex() > raft.getCommitIndex();
+    long followerCount = candidates.stream().filter(follower -> !follower.needsSnapshot()).count();
+    if (stalled && 2 * followerCount <= raft.getMembership().voterIds().size()) {
+      return false;
+    }
+    return commitStalled.recordCheck(stalled);
+  }
+
+  private boolean isSuccessor(FollowerStatus follower) {
+    return follower.electable()
+        && follower.matchIndex() >= previousCommitIndex
+        && follower.connectivity() >= connectivity
+        && raft.getMembership().target().nodeIds().contains(follower.nodeId());
+  }
+
+  private void transferLeadership(FollowerStatus target) {
+    raft.transferLeadership(target.nodeId());
+  }
+
+  private static Optional<FollowerStatus> findBest(List<FollowerStatus> followers) {
+    return followers.stream()
+        .max(
+            Comparator.comparingInt(FollowerStatus::connectivity)
+                .thenComparingLong(FollowerStatus::matchIndex));
+  }
+
+  /** Counts the consecutive checks at which a condition holds. */
+  private static final class SustainedCondition {
+    private final long delayMs;
+    private long checkCount;
+
+    SustainedCondition(long delayMs) {
+      this.delayMs = delayMs;
+    }
+
+    /** Returns whether the condition has held for more than the delay. */
+    boolean recordCheck(boolean holds) {
+      checkCount = holds ? checkCount + 1 : 0;
+      return checkCount * CHECK_INTERVAL_MS > delayMs;
+    }
+
+    void reset() {
+      checkCount = 0;
+    }
+  }
+}

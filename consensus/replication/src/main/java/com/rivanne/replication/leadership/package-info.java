@@ -1,0 +1,2 @@
+/** Decides which replica of a group leads. */
+package com.rivanne.replication.leadership;

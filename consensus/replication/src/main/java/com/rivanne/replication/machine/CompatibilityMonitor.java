@@ -1,0 +1,173 @@
+package com.rivanne.replication.machine;
+
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.replication.loop.LoopBinding;
+import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replication.peer.DigestSample;
+import com.rivanne.replication.peer.PeerNetwork;
+import com.rivanne.replication.peer.ReplicaReport;
+import com.rivanne.replicationapi.Compatibility;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the replicas of one group on the same rules, by exchanging {@link ReplicaReport}s. A leader
+ * starts the highest cluster version that every member supports. A replica that cannot run the
+ * group's version, or whose state differs from the majority's, halts its state machine until the
+ * process restarts. Its files stay as they are, and Raft keeps running. Owned by the event loop.
+ */
+public final class CompatibilityMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompatibilityMonitor.class);
+  private static final int CHECKS_PER_REPORT = 2;
+  private static final int REPORT_EXPIRY_IN_CHECKS = 10 * CHECKS_PER_REPORT;
+
+  private record PeerSupport(int maxClusterVersion, long expiryCheckCount) {}
+
+  private final LoopBinding binding;
+  private final int groupId;
+  private final RaftReplica raft;
+  private final StateMachineLifecycle lifecycle;
+  private final int maxClusterVersion;
+  private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
+  private long checkCount;
+  private int clusterVersion;
+  private long divergedIndex;
+  private long proposalTerm;
+  private int proposedVersion;
+  private volatile boolean halted;
+
+  public CompatibilityMonitor(
+      LoopBinding binding, int groupId, RaftReplica raft, StateMachineLifecycle lifecycle) {
+    this.binding = binding;
+    this.groupId = groupId;
+    this.raft = raft;
+    this.lifecycle = lifecycle;
+    maxClusterVersion = binding.getContext().config().maxClusterVersion();
+  }
+
+  /** Thread-safe. */
+  public boolean isHalted() {
+    return halted;
+  }
+
+  public Compatibility getStatus() {
+    StateMachineDriver driver = findDriver();
+    List<Integer> differingIds =
+        listPeerIds().stream()
+            .filter(peerId -> driver != null && driver.getDigests().differsFrom(peerId))
+            .filter(peerId -> findMaxVersion(peerId) != 0)
+            .toList();
+    return new Compatibility(clusterVersion, maxClusterVersion, divergedIndex, differingIds);
+  }
+
+  public void onReport(int peerId, ReplicaReport report) {
+    supportByPeerId.put(
+        peerId, new PeerSupport(report.maxClusterVersion(), checkCount + REPORT_EXPIRY_IN_CHECKS));
+    clusterVersion = Math.max(clusterVersion, report.clusterVersion());
+    StateMachineDriver driver = findDriver();
+    if (driver != null) {
+      driver.getDigests().compareReport(peerId, report);
+    }
+    haltIfIncompatible();
+  }
+
+  /** The peer may come back with another build. */
+  public void onPeerDisconnected(int peerId) {
+    supportByPeerId.remove(peerId);
+  }
+
+  /** Called periodically. */
+  public void checkPeers() {
+    haltIfIncompatible();
+    raiseVersion();
+    if (++checkCount % CHECKS_PER_REPORT == 0) {
+      sendReports();
+    }
+  }
+
+  private void haltIfIncompatible() {
+    StateMachineDriver driver = findDriver();
+    if (driver != null && !halted) {
+      clusterVersion = Math.max(clusterVersion, driver.getMachine().getClusterVersion());
+      divergedIndex = driver.getDigests().getDivergedIndex();
+    }
+    if (!halted && (clusterVersion > maxClusterVersion || divergedIndex != 0)) {
+      halted = true;
+      LOGGER.error(
+          "Halting {}: {}",
+          binding.getContext().getCluster().getGroupName(groupId),
+          getStatus().describeHalt());
+      // The cause lies in the build or the machine, so the node's other replicas should not lead.
+      binding.getContext().leadershipFlags().avoidLeadership();
+    }
+    if (halted && lifecycle.canStopReplica()) {
+      lifecycle.stopReplica(() -> {});
+    }
+  }
+
+  private void raiseVersion() {
+    StateMachineDriver driver = findDriver();
+    if (driver == null || driver.getAppliedIndex() < raft.getTermStartIndex()) {
+      return;
+    }
+    int commonVersion = maxClusterVersion;
+    for (int peerId : listPeerIds()) {
+      commonVersion = Math.min(commonVersion, findMaxVersion(peerId));
+    }
+    // The transport refuses every build that lacks MIN_WRITABLE, so no report is needed for it.
+    int targetVersion = Math.max(commonVersion, ClusterVersions.MIN_WRITABLE);
+    StateMachine machine = driver.getMachine();
+    boolean proposed = proposalTerm == raft.getTerm() && proposedVersion >= targetVersion;
+    if (targetVersion > machine.getClusterVersion()
+        && !proposed
+        && raft.proposeEntry(machine.createVersionEntry(targetVersion))
+            != RaftReplica.NOT_ACCEPTED) {
+      proposalTerm = raft.getTerm();
+      proposedVersion = targetVersion;
+    }
+  }
+
+  private void sendReports() {
+    LoopContext context = binding.getContext();
+    StateMachineDriver driver = findDriver();
+    DigestSample latest = DigestSample.NONE;
+    DigestSample confirmed = DigestSample.NONE;
+    if (driver != null) {
+      latest = driver.getDigests().getLatestSample();
+      confirmed =
+          driver
+              .getDigests()
+              .findConfirmedSample(raft.getMembership().voterIds(), context.nodeId());
+    }
+    var report = new ReplicaReport(clusterVersion, maxClusterVersion, latest, confirmed);
+    for (int peerId : listPeerIds()) {
+      PeerNetwork.Route route = context.network().openRoute(peerId);
+      if (route != null) {
+        route.control().sendReport(groupId, report);
+      }
+    }
+  }
+
+  /** Returns the highest version that {@code peerId} can run, or 0 without a recent report. */
+  private int findMaxVersion(int peerId) {
+    PeerSupport support = supportByPeerId.get(peerId);
+    return support == null || checkCount > support.expiryCheckCount()
+        ? 0
+        : support.maxClusterVersion();
+  }
+
+  private List<Integer> listPeerIds() {
+    return raft.getMembership().getPeerIds(binding.getContext().nodeId());
+  }
+
+  /** A dry run applies entries that may never commit, so it does not count. */
+  private @Nullable StateMachineDriver findDriver() {
+    return lifecycle.isInDryRun() ? null : lifecycle.getDriver();
+  }
+}

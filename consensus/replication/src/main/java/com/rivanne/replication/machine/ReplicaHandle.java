@@ -1,0 +1,193 @@
+package com.rivanne.replication.machine;
+
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.Replica;
+import com.rivanne.replication.Replica.ReadCallback;
+import com.rivanne.replication.StateMachine;
+import com.rivanne.replication.loop.LoopBinding;
+import com.rivanne.replication.snapshot.SnapshotWriter;
+import com.rivanne.replicationapi.DiskCondition;
+import com.rivanne.transport.WorkerKind;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The {@link Replica} of one state machine instance. It has no effect once that has stopped. */
+public final class ReplicaHandle implements Replica {
+  private static final int STALL_TIMEOUT_IN_ELECTION_TIMEOUTS = 6;
+  // One merge or scan can legitimately take many seconds.
+  private static final int BULK_STALL_TIMEOUT_FACTOR = 10;
+
+  private final LoopBinding binding;
+  private final int groupId;
+  private final RaftReplica raft;
+  private final SnapshotWriter snapshotWriter;
+  private final Runnable requestFlush;
+  private final Consumer<String> onCorruption;
+  private final PendingReads reads;
+  private final WorkerGroup workers;
+  private final Executor writer;
+  private boolean proposalsPaused;
+  private long appliedIndex;
+  private int clusterVersion;
+  private boolean suspended;
+  private boolean stopped;
+
+  ReplicaHandle(
+      LoopBinding binding,
+      int groupId,
+      RaftReplica raft,
+      SnapshotWriter snapshotWriter,
+      Runnable requestFlush,
+      Consumer<String> onCorruption) {
+    this.binding = binding;
+    this.groupId = groupId;
+    this.raft = raft;
+    this.snapshotWriter = snapshotWriter;
+    this.requestFlush = requestFlush;
+    this.onCorruption = onCorruption;
+    reads = new PendingReads(raft);
+    workers = new WorkerGroup(binding.getContext().host(), e -> reportCorruption(e.getFileName()));
+    writer = workers.createWorker("replica-writer", WorkerKind.BACKGROUND, getStallTimeoutNs());
+  }
+
+  public void setProposalsPaused(boolean paused) {
+    proposalsPaused = paused;
+  }
+
+  /** Returns whether a worker of the state machine has stalled. Call periodically. */
+  public boolean detectStall() {
+    return workers.detectStall(binding.getContext().loop().getTimeNs());
+  }
+
+  /** Returns an object that only tasks of {@link #getWriter} may use. Thread-safe. */
+  SnapshotWriter getSnapshotWriter() {
+    return snapshotWriter;
+  }
+
+  public PendingReads getReads() {
+    return reads;
+  }
+
+  void setAppliedIndex(long appliedIndex) {
+    this.appliedIndex = appliedIndex;
+  }
+
+  void setClusterVersion(int clusterVersion) {
+    this.clusterVersion = clusterVersion;
+  }
+
+  boolean isVersionSupported() {
+    return clusterVersion <= binding.getContext().config().maxClusterVersion();
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void setSuspended(boolean suspended) {
+    this.suspended = suspended;
+  }
+
+  /** Stops {@code machine}, and runs {@code onDrained} on any thread once its workers are idle. */
+  void stopMachine(StateMachine machine, Runnable onDrained) {
+    stopped = true;
+    reads.failReads();
+    machine.onStop();
+    workers.drainTasks(onDrained);
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return !stopped
+        && appliedIndex >= raft.getTermStartIndex()
+        && clusterVersion >= ClusterVersions.MIN_WRITABLE
+        && isVersionSupported();
+  }
+
+  @Override
+  public boolean hasUnappliedEntries() {
+    return appliedIndex < raft.getLastIndex();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return raft.getLeaderId();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public long proposeEntry(byte[] payload, int length) {
+    if (length == 0 || length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "payload length " + length + " is outside 1.." + MAX_ENTRY_BYTES);
+    }
+    if (!isLeader() || proposalsPaused || binding.getContext().disk().isCongested()) {
+      return NOT_PROPOSED;
+    }
+    requestFlush.run();
+    return raft.proposeEntry(payload, length);
+  }
+
+  @Override
+  public void confirmRead(ReadCallback callback) {
+    reads.addRead(callback);
+    requestFlush.run();
+  }
+
+  @Override
+  public void resumeApply() {
+    suspended = false;
+    requestFlush.run();
+  }
+
+  @Override
+  public boolean isDiskSpaceLow() {
+    DiskCondition localDisk = binding.getContext().disk().getCondition();
+    boolean anySpaceLow = localDisk == DiskCondition.SPACE_LOW;
+    int healthyCount = localDisk == DiskCondition.HEALTHY ? 1 : 0;
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    for (int index = 0; index < voterIds.size(); index++) {
+      DiskCondition peerDisk = binding.getContext().network().findPeerDisk(voterIds.get(index));
+      anySpaceLow |= peerDisk == DiskCondition.SPACE_LOW;
+      healthyCount += peerDisk == DiskCondition.HEALTHY ? 1 : 0;
+    }
+    return anySpaceLow && 2 * healthyCount <= voterIds.size();
+  }
+
+  @Override
+  public void reportCorruption(String fileName) {
+    Runnable report =
+        () -> {
+          if (!stopped) {
+            onCorruption.accept(fileName);
+          }
+        };
+    binding.execute(report);
+  }
+
+  @Override
+  public Executor getWriter() {
+    return writer;
+  }
+
+  @Override
+  public Executor createWorker(String name, WorkerKind kind) {
+    int factor = kind == WorkerKind.BACKGROUND ? BULK_STALL_TIMEOUT_FACTOR : 1;
+    return workers.createWorker(name, kind, factor * getStallTimeoutNs());
+  }
+
+  private long getStallTimeoutNs() {
+    return STALL_TIMEOUT_IN_ELECTION_TIMEOUTS * binding.getContext().getElectionTimeoutNs();
+  }
+}

@@ -1,0 +1,31 @@
+package com.rivanne.replication.peer;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * What each replica periodically tells the others of its group, outside Raft.
+ *
+ * @param clusterVersion the highest version that the sender knows to have started in the group
+ * @param maxClusterVersion the highest version that the sender's build can run
+ * @param latest the sender's digest at its applied index
+ * @param confirmed the latest digest that the sender knows a majority of the voters to share
+ */
+public record ReplicaReport(
+    int clusterVersion, int maxClusterVersion, DigestSample latest, DigestSample confirmed) {
+
+  static ReplicaReport readFrom(ByteReader reader) {
+    return new ReplicaReport(
+        reader.readVarInt(),
+        reader.readVarInt(),
+        DigestSample.readFrom(reader),
+        DigestSample.readFrom(reader));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(clusterVersion);
+    writer.writeVarInt(maxClusterVersion);
+    latest.writeTo(writer);
+    confirmed.writeTo(writer);
+  }
+}

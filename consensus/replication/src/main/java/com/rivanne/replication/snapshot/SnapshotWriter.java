@@ -1,0 +1,37 @@
+package com.rivanne.replication.snapshot;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.storage.Snapshot;
+import com.rivanne.storage.SnapshotStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes and stores the snapshots of one state machine instance. Every method blocks and belongs
+ * to that state machine's writer.
+ */
+public final class SnapshotWriter {
+  private final SnapshotStore store;
+  // A capture reports each obsolete file once. The stored snapshot still lists the file, so a name
+  // from a backup's capture, which is not stored, stays here until the next snapshot is.
+  private final List<String> obsoleteFileNames = new ArrayList<>();
+
+  public SnapshotWriter(SnapshotStore store) {
+    this.store = store;
+  }
+
+  public Snapshot encodeSnapshot(long index, long term, CapturedSnapshot captured) {
+    ByteWriter state = new ByteWriter();
+    CapturedSnapshot.Files files = captured.writeTo(state);
+    obsoleteFileNames.addAll(files.obsolete());
+    return new Snapshot(index, term, state.toByteArray(), store.createManifest(files.retained()));
+  }
+
+  /** Stores a snapshot durably, and then deletes the files that only earlier snapshots list. */
+  public void writeSnapshot(long index, long term, CapturedSnapshot captured) {
+    store.saveSnapshot(encodeSnapshot(index, term, captured));
+    obsoleteFileNames.forEach(store.getFilesDirectory()::deleteFile);
+    obsoleteFileNames.clear();
+  }
+}

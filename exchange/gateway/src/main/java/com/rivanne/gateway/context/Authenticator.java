@@ -1,0 +1,109 @@
+package com.rivanne.gateway.context;
+
+import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.recovery.ClientAccess;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's copy of the ledger's credentials and {@link ClientAccess}, which can change at any
+ * time. Thread-safe.
+ */
+public final class Authenticator {
+  private static final String NOT_READY_MESSAGE =
+      "this gateway has not read the credentials from the ledger's leader since it started, or since a shard was recovered";
+
+  private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
+  private volatile Map<String, Credential> credentialsByHash = Map.of();
+  private volatile boolean ready;
+  private volatile ClientAccess access = ClientAccess.INITIAL;
+
+  // A shard's recovery follows a closure, which a gateway that is cut off from the ledger misses.
+  // The copy is therefore void from the sight of a new round until a read that began after it.
+  private final Map<Integer, Long> roundsByShard = new HashMap<>();
+  private final AtomicLong seenRoundCount = new AtomicLong();
+  private volatile long coveredRoundCount;
+
+  /** Creates an authenticator that is not ready until {@link #replaceCredentials} is called. */
+  public Authenticator() {}
+
+  public Authenticator(List<Credential> credentials) {
+    replaceCredentials(credentials);
+  }
+
+  /** Makes {@code credentials} the only valid ones. Sessions of any other credential end. */
+  public void replaceCredentials(List<Credential> credentials) {
+    Map<String, Credential> replacement = new HashMap<>();
+    for (Credential credential : credentials) {
+      Credential other = replacement.put(credential.tokenSha256(), credential);
+      if (other != null) {
+        throw new IllegalArgumentException(
+            "credentials '" + other.name() + "' and '" + credential.name() + "' share a token");
+      }
+    }
+    credentialsByHash = replacement;
+    ready = true;
+    changeListeners.forEach(Runnable::run);
+  }
+
+  /** Returns whether the credentials are known. Until then, no token is valid or invalid. */
+  public boolean isReady() {
+    return ready && coveredRoundCount == seenRoundCount.get();
+  }
+
+  /** Returns why no client is served now, or null. */
+  public @Nullable String findRefusal() {
+    if (!isReady()) {
+      return NOT_READY_MESSAGE;
+    }
+    return access.closed() ? ClientAccess.CLOSED_MESSAGE : null;
+  }
+
+  public ClientAccess getAccess() {
+    return access;
+  }
+
+  /** All sessions end if {@code newAccess} is closed or has another history. */
+  public void replaceAccess(ClientAccess newAccess) {
+    if (!newAccess.equals(access)) {
+      access = newAccess;
+      changeListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Notes the recovery round of a shard's leader, before any request is sent to it. */
+  public synchronized void recordShardRound(int shard, long round) {
+    if (round > roundsByShard.getOrDefault(shard, 0L)) {
+      roundsByShard.put(shard, round);
+      seenRoundCount.incrementAndGet();
+      changeListeners.forEach(Runnable::run);
+    }
+  }
+
+  public long getSeenRoundCount() {
+    return seenRoundCount.get();
+  }
+
+  /** Notes that a read is applied which began at {@code roundCount} seen rounds. */
+  public void markRoundsCovered(long roundCount) {
+    coveredRoundCount = roundCount;
+  }
+
+  /** Compares hashes only, so the time taken reveals nothing about a valid token. */
+  public @Nullable Credential findCredential(String token) {
+    return credentialsByHash.get(Credential.hashText(token));
+  }
+
+  public boolean isValid(Credential credential) {
+    return credentialsByHash.containsKey(credential.tokenSha256());
+  }
+
+  /** {@code listener} runs on the thread that makes a change. */
+  public void addChangeListener(Runnable listener) {
+    changeListeners.add(listener);
+  }
+}

@@ -1,0 +1,380 @@
+package com.rivanne.gateway.dispatch;
+
+import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.limits.OrderPermits;
+import com.rivanne.gateway.session.CredentialUsage;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.gateway.session.SessionRegistry;
+import com.rivanne.gateway.session.SessionTransfer;
+import com.rivanne.gateway.session.Subscription;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.MessageDecoder;
+import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.protocol.wire.SubscribeMarketData;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Decodes, authorizes and dispatches the messages of all clients of one loop. Loop-owned. */
+public final class SessionProtocol {
+  /** The shard in the result of a request whose instrument does not exist. */
+  private static final int NO_SHARD = 0xFFFF;
+
+  private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_FILL_EPOCH_POLLS = 150;
+  private static final int MAX_HEARTBEATS_BEFORE_LOGON = 32;
+  // Instruments times sessions. The remaining sessions log on again, at their limited rate.
+  private static final int MAX_ANNOUNCED_INSTRUMENTS = 2_000_000;
+
+  private final LoopContext context;
+  private final SessionRegistry registry;
+  private final ShardRouter router;
+  private final OrderPermits permits;
+  private final MessageDecoder decoder = new MessageDecoder();
+  private final RequestRecord requestRecord = new RequestRecord();
+
+  public SessionProtocol(LoopContext context, SessionRegistry registry, ShardRouter router) {
+    this.context = context;
+    this.registry = registry;
+    this.router = router;
+    permits = new OrderPermits(context.throttle(), context.loop());
+    context.listing().setListener(this::announceGrowth);
+    context.listing().setDayListener(this::announceTradingDay);
+  }
+
+  public ConnectionHandler acceptConnection(Connection connection) {
+    Session session = new Session(context, registry.getTable(), connection);
+    registry.addConnection(session);
+    return new SessionHandler(session);
+  }
+
+  /**
+   * Continues a session of another loop, or ends it with an error after which clients reconnect.
+   */
+  public ConnectionHandler resumeSession(Connection connection, SessionTransfer transfer) {
+    SessionHandler handler =
+        new SessionHandler(new Session(context, registry.getTable(), connection));
+    handler.applyTransfer(transfer);
+    return handler;
+  }
+
+  public LogonAccepted describeVenue(FirmSet permittedFirms) {
+    return new LogonAccepted(
+        context.listing().getTradingDay(),
+        permittedFirms.limitTo(context.listing().getFirmCount()),
+        context.referenceData(),
+        context.authenticator().getAccess().historyId());
+  }
+
+  private void announceTradingDay() {
+    int instrumentCount = context.referenceData().getInstruments().size();
+    for (Session session : registry.getSessions()) {
+      session.sendLogonUpdate(describeVenue(session.getPermittedFirms()), instrumentCount);
+    }
+  }
+
+  private void announceGrowth(int previousFirmCount, int previousInstrumentCount) {
+    int addedCount = context.referenceData().getInstruments().size() - previousInstrumentCount;
+    long announcedCount = 0;
+    for (Session session : registry.getSessions()) {
+      LogonAccepted update = describeVenue(session.getPermittedFirms());
+      FirmSet firms = update.permittedFirms();
+      announcedCount += addedCount;
+      if (announcedCount > MAX_ANNOUNCED_INSTRUMENTS) {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            "log on again to get " + addedCount + " new instruments");
+      } else if (addedCount > 0 || !firms.equals(firms.limitTo(previousFirmCount))) {
+        session.sendLogonUpdate(update, previousInstrumentCount);
+      }
+    }
+  }
+
+  private final class SessionHandler implements ConnectionHandler {
+    private final Session session;
+    private boolean logonReceived;
+    private boolean readOnly;
+    private int earlyHeartbeatCount;
+    private String credentialName = "";
+    private final BitSet marketDataShards = new BitSet(0);
+
+    SessionHandler(Session session) {
+      this.session = session;
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteReader frame) {
+      int frameBytes = frame.getRemaining();
+      try {
+        MessageType type = decoder.wrap(frame);
+        // Packed requests are limited one by one, and have no bytes that the decoder skips.
+        boolean isPacked = type == MessageType.PACKED_REQUESTS;
+        session.recordFrame(isPacked ? frameBytes - frame.getRemaining() : frameBytes);
+        dispatchMessage(type);
+      } catch (MalformedDataException e) {
+        session.closeWithError(
+            SessionError.Code.PROTOCOL_VIOLATION, String.valueOf(e.getMessage()));
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+      session.markClosed();
+      registry.removeSession(session);
+      if (session.cancelsOnDisconnect()) {
+        router.getPresence().removeConnection(session.getSessionId());
+      }
+      router.getCheckpoints().removeSession(session);
+      Subscription subscription = session.getSubscription();
+      if (subscription != null) {
+        router.getSubscriptions().removeSubscription(subscription);
+      }
+      marketDataShards.stream()
+          .forEach(shard -> router.getMarketFeed(shard).removeSession(session));
+    }
+
+    private void dispatchMessage(MessageType type) {
+      if (session.isLoggedOn()) {
+        switch (type) {
+          case REQUEST -> handleRequest();
+          case PACKED_REQUESTS -> handlePackedRequests();
+          case HEARTBEAT -> {
+            session.chargeWork(1);
+            session.sendHeartbeat();
+          }
+          case SUBSCRIBE -> {
+            Subscribe subscribe = decoder.readSubscribe();
+            if (!subscribe.hasCursor() || !closeIfHistoryChanged(session.getLogon())) {
+              handleSubscribe(subscribe);
+            }
+          }
+          case SUBSCRIBE_MARKET_DATA ->
+              handleSubscribeMarketData(decoder.readSubscribeMarketData());
+          case QUERY -> handleQuery(decoder.readQuery());
+          case SWAP_CHECKPOINT -> {
+            session.pinToLoop();
+            router
+                .getCheckpoints()
+                .forwardSwap(session, credentialName, decoder.readSwapCheckpoint());
+          }
+          default -> throw new MalformedDataException("unexpected " + type + " after logon");
+        }
+      } else if (type == MessageType.LOGON && !logonReceived) {
+        logonReceived = true;
+        handleLogon(decoder.readLogon());
+      } else if (type != MessageType.HEARTBEAT) {
+        throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
+      } else if (++earlyHeartbeatCount > MAX_HEARTBEATS_BEFORE_LOGON) {
+        throw new MalformedDataException(
+            "more than " + MAX_HEARTBEATS_BEFORE_LOGON + " heartbeats before LOGON_ACCEPTED");
+      }
+    }
+
+    private void handleLogon(Logon logon) {
+      if (registry.closeIfRefused(session)) {
+        return;
+      }
+      Credential credential = context.authenticator().findCredential(logon.token());
+      if (credential == null) {
+        session.closeWithError(
+            SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
+      } else if (!logon.hasHistory() || !closeIfHistoryChanged(logon)) {
+        completeLogon(logon, credential, 0);
+      }
+    }
+
+    /**
+     * Refuses the positions in the frame being decoded, unless {@code logon} named the current
+     * history.
+     */
+    private boolean closeIfHistoryChanged(Logon logon) {
+      long historyId = context.authenticator().getAccess().historyId();
+      if (logon.historyId() == historyId) {
+        return false;
+      }
+      SessionError error = SessionError.forChangedHistory(logon.historyId(), historyId);
+      // Schema version 0 lacks the code, and its clients would reconnect forever.
+      session.closeWithError(
+          decoder.getSchemaVersion() == 0 ? SessionError.Code.INVALID_CURSOR : error.code(),
+          error.message());
+      return true;
+    }
+
+    /**
+     * Accepts the logon as soon as shards have confirmed the listing and the client's fill epoch.
+     */
+    private void completeLogon(Logon logon, Credential credential, int pollCount) {
+      if (session.isClosed() || registry.closeIfImpaired(session)) {
+        return;
+      }
+      boolean listingConfirmed = context.listing().isConfirmed();
+      if (listingConfirmed && context.epochs().tryAdoptFillEpoch(logon.highestFillEpoch())) {
+        if (tryAdmitSession(logon, credential)) {
+          session.sendLogonAccepted(describeVenue(credential.firms()), credential.name());
+        }
+      } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
+        context
+            .loop()
+            .schedule(FILL_EPOCH_POLL_NS, () -> completeLogon(logon, credential, pollCount + 1));
+      } else {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            listingConfirmed
+                ? "no reachable shard has opened highestFillEpoch " + logon.highestFillEpoch()
+                : "the gateway has reached no shard leader since it started");
+      }
+    }
+
+    private void applyTransfer(SessionTransfer transfer) {
+      Credential credential = transfer.credential();
+      if (!transfer.hasSameVenue(describeVenue(credential.firms()))) {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            "log on again to get the current trading day and listing");
+      } else if (tryAdmitSession(transfer.logon(), credential) && transfer.subscribe() != null) {
+        session.setHighestReportEpoch(transfer.highestReportEpoch());
+        handleSubscribe(transfer.subscribe());
+      }
+    }
+
+    private boolean tryAdmitSession(Logon logon, Credential credential) {
+      CredentialUsage usage = registry.tryAdmitSession(session, credential);
+      if (usage != null) {
+        credentialName = credential.name();
+        readOnly = credential.readOnly();
+        session.acceptLogon(credential, usage, logon);
+        if (session.cancelsOnDisconnect()) {
+          router.getPresence().addConnection(session.getSessionId());
+        }
+      }
+      return usage != null;
+    }
+
+    private void handlePackedRequests() {
+      session.enablePackedResults();
+      int requestCount = 0;
+      do {
+        handleRequest();
+        requestCount++;
+      } while (decoder.hasNextRequest() && !session.isClosed());
+      session.recordPackedRequests(requestCount);
+    }
+
+    private void handleRequest() {
+      OrderRequest request = requestRecord.getRequest();
+      long sequence = decoder.readRequest(request);
+      int shard = context.referenceData().findShard(request);
+      if (shard < 0) {
+        refuseRequest(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT);
+        return;
+      }
+      Reason refusal = readOnly ? Reason.NOT_AUTHORIZED : authorizeFirm(request.getFirm());
+      if (refusal == Reason.NONE && !permits.tryAdmitRequest(request)) {
+        refusal = Reason.RATE_LIMITED;
+      }
+      if (refusal == Reason.NONE) {
+        requestRecord.setStreamPosition(
+            session.getStreamId(), sequence, decoder.isPredecessorRequired());
+        requestRecord.setSession(session.getSessionId(), session.getGracePeriodMs());
+        refusal = router.getRequestQueue(shard).offerRequest(session, requestRecord);
+      }
+      if (refusal != Reason.NONE) {
+        refuseRequest(shard, sequence, refusal);
+      }
+    }
+
+    private void refuseRequest(int shard, long sequence, Reason reason) {
+      session.chargeWork(1);
+      context.activity().recordRefusal(reason);
+      session.sendResult(shard, sequence, reason, OrderIds.NONE, 0);
+    }
+
+    private void handleQuery(Query query) {
+      session.chargeWork(1);
+      boolean anyFirm = query.firm() == Query.ANY_FIRM && query.orderId() != OrderIds.NONE;
+      Reason refusal = anyFirm ? Reason.NONE : authorizeFirm(query.firm());
+      if (refusal == Reason.NONE) {
+        refusal = router.getQueries().offerQuery(session, query);
+      }
+      if (refusal != Reason.NONE) {
+        session.sendQueryResult(new QueryResult(query.queryId(), refusal, List.of()));
+      }
+    }
+
+    private void handleSubscribeMarketData(SubscribeMarketData subscribe) {
+      int shard = subscribe.shard();
+      ReferenceData referenceData = context.referenceData();
+      for (int id : subscribe.instrumentIds().stream().toArray()) {
+        if (!referenceData.hasInstrument(id) || referenceData.getShard(id) != shard) {
+          throw new MalformedDataException("instrumentId " + id + " is not on shard " + shard);
+        }
+      }
+      // A later selection continues from a position that this connection has supplied.
+      if (subscribe.reportSequence() > 0
+          && !marketDataShards.get(shard)
+          && closeIfHistoryChanged(session.getLogon())) {
+        return;
+      }
+      session.chargeWork(1 + subscribe.instrumentIds().cardinality());
+      router.getMarketFeed(shard).setSubscription(session, subscribe);
+      marketDataShards.set(shard);
+      session.pinToLoop();
+    }
+
+    private void handleSubscribe(Subscribe subscribe) {
+      int shardCount = context.cluster().getShardCount();
+      if (session.getSubscription() != null) {
+        throw new MalformedDataException("a connection can send SUBSCRIBE only once");
+      }
+      if (!session.getPermittedFirms().containsAll(subscribe.firms())) {
+        session.closeWithError(
+            SessionError.Code.NOT_AUTHORIZED,
+            "the subscription names a firm that the credential may not act for; it has "
+                + subscribe.firms().getFirmCount()
+                + " firms, and the credential "
+                + session.getPermittedFirms().getFirmCount());
+      } else if (!subscribe
+          .firms()
+          .equals(subscribe.firms().limitTo(context.listing().getFirmCount()))) {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE,
+            "the subscription names a firm that is not in this gateway's listing of firms 1 to "
+                + context.listing().getFirmCount());
+      } else if (subscribe.reportSequences().length != shardCount) {
+        session.closeWithError(
+            SessionError.Code.INVALID_CURSOR,
+            "the cursor has "
+                + subscribe.reportSequences().length
+                + " shards, expected "
+                + shardCount);
+      } else {
+        session.setSubscription(router.getSubscriptions().addSubscription(session, subscribe));
+      }
+    }
+
+    private Reason authorizeFirm(int firm) {
+      if (session.getPermittedFirms().contains(firm)) {
+        return Reason.NONE;
+      }
+      return firm >= 1 && firm <= context.listing().getFirmCount()
+          ? Reason.NOT_AUTHORIZED
+          : Reason.UNKNOWN_FIRM;
+    }
+  }
+}

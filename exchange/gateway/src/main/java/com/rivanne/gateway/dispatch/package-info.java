@@ -1,0 +1,2 @@
+/** Decodes the messages of clients and matching nodes, and passes each to its component. */
+package com.rivanne.gateway.dispatch;

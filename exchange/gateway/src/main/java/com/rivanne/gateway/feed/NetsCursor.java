@@ -1,0 +1,117 @@
+package com.rivanne.gateway.feed;
+
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.gateway.session.Subscription;
+import com.rivanne.protocol.wire.Subscribe;
+import java.util.OptionalLong;
+
+/** One subscription's position in the settled nets. Loop-owned. */
+final class NetsCursor {
+  private final Subscription subscription;
+  private final boolean getsProgress;
+  private NetsPosition position;
+  // The last epoch that the client was told is settled.
+  private long announcedEpoch;
+  private long lastRowEpoch;
+  private boolean receivingPage;
+  private boolean receivingFirm;
+
+  NetsCursor(Subscription subscription, long settledEpoch) {
+    this.subscription = subscription;
+    getsProgress = subscription.hasReports();
+    position = NetsPosition.atStartOf(Math.min(settledEpoch, Long.MAX_VALUE - 1) + 1);
+    announcedEpoch = settledEpoch;
+  }
+
+  Subscription getSubscription() {
+    return subscription;
+  }
+
+  /** Returns the position before which everything selected was sent. */
+  NetsPosition getPosition() {
+    return position;
+  }
+
+  /** Returns false if the client would miss nets that are archived. */
+  boolean trySkipArchivedEpochs(long archivedEpoch) {
+    if (position.equals(NetsPosition.atStartOf(1))
+        && subscription.getRequest().settledEpoch() == Subscribe.FROM_OLDEST) {
+      position = NetsPosition.atStartOf(archivedEpoch + 1);
+      announceEpoch(archivedEpoch);
+    }
+    return position.epoch() > archivedEpoch;
+  }
+
+  /** Starts a page that holds all of this subscription's rows in [{@code from}, {@code next}). */
+  void beginPage(NetsPosition from, NetsPosition next) {
+    receivingPage = position.compareTo(from) >= 0 && position.compareTo(next) < 0;
+  }
+
+  /** Starts a firm's rows of one epoch, which are sent all or not at all. */
+  void beginFirm(long epoch, int firm, boolean metered) {
+    receivingFirm =
+        receivingPage
+            && (epoch > position.epoch() || (epoch == position.epoch() && firm >= position.firm()));
+    if (!receivingFirm) {
+      return;
+    }
+    Session session = subscription.getSession();
+    if (session.checkNetsCongestion() || (metered && !session.chargeReports(0))) {
+      position = new NetsPosition(epoch, firm);
+      receivingPage = false;
+      receivingFirm = false;
+    } else {
+      announceEpoch(epoch - 1);
+      lastRowEpoch = epoch;
+    }
+  }
+
+  void offerRow(long epoch, NetsReader rows, boolean metered) {
+    if (receivingFirm) {
+      if (metered) {
+        subscription.getSession().chargeReports(1);
+      }
+      subscription.getSession().sendNet(epoch, rows);
+    }
+  }
+
+  /**
+   * Ends the page. A client that awaits the settlement of a row or a fill is told at once, and any
+   * other once in {@code idleIntervalEpochs}. If that exceeds 1, a client that gets progress
+   * messages is told with those instead, which saves a write.
+   */
+  void endPage(NetsPosition next, int idleIntervalEpochs) {
+    if (!receivingPage) {
+      return;
+    }
+    receivingPage = false;
+    position = next;
+    long settledEpoch = next.epoch() - 1;
+    boolean awaited =
+        Math.max(lastRowEpoch, subscription.getSession().getHighestReportEpoch()) > announcedEpoch;
+    boolean idleNoticeDue =
+        settledEpoch - announcedEpoch >= idleIntervalEpochs
+            && (idleIntervalEpochs == 1 || !getsProgress);
+    if (awaited || idleNoticeDue) {
+      announceEpoch(settledEpoch);
+    }
+  }
+
+  /** Announces and returns the epoch before the position, unless that is within an epoch. */
+  OptionalLong announceCompleteEpoch() {
+    if (!position.equals(NetsPosition.atStartOf(position.epoch()))) {
+      return OptionalLong.empty();
+    }
+    announceEpoch(position.epoch() - 1);
+    return OptionalLong.of(position.epoch() - 1);
+  }
+
+  private void announceEpoch(long settledEpoch) {
+    if (settledEpoch > announcedEpoch) {
+      announcedEpoch = settledEpoch;
+      subscription.getSession().sendEpochSettled(settledEpoch);
+    }
+  }
+}

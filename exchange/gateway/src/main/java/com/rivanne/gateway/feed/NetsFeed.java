@@ -1,0 +1,227 @@
+package com.rivanne.gateway.feed;
+
+import com.rivanne.cluster.ledger.NetsPosition;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.ledger.LedgerPoller;
+import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.session.Subscription;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers settled nets to a loop's subscriptions, in epoch order and without gap or repeat. One
+ * long poll follows the head of the ledger for all subscribed firms. A second one serves the
+ * cursors that are behind the head, so that they delay no other cursor. Loop-owned.
+ */
+final class NetsFeed {
+  // Cursors share a catch-up page if they are this close. Others take turns.
+  private static final int MAX_SHARED_PAGE_EPOCHS = 50;
+  // The head advances by one page in each round trip, which must hold all that settled meanwhile.
+  private static final int HEAD_PAGE_FACTOR = 16;
+
+  // With the default page size, a part holds about 3,000 rows. Each part also visits every cursor.
+  private static final int PARTS_PER_PAGE = 4;
+  private static final int MIN_PART_BYTES_PER_CURSOR = 16;
+
+  // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
+  private static final int IDLE_NOTICES_PER_EPOCH = 128;
+
+  private final LoopContext context;
+  private final LedgerPoller headPoller;
+  private final LedgerPoller catchUpPoller;
+  private final DeferredTask catchUpTask;
+  private final PageScheduler<NetsCursor> pageScheduler =
+      new PageScheduler<>(
+          cursor -> cursor.getSubscription().getSession(),
+          cursor -> cursor.getPosition().epoch(),
+          Comparator.comparing(NetsCursor::getPosition),
+          MAX_SHARED_PAGE_EPOCHS);
+  private final SubscriberIndex<NetsCursor> cursorsByFirm;
+  // The one that has waited longest for a catch-up page comes first.
+  private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();
+  // Subscriptions "from now" that arrived before the ledger's settled epoch was known.
+  private final Set<Subscription> unresolved = new LinkedHashSet<>();
+  private final NetsReader rows = new NetsReader();
+  private @Nullable NetsPosition head;
+  private long newestFilterVersion;
+
+  NetsFeed(LoopContext context) {
+    this.context = context;
+    headPoller = new LedgerPoller(context);
+    catchUpPoller = new LedgerPoller(context);
+    catchUpTask = new DeferredTask(context.loop(), this::pollCatchUpPage);
+    cursorsByFirm = new SubscriberIndex<>(context.cluster().firmCount(), new NetsCursor[0]);
+    headPoller.requestSettledEpoch(this::startHead);
+  }
+
+  void addSubscription(Subscription subscription) {
+    long settledEpoch = subscription.getRequest().settledEpoch();
+    if (settledEpoch == Subscribe.FROM_NOW) {
+      if (head == null) {
+        unresolved.add(subscription);
+        return;
+      }
+      settledEpoch = head.epoch() - 1;
+      subscription.getSession().sendEpochSettled(settledEpoch);
+    }
+    NetsCursor cursor =
+        new NetsCursor(subscription, settledEpoch == Subscribe.FROM_OLDEST ? 0 : settledEpoch);
+    cursors.put(subscription, cursor);
+    cursorsByFirm.addSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
+    newestFilterVersion = Math.max(newestFilterVersion, subscription.getFilterVersion());
+    if (isBehindHead(cursor)) {
+      requestCatchUpPage();
+    }
+  }
+
+  void removeSubscription(Subscription subscription) {
+    unresolved.remove(subscription);
+    NetsCursor cursor = cursors.remove(subscription);
+    if (cursor != null) {
+      cursorsByFirm.removeSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
+    }
+  }
+
+  /** See {@link NetsCursor#announceCompleteEpoch}. */
+  OptionalLong announceCompleteEpoch(Subscription subscription) {
+    NetsCursor cursor = cursors.get(subscription);
+    return cursor == null ? OptionalLong.empty() : cursor.announceCompleteEpoch();
+  }
+
+  void requestCatchUpPage() {
+    catchUpTask.requestRun();
+  }
+
+  void onTick() {
+    headPoller.onTick();
+    catchUpPoller.onTick();
+  }
+
+  private void startHead(long settledEpoch) {
+    // Requests forwarded before the ledger first answered may have settled already.
+    NetsPosition start =
+        NetsPosition.atStartOf(Math.min(settledEpoch + 1, context.epochs().getLowestOpenEpoch()));
+    head = start;
+    unresolved.forEach(this::addSubscription);
+    unresolved.clear();
+    pollHead(start);
+    // A poll started without a head may be for a cursor in the future, and would never end.
+    catchUpPoller.cancelRequest();
+    requestCatchUpPage();
+  }
+
+  private void pollHead(NetsPosition from) {
+    head = from;
+    long coveredVersion = newestFilterVersion;
+    headPoller.requestPage(
+        from,
+        cursorsByFirm.getFirms(),
+        HEAD_PAGE_FACTOR * context.limits().pageBytes(),
+        archivedEpoch -> {
+          pollHead(NetsPosition.atStartOf(archivedEpoch + 1));
+          skipArchivedEpochs(archivedEpoch);
+        },
+        page ->
+            deliverHeadParts(from, new ArrayDeque<>(NetsPagePart.splitPage(page)), coveredVersion));
+  }
+
+  /** Delivers one part in each loop iteration, so that requests and results pass in between. */
+  private void deliverHeadParts(NetsPosition from, Deque<NetsPagePart> parts, long coveredVersion) {
+    int partBytes =
+        Math.max(
+            context.limits().pageBytes() / PARTS_PER_PAGE,
+            MIN_PART_BYTES_PER_CURSOR * cursors.size());
+    NetsPagePart part = NetsPagePart.removePrefix(parts, partBytes);
+    if (!parts.isEmpty()) {
+      head = part.next();
+      context.loop().execute(() -> deliverHeadParts(part.next(), parts, coveredVersion));
+    } else {
+      pollHead(part.next());
+    }
+    List<NetsCursor> members = new ArrayList<>(cursors.values());
+    members.removeIf(cursor -> cursor.getSubscription().getFilterVersion() > coveredVersion);
+    deliverParts(from, List.of(part), members);
+  }
+
+  private void pollCatchUpPage() {
+    List<NetsCursor> members = catchUpPoller.isIdle() ? selectCatchUpMembers() : List.of();
+    if (members.isEmpty()) {
+      return;
+    }
+    FirmBits firms = new FirmBits();
+    for (NetsCursor member : members) {
+      firms.addFirms(member.getSubscription().getFirms(ReportTopic.NETS));
+      cursors.putLast(member.getSubscription(), member);
+    }
+    NetsPosition from = Collections.min(members.stream().map(NetsCursor::getPosition).toList());
+    catchUpPoller.requestPage(
+        from,
+        firms.toFirmSet(),
+        context.limits().pageBytes(),
+        this::skipArchivedEpochs,
+        page ->
+            pageScheduler.chargePage(deliverParts(from, NetsPagePart.splitPage(page), members)));
+  }
+
+  private void skipArchivedEpochs(long archivedEpoch) {
+    for (NetsCursor cursor : List.copyOf(cursors.values())) {
+      if (!cursor.trySkipArchivedEpochs(archivedEpoch)) {
+        cursor.getSubscription().refuseArchivedCursor();
+        removeSubscription(cursor.getSubscription());
+      }
+    }
+    requestCatchUpPage();
+  }
+
+  private List<NetsCursor> selectCatchUpMembers() {
+    return pageScheduler.selectMembers(cursors.values().stream().filter(this::isBehindHead));
+  }
+
+  private boolean isBehindHead(NetsCursor cursor) {
+    return head == null || cursor.getPosition().compareTo(head) < 0;
+  }
+
+  /** Delivers consecutive {@code parts} as one page, and returns the number of their rows. */
+  private int deliverParts(NetsPosition from, List<NetsPagePart> parts, List<NetsCursor> members) {
+    NetsPosition next = parts.getLast().next();
+    members.forEach(member -> member.beginPage(from, next));
+    int rowCount = parts.stream().mapToInt(this::deliverRows).sum();
+    int idleIntervalEpochs = Math.ceilDiv(cursors.size(), IDLE_NOTICES_PER_EPOCH);
+    members.forEach(member -> member.endPage(next, idleIntervalEpochs));
+    requestCatchUpPage();
+    return rowCount;
+  }
+
+  private int deliverRows(NetsPagePart part) {
+    int rowCount = 0;
+    rows.wrap(part.rows(), part.offset(), part.length());
+    while (rows.nextFirm()) {
+      NetsCursor[] subscribers = cursorsByFirm.getSubscribers(rows.getFirm());
+      boolean metered = subscribers.length > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS;
+      for (NetsCursor cursor : subscribers) {
+        cursor.beginFirm(part.epoch(), rows.getFirm(), metered);
+      }
+      while (rows.nextRow()) {
+        for (NetsCursor cursor : subscribers) {
+          cursor.offerRow(part.epoch(), rows, metered);
+        }
+        rowCount++;
+      }
+    }
+    return rowCount;
+  }
+}

@@ -1,0 +1,80 @@
+package com.rivanne.gateway.feed;
+
+import com.rivanne.gateway.session.CredentialUsage;
+import com.rivanne.gateway.session.Session;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the lagging cursors that share the next page of reports or nets. Credentials take turns,
+ * and the page starts at a cursor of the one whose turn it is. So neither the number nor the age of
+ * one credential's cursors keeps another's from advancing. Loop-owned.
+ */
+final class PageScheduler<T> {
+  private final Function<T, Session> sessionGetter;
+  private final ToLongFunction<T> positionGetter;
+  private final Comparator<T> order;
+  private final long maxDistance;
+  // Never iterated. It has at most one entry for each configured credential.
+  private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
+  private long turn;
+  private @Nullable Session pageOwner;
+
+  /**
+   * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
+   * maxDistance}. {@code order} must be consistent with the positions, and may be finer.
+   */
+  PageScheduler(
+      Function<T, Session> sessionGetter,
+      ToLongFunction<T> positionGetter,
+      Comparator<T> order,
+      long maxDistance) {
+    this.sessionGetter = sessionGetter;
+    this.positionGetter = positionGetter;
+    this.order = order;
+    this.maxDistance = maxDistance;
+  }
+
+  /** Returns the page's members among {@code lagging}, which starts with the longest wait. */
+  List<T> selectMembers(Stream<T> lagging) {
+    List<T> ready = lagging.filter(cursor -> sessionGetter.apply(cursor).canReceivePage()).toList();
+    if (ready.isEmpty()) {
+      return ready;
+    }
+    T first =
+        Collections.min(
+            ready,
+            Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
+    CredentialUsage owner = getUsage(first);
+    lastTurns.put(owner, ++turn);
+    pageOwner = sessionGetter.apply(first);
+    long position = positionGetter.applyAsLong(first);
+    List<T> nearby =
+        ready.stream()
+            .filter(
+                cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
+            .toList();
+    T start =
+        nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
+    return nearby.stream().filter(cursor -> order.compare(cursor, start) >= 0).toList();
+  }
+
+  /** Charges the rows of the delivered page to the credential whose turn it was. */
+  void chargePage(int rowCount) {
+    if (pageOwner != null) {
+      pageOwner.chargeReports(rowCount);
+      pageOwner = null;
+    }
+  }
+
+  private CredentialUsage getUsage(T cursor) {
+    return sessionGetter.apply(cursor).getUsage();
+  }
+}

@@ -1,0 +1,390 @@
+package com.rivanne.gateway.feed;
+
+import com.rivanne.cluster.shard.PageRequest;
+import com.rivanne.cluster.shard.ReportReader;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.link.LeaderTracker;
+import com.rivanne.gateway.link.MatchingLink;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.gateway.session.Subscription;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.PackedReport;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.ToLongFunction;
+
+/**
+ * Delivers one shard's reports to a loop's subscriptions, in order and without gap or repeat.
+ * Loop-owned. A subscription is in one of three states:
+ *
+ * <ul>
+ *   <li><i>joining</i>, until a feed frame shows that the leader's filter covers it;
+ *   <li><i>lagging</i>, while its cursor is behind the feed, and served from pages of history and
+ *       then from the {@link FeedBacklog};
+ *   <li><i>live</i>, and served from the feed until that skips a range or the session is congested.
+ * </ul>
+ */
+public final class ShardFeed {
+  private static final long UNKNOWN_POSITION = Subscribe.FROM_NOW;
+  private static final int PAGE_TIMEOUT_TICKS = 50;
+  private static final int BACKLOG_PAGE_COUNT = 32;
+
+  // A cursor that stays behind gets larger pages, up to a millisecond's work for the loop.
+  private static final int MAX_PAGE_FACTOR = 8;
+
+  // Subscriptions share a page if their cursors are this close. Others take turns.
+  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 18;
+
+  private final LoopContext context;
+  private final int shard;
+  private final LeaderTracker leader;
+  private final ReportSubscribers subscribers;
+  private final DeferredTask pageTask;
+  private final PageScheduler<Subscription> pageScheduler;
+  // In order of filter version.
+  private final SequencedSet<Subscription> joining = new LinkedHashSet<>();
+  // With the feed's position when each fell behind, after which the frames hold its reports. The
+  // one that has waited longest for a page comes first.
+  private final Map<Subscription, Long> lagging = new LinkedHashMap<>();
+  private final FeedBacklog backlog;
+  // Those for which the page in flight was requested; empty if there is none.
+  private final List<Subscription> pageMembers = new ArrayList<>();
+  private long pageId;
+  private int pageAgeTicks;
+  private int pageReportCount;
+  private int pageFactor = 1;
+  private long position = UNKNOWN_POSITION;
+  private long highestLiveCursor;
+  private boolean allAtPosition;
+  private long filterVersion;
+  private long openEpoch;
+  private long archivedSequence;
+
+  public ShardFeed(
+      LoopContext context, int shard, LeaderTracker leader, ReportSubscribers subscribers) {
+    this.context = context;
+    this.shard = shard;
+    this.leader = leader;
+    this.subscribers = subscribers;
+    backlog = new FeedBacklog(BACKLOG_PAGE_COUNT * context.limits().pageBytes());
+    pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
+    ToLongFunction<Subscription> cursorGetter = subscription -> subscription.getCursor(shard);
+    pageScheduler =
+        new PageScheduler<>(
+            Subscription::getSession,
+            cursorGetter,
+            Comparator.comparingLong(cursorGetter),
+            MAX_SHARED_PAGE_DISTANCE);
+  }
+
+  /** Returns the report sequence through which the feed has been delivered. */
+  long getPosition() {
+    return position;
+  }
+
+  long getOpenEpoch() {
+    return openEpoch;
+  }
+
+  boolean coversSubscription(Subscription subscription) {
+    return filterVersion >= subscription.getFilterVersion();
+  }
+
+  void addSubscription(Subscription subscription) {
+    joining.add(subscription);
+  }
+
+  void removeSubscription(Subscription subscription) {
+    joining.remove(subscription);
+    lagging.remove(subscription);
+  }
+
+  void sendProgress(Subscription subscription) {
+    long cursor = subscription.getCursor(shard);
+    if (subscription.isLive(shard)) {
+      subscription.getSession().sendProgress(shard, Math.max(cursor, position), openEpoch);
+    } else if (cursor != Subscribe.FROM_NOW) {
+      subscription.getSession().sendProgress(shard, cursor, 0);
+    }
+  }
+
+  public void setArchivedSequence(long sequence) {
+    archivedSequence = Math.max(archivedSequence, sequence);
+  }
+
+  void requestPage() {
+    if (!lagging.isEmpty()) {
+      pageTask.requestRun();
+    }
+  }
+
+  public void onNewLeader() {
+    joining.forEach(this::resolveCursor);
+    startNextPage();
+  }
+
+  public void onTick() {
+    if (pageMembers.isEmpty() || ++pageAgeTicks >= PAGE_TIMEOUT_TICKS) {
+      startNextPage();
+    }
+  }
+
+  public void onFeedFrame(MatchingLink source, ReportReader frame) {
+    // A new leader's filter can trail the old one's. Its frames may then lack selected reports.
+    if (!leader.isLatestLink(source) || frame.getFilterVersion() < filterVersion) {
+      return;
+    }
+    if (frame.getAfterSequence() > position) {
+      skipGap(frame.getAfterSequence());
+    }
+    if (frame.getFilterVersion() > filterVersion) {
+      filterVersion = frame.getFilterVersion();
+      admitJoiningSubscriptions();
+    }
+    // Then no report needs a look at its subscriptions' cursors.
+    allAtPosition = joining.isEmpty() && lagging.isEmpty() && highestLiveCursor <= position;
+    deliverLiveReports(frame);
+    position = Math.max(position, frame.getThroughSequence());
+    if (lagging.isEmpty()) {
+      backlog.resetTo(position);
+    } else {
+      backlog.finishFrame(position);
+    }
+    if (frame.getOpenEpoch() > openEpoch) {
+      openEpoch = frame.getOpenEpoch();
+      context.epochs().recordOpenEpoch(openEpoch);
+    }
+  }
+
+  public void onPage(ReportReader page) {
+    if (page.getPageId() != pageId) {
+      return;
+    }
+    pageMembers.removeIf(member -> !lagging.containsKey(member));
+    pageMembers.forEach(member -> member.setReceivingPage(true));
+    while (page.hasNextReport()) {
+      deliverPageReport(readReport(page));
+    }
+    boolean needsLargerPage = false;
+    for (Subscription member : pageMembers) {
+      // The rest of a larger page would be wasted on a client that stopped within this one.
+      if (member.isReceivingPage()) {
+        member.advanceCursor(shard, page.getThroughSequence());
+        member.setReceivingPage(hasReachedBacklog(member));
+        needsLargerPage |= !member.isReceivingPage();
+      }
+    }
+    pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
+    finishPage();
+    // A busy leader answers with an empty range, and is asked again at the next tick.
+    if (page.getThroughSequence() > page.getAfterSequence()) {
+      requestPage();
+    }
+  }
+
+  /** Replays the backlog to the members that are still receiving, and releases all members. */
+  private void finishPage() {
+    long replayedSequence = position;
+    for (Subscription member : pageMembers) {
+      if (member.isReceivingPage()) {
+        replayedSequence = Math.min(replayedSequence, member.getCursor(shard));
+      }
+    }
+    if (replayedSequence < position) {
+      backlog.replayReports(replayedSequence, this::deliverPageReport);
+    }
+    pageScheduler.chargePage(pageReportCount);
+    pageReportCount = 0;
+    pageMembers.forEach(this::releaseMember);
+    pageMembers.clear();
+  }
+
+  private boolean hasReachedBacklog(Subscription subscription) {
+    long cursor = subscription.getCursor(shard);
+    return cursor >= Objects.requireNonNull(lagging.get(subscription))
+        && backlog.isCompleteAfter(cursor);
+  }
+
+  /** A member that is still receiving has had the whole backlog too. */
+  private void releaseMember(Subscription member) {
+    if (member.isReceivingPage()) {
+      member.setReceivingPage(false);
+      member.advanceCursor(shard, position);
+    }
+    Long lagPosition = lagging.remove(member);
+    classifySubscription(member);
+    lagging.replace(member, lagPosition);
+  }
+
+  private PackedReport readReport(ReportReader reader) {
+    PackedReport report = reader.readPackedReport();
+    if (report.getKind() == ReportKind.FILL) {
+      context.epochs().recordFillEpoch(report.getEpoch());
+    }
+    return report;
+  }
+
+  private void deliverLiveReports(ReportReader frame) {
+    while (frame.hasNextReport()) {
+      if (allAtPosition && frame.getAfterSequence() == position) {
+        subscribers.forwardReports(frame.getRecords());
+      }
+      if (frame.hasNextReport()) {
+        PackedReport report = readReport(frame);
+        if (report.getSequence() > position) {
+          deliverLiveReport(report);
+        }
+      }
+    }
+  }
+
+  private void deliverLiveReport(PackedReport report) {
+    Subscription[] receivers = subscribers.getSubscribers(report);
+    boolean missed = false;
+    for (Subscription subscription : receivers) {
+      if (!allAtPosition && !subscription.isLive(shard)) {
+        missed = true;
+      } else if ((allAtPosition || isAfterCursor(subscription, report))
+          && !trySendReport(subscription, report, receivers.length)) {
+        startLagging(subscription);
+        missed = true;
+      }
+    }
+    if (missed) {
+      backlog.addReport(report);
+    }
+  }
+
+  private void deliverPageReport(PackedReport report) {
+    pageReportCount++;
+    Subscription[] receivers = subscribers.getSubscribers(report);
+    for (Subscription subscription : receivers) {
+      if (subscription.isReceivingPage()
+          && isAfterCursor(subscription, report)
+          && !trySendReport(subscription, report, receivers.length)) {
+        subscription.setReceivingPage(false);
+      }
+    }
+  }
+
+  private boolean isAfterCursor(Subscription subscription, PackedReport report) {
+    return report.getSequence() > subscription.getCursor(shard);
+  }
+
+  /** Returns false, with the cursor just before {@code report}, if the session must wait. */
+  private boolean trySendReport(
+      Subscription subscription, PackedReport report, int subscriberCount) {
+    Session session = subscription.getSession();
+    if (session.checkCongestion()
+        || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS
+            && !session.chargeReports(1))) {
+      subscription.advanceCursor(shard, report.getSequence() - 1);
+      return false;
+    }
+    session.sendReport(report);
+    return true;
+  }
+
+  private void skipGap(long newPosition) {
+    joining.forEach(this::resolveCursor);
+    for (Subscription subscription : subscribers.getSubscriptions()) {
+      if (subscription.isLive(shard)) {
+        subscription.advanceCursor(shard, position);
+        startLagging(subscription);
+      }
+    }
+    position = newPosition;
+    backlog.resetTo(position);
+  }
+
+  private void admitJoiningSubscriptions() {
+    while (!joining.isEmpty() && coversSubscription(joining.getFirst())) {
+      Subscription subscription = joining.removeFirst();
+      resolveCursor(subscription);
+      if (!subscription.trySkipArchivedReports(shard, archivedSequence)) {
+        continue;
+      }
+      classifySubscription(subscription);
+      sendProgress(subscription);
+    }
+  }
+
+  /**
+   * Replaces "from now" by the feed's position. This is also done before a gap or a leader change,
+   * either of which could hide the reports of a request that followed the subscription.
+   */
+  private void resolveCursor(Subscription subscription) {
+    if (subscription.getCursor(shard) == Subscribe.FROM_NOW) {
+      subscription.advanceCursor(shard, position);
+    }
+  }
+
+  private void classifySubscription(Subscription subscription) {
+    if (subscription.getCursor(shard) >= position) {
+      subscription.setLive(shard, true);
+      highestLiveCursor = Math.max(highestLiveCursor, subscription.getCursor(shard));
+    } else {
+      startLagging(subscription);
+    }
+  }
+
+  private void startLagging(Subscription subscription) {
+    subscription.setLive(shard, false);
+    allAtPosition = false;
+    lagging.put(subscription, position);
+    requestPage();
+  }
+
+  /** Stops waiting for the page in flight, if there is one, and asks for the next. */
+  private void startNextPage() {
+    pageMembers.clear();
+    requestPage();
+  }
+
+  private void sendPageRequest() {
+    Connection connection = leader.getConnection();
+    if (connection == null || !pageMembers.isEmpty()) {
+      return;
+    }
+    pageMembers.addAll(
+        pageScheduler.selectMembers(
+            lagging.keySet().stream()
+                .filter(member -> member.trySkipArchivedReports(shard, archivedSequence))));
+    if (pageMembers.isEmpty()) {
+      return;
+    }
+    // A session that was only congested needs nothing from the leader.
+    if (pageMembers.stream().allMatch(this::hasReachedBacklog)) {
+      pageMembers.forEach(member -> member.setReceivingPage(true));
+      finishPage();
+      requestPage();
+      return;
+    }
+    FirmBits fillFirms = new FirmBits();
+    FirmBits orderEventFirms = new FirmBits();
+    long afterSequence = Long.MAX_VALUE;
+    for (Subscription member : pageMembers) {
+      fillFirms.addFirms(member.getFirms(ReportTopic.FILLS));
+      orderEventFirms.addFirms(member.getFirms(ReportTopic.ORDER_EVENTS));
+      afterSequence = Math.min(afterSequence, member.getCursor(shard));
+    }
+    ReportSelection selection =
+        new ReportSelection(fillFirms.toFirmSet(), orderEventFirms.toFirmSet());
+    pageAgeTicks = 0;
+    new PageRequest(
+            shard, ++pageId, afterSequence, pageFactor * context.limits().pageBytes(), selection)
+        .send(connection);
+  }
+}

@@ -1,0 +1,2 @@
+/** Delivers reports, nets and market data to subscribers. */
+package com.rivanne.gateway.feed;

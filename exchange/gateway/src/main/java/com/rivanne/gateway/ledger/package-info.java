@@ -1,0 +1,2 @@
+/** A gateway's connections to the ledger. */
+package com.rivanne.gateway.ledger;

@@ -1,0 +1,46 @@
+package com.rivanne.gateway.limits;
+
+import com.rivanne.cluster.control.FirmValues;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.transport.EventLoop;
+
+/**
+ * The orders that one loop has acquired from the {@link FirmThrottle} and not yet admitted. They
+ * spare a busy firm's requests the clock and the shared bucket. Loop-owned.
+ */
+public final class OrderPermits {
+  private final FirmThrottle throttle;
+  private final EventLoop loop;
+  // The limits under which the permits were acquired.
+  private FirmValues maxRates = FirmValues.EMPTY;
+  private byte[] permitsByFirm = {};
+
+  public OrderPermits(FirmThrottle throttle, EventLoop loop) {
+    this.throttle = throttle;
+    this.loop = loop;
+  }
+
+  /**
+   * Counts {@code request}, or returns false if it exceeds its firm's rate. Cancels always pass.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each notice brings a new object.
+  public boolean tryAdmitRequest(OrderRequest request) {
+    FirmValues currentRates = throttle.getMaxRates();
+    if (currentRates.isEmpty() || !request.hasTerms()) {
+      return true;
+    }
+    int firm = request.getFirm();
+    if (currentRates != maxRates || firm >= permitsByFirm.length) {
+      maxRates = currentRates;
+      permitsByFirm = new byte[Math.max(permitsByFirm.length, 2 * Integer.highestOneBit(firm))];
+    }
+    if (permitsByFirm[firm] == 0) {
+      permitsByFirm[firm] = (byte) throttle.acquirePermits(firm, Byte.MAX_VALUE, loop.getTimeNs());
+      if (permitsByFirm[firm] == 0) {
+        return false;
+      }
+    }
+    permitsByFirm[firm]--;
+    return true;
+  }
+}

@@ -1,0 +1,2 @@
+/** The connectivity and rate usage that gateways exchange. */
+package com.rivanne.gateway.peer;

@@ -1,0 +1,49 @@
+package com.rivanne.gateway.request;
+
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.session.SessionTable;
+import java.util.ArrayDeque;
+
+/** Recycles the batches of all shards of one loop and counts their requests. Loop-owned. */
+public final class BatchPool {
+  private static final int REQUESTS_PER_FREE_BATCH = 512;
+
+  // A stack, so that the next batch is one that is still in the cache.
+  private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
+  private final SessionTable sessions;
+  private final LoopContext context;
+  private final int maxFreeBatchCount;
+  private int requestCount;
+
+  public BatchPool(LoopContext context, SessionTable sessions) {
+    this.context = context;
+    maxFreeBatchCount = context.limits().maxRequests() / REQUESTS_PER_FREE_BATCH;
+    this.sessions = sessions;
+  }
+
+  /** Returns the number of requests in batches that are not released. */
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  void countRequest() {
+    requestCount++;
+  }
+
+  PendingBatch acquireBatch(int shard, long tick) {
+    PendingBatch batch =
+        freeBatches.isEmpty() ? new PendingBatch(context, sessions) : freeBatches.removeLast();
+    batch.reset(shard, tick);
+    return batch;
+  }
+
+  void releaseBatch(PendingBatch batch) {
+    if (!batch.isAnswered()) {
+      throw new IllegalStateException("a released batch has unanswered requests");
+    }
+    requestCount -= batch.getRequestCount();
+    if (freeBatches.size() < maxFreeBatchCount) {
+      freeBatches.addLast(batch);
+    }
+  }
+}

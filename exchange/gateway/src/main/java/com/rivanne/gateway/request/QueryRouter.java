@@ -1,0 +1,207 @@
+package com.rivanne.gateway.request;
+
+import com.rivanne.cluster.shard.QueryRequest;
+import com.rivanne.cluster.shard.QueryResponse;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.context.VenueListing;
+import com.rivanne.gateway.limits.FairShare;
+import com.rivanne.gateway.link.LeaderTracker;
+import com.rivanne.gateway.session.CredentialUsage;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.ListPosition;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each query to the leaders of the shards that could hold the order, and merges their
+ * answers. A query fails unless all of them answer. A credential's queries beyond its window wait
+ * here, where they delay no other client. Loop-owned.
+ */
+public final class QueryRouter {
+  private static final int TIMEOUT_TICKS = 50;
+  private static final int NOT_SENT = 0;
+  private static final int WORK_UNITS_PER_SHARD = 4;
+  private static final int WORK_UNITS_PER_LIST_PAGE = 64;
+
+  private final VenueListing listing;
+  private final int maxShardQueries;
+  private final List<LeaderTracker> leaders;
+  private final Map<Long, PendingQuery> pendingQueries = new LinkedHashMap<>();
+  private final Map<CredentialUsage, ArrayDeque<PendingQuery>> backlogs = new LinkedHashMap<>();
+  private final DeferredTask drainTask;
+  private long lastQueryId;
+  private int shardQueryCount;
+
+  public QueryRouter(LoopContext context, List<LeaderTracker> leaders) {
+    listing = context.listing();
+    maxShardQueries = context.limits().maxShardQueries();
+    this.leaders = leaders;
+    drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
+  }
+
+  /** Starts {@code query} and returns {@link Reason#NONE}, or returns why it is refused. */
+  public Reason offerQuery(Session session, Query query) {
+    if (query.instrumentId() != Query.ANY_INSTRUMENT
+        && !listing.getReferenceData().hasInstrument(query.instrumentId())) {
+      return Reason.UNKNOWN_INSTRUMENT;
+    }
+    if (!FairShare.canAcquire(
+        session.getUsage().getShardQueryCount(), shardQueryCount, maxShardQueries)) {
+      return Reason.GATEWAY_QUEUE_FULL;
+    }
+    PendingQuery pending = new PendingQuery(session, query, ++lastQueryId);
+    pendingQueries.put(lastQueryId, pending);
+    shardQueryCount += pending.shardCount;
+    session.addShardQueryCount(pending.shardCount);
+    session.chargeWork(
+        query.listPosition() == null
+            ? WORK_UNITS_PER_SHARD * pending.shardCount
+            : WORK_UNITS_PER_LIST_PAGE);
+    backlogs.computeIfAbsent(session.getUsage(), _ -> new ArrayDeque<>()).addLast(pending);
+    drainTask.requestRun();
+    return Reason.NONE;
+  }
+
+  public void onResponse(QueryResponse response) {
+    PendingQuery pending = pendingQueries.get(response.result().queryId());
+    if (pending != null) {
+      pending.addResponse(response);
+    }
+  }
+
+  public void onTick() {
+    for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
+      if (++pending.ageTicks >= TIMEOUT_TICKS) {
+        pending.finishQuery(Reason.TIMEOUT);
+      } else if (pending.forwarded) {
+        pending.sendRequests();
+      }
+    }
+  }
+
+  private void drainBacklogs() {
+    backlogs.forEach(
+        (usage, backlog) -> {
+          while (!backlog.isEmpty() && usage.canForwardQuery()) {
+            backlog.removeFirst().forwardUnlessExpired();
+          }
+        });
+    backlogs.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  private IntStream selectShards(Query query) {
+    if (query.listPosition() != null) {
+      return IntStream.of(query.listPosition().shard()).filter(shard -> shard < leaders.size());
+    }
+    if (query.orderId() != OrderIds.NONE) {
+      return IntStream.of(OrderIds.getShard(query.orderId()))
+          .filter(shard -> shard < leaders.size());
+    }
+    return query.instrumentId() == Query.ANY_INSTRUMENT
+        ? IntStream.range(0, leaders.size())
+        : IntStream.of(listing.getReferenceData().getShard(query.instrumentId()));
+  }
+
+  private final class PendingQuery {
+    private final Session session;
+    private final long clientQueryId;
+    private final Query query;
+    private final int shardCount;
+    // For each shard that has not answered, the generation of the leader that was asked.
+    private final Map<Integer, Integer> queriedGenerations = new TreeMap<>();
+    private final List<QueryResult.Match> matches = new ArrayList<>();
+    private int archivedDay;
+    private @Nullable ListPosition listPosition;
+    private int ageTicks;
+    private boolean forwarded;
+
+    PendingQuery(Session session, Query original, long queryId) {
+      this.session = session;
+      clientQueryId = original.queryId();
+      query = original.withQueryId(queryId);
+      selectShards(query).forEach(shard -> queriedGenerations.put(shard, NOT_SENT));
+      shardCount = queriedGenerations.size();
+    }
+
+    void forwardUnlessExpired() {
+      if (ageTicks < TIMEOUT_TICKS) {
+        forwarded = true;
+        session.getUsage().addForwardedQueryCount(1);
+        sendRequests();
+      }
+    }
+
+    void sendRequests() {
+      // Checked first: clients repeat a failed query, and its requests would count in no window.
+      if (queriedGenerations.keySet().stream()
+          .map(leaders::get)
+          .anyMatch(LeaderTracker::isUnavailable)) {
+        finishQuery(Reason.NO_LEADER);
+        return;
+      }
+      for (Map.Entry<Integer, Integer> entry : queriedGenerations.entrySet()) {
+        LeaderTracker leader = leaders.get(entry.getKey());
+
+        Connection connection = leader.getConnection();
+        if (connection != null && entry.getValue() != leader.getGeneration()) {
+          entry.setValue(leader.getGeneration());
+          new QueryRequest(entry.getKey(), query).send(connection);
+        }
+      }
+      finishIfAnswered();
+    }
+
+    void addResponse(QueryResponse response) {
+      if (response.result().reason() == Reason.TRADING_DAY_ARCHIVED) {
+        finishQuery(Reason.TRADING_DAY_ARCHIVED);
+      } else if (response.result().reason() != Reason.NONE) {
+        queriedGenerations.replace(response.shard(), NOT_SENT);
+      } else if (queriedGenerations.remove(response.shard()) != null) {
+        archivedDay = Math.max(archivedDay, response.result().archivedDay());
+        listPosition = response.result().listPosition();
+        // Another firm's order must look exactly like one that does not exist.
+        if (session.getPermittedFirms().contains(response.firm())) {
+          matches.addAll(response.result().matches());
+        }
+        finishIfAnswered();
+      }
+    }
+
+    void finishQuery(Reason reason) {
+      pendingQueries.remove(query.queryId());
+      shardQueryCount -= shardCount;
+      session.addShardQueryCount(-shardCount);
+      if (forwarded) {
+        session.getUsage().addForwardedQueryCount(-1);
+        drainTask.requestRun();
+      }
+      matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
+      session.sendQueryResult(
+          new QueryResult(
+              clientQueryId,
+              reason,
+              reason == Reason.NONE ? matches : List.of(),
+              archivedDay,
+              listPosition));
+    }
+
+    private void finishIfAnswered() {
+      if (queriedGenerations.isEmpty()) {
+        finishQuery(Reason.NONE);
+      }
+    }
+  }
+}

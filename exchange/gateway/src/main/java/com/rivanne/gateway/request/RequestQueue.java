@@ -1,0 +1,315 @@
+package com.rivanne.gateway.request;
+
+import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.gateway.context.EpochTracker;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.limits.FairShare;
+import com.rivanne.gateway.limits.GatewayLimits;
+import com.rivanne.gateway.link.LeaderTracker;
+import com.rivanne.gateway.link.MatchingLink;
+import com.rivanne.gateway.session.CredentialUsage;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.gateway.session.SessionTable;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.transport.Connection;
+import com.rivanne.transport.DeferredTask;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounded queue of one shard's unanswered requests. The requests since the last write leave as
+ * one batch, and a new leader gets all unanswered batches again in their original order.
+ * Loop-owned.
+ *
+ * <p>A shard serves requests in arrival order, so whatever is forwarded delays every other client.
+ * A credential's requests beyond its window therefore wait here, in a backlog of their own.
+ */
+public final class RequestQueue {
+  private static final int TIMEOUT_TICKS = 50;
+  // Longer than the interval between pings, each of which renews the notice.
+  private static final int DISK_FULL_TICKS = 10;
+  private static final long NO_TICK = -1;
+
+  // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
+  private static final int MAX_IN_FLIGHT_BATCHES = 512;
+
+  private final GatewayLimits limits;
+  private final EpochTracker epochs;
+  private final int shard;
+  private final LeaderTracker leader;
+  private final BatchPool pool;
+  private final SessionTable sessions;
+  private final DeferredTask sendTask;
+  private final OverloadLimit overload;
+  // This many requests fit whatever the other shards hold.
+  private final int reservedRequestCount;
+  // Below this queue length, hasQueueSpace holds for every session.
+  private final int uncontendedRequestCount;
+
+  // Sent to the latest leader, with consecutive numbers that end at lastBatchNumber. A batch that
+  // timed out stays until the leader answers or changes, since it still takes memory there.
+  private final ArrayDeque<PendingBatch> inFlightBatches = new ArrayDeque<>();
+  private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
+  // Holds no empty backlog, so it is empty unless a credential has filled its window.
+  private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
+  // The batch of the last request, and how many more it takes before any limit can be reached.
+  private @Nullable PendingBatch openBatch;
+  private int uncheckedCount;
+  private long lastBatchNumber;
+  private int inFlightRequestCount;
+  private int requestCount;
+  private long tick;
+  private long lastResultTick = NO_TICK;
+  private long diskFullExpiryTick;
+
+  public RequestQueue(
+      LoopContext context, int shard, LeaderTracker leader, BatchPool pool, SessionTable sessions) {
+    limits = context.limits();
+    epochs = context.epochs();
+    this.shard = shard;
+    this.leader = leader;
+    this.pool = pool;
+    this.sessions = sessions;
+    reservedRequestCount = limits.maxRequests() / context.cluster().getShardCount();
+    uncontendedRequestCount =
+        Math.min(
+            reservedRequestCount,
+            Math.min(limits.maxSessionRequests(), limits.maxShardRequests() / 2));
+    overload = new OverloadLimit(limits.credential().requestWindow());
+    sendTask = new DeferredTask(context.loop(), this::sendBatches);
+  }
+
+  /** Queues {@code request} and returns {@link Reason#NONE}, or returns why it is refused. */
+  public Reason offerRequest(Session session, RequestRecord request) {
+    CredentialUsage usage = session.getUsage();
+    if (uncheckedCount <= 0
+        || usage.getRequestCount(shard) >= usage.getRequestWindow()
+        || session.hasRefusal(shard)) {
+      Reason refusal = checkRequest(session, request);
+      if (refusal != Reason.NONE) {
+        return refusal;
+      }
+      selectOpenBatch(usage);
+    }
+    Objects.requireNonNull(openBatch).appendRequest(session, request);
+    uncheckedCount--;
+    requestCount++;
+    pool.countRequest();
+    return Reason.NONE;
+  }
+
+  private Reason checkRequest(Session session, RequestRecord request) {
+    if (leader.isUnavailable()) {
+      return Reason.NO_LEADER;
+    }
+    if (tick < diskFullExpiryTick) {
+      return Reason.DISK_FULL;
+    }
+    if (session.followsRefusal(shard, request)
+        || !hasQueueSpace(session, request.getRequest())
+        || exceedsOverloadLimit(session, request)) {
+      session.recordRefusal(shard, request.getSequence());
+      return Reason.GATEWAY_QUEUE_FULL;
+    }
+    session.clearRefusal(shard);
+    return Reason.NONE;
+  }
+
+  private void selectOpenBatch(CredentialUsage usage) {
+    ArrayDeque<PendingBatch> batches = selectBatches(usage);
+    PendingBatch batch = batches.peekLast();
+    if (batch == null || !batch.canAppend(tick)) {
+      batch = pool.acquireBatch(shard, tick);
+      batches.addLast(batch);
+      sendTask.requestRunBeforeWrite(leader.getConnection());
+    }
+    int batchSpace = RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
+    int queueSpace = Math.min(uncontendedRequestCount, overload.getLimit()) - requestCount;
+    openBatch = batch;
+    uncheckedCount = backlogs.isEmpty() ? Math.min(batchSpace, queueSpace) : 0;
+  }
+
+  /** Returns whether a request has been unanswered for a whole tick, or has no leader to go to. */
+  public boolean isDelayed() {
+    PendingBatch oldest = inFlightBatches.peekFirst();
+    return leader.getConnection() == null
+        || (oldest != null && oldest.getCreationTick() < tick - 1);
+  }
+
+  public void onResults(MatchingLink source, BatchReply reply, ByteReader results) {
+    if (!isFromLatestLeader(source, reply)) {
+      return;
+    }
+    PendingBatch batch = inFlightBatches.peekFirst();
+    if (batch == null || reply.getBatchNumber() != lastBatchNumber - inFlightBatches.size() + 1) {
+      throw new MalformedDataException(
+          "batchNumber " + reply.getBatchNumber() + " is not the oldest of shard " + shard);
+    }
+    while (!batch.isAnswered()) {
+      Reason reason = reply.readResult(results);
+      batch.answerNextRequest(reason, reply.getOrderId(), reply.getTradingDay());
+    }
+    lastResultTick = tick;
+    overload.recordAnswers(batch.getRequestCount());
+    inFlightRequestCount -= batch.getRequestCount();
+    batch.recordLatency();
+    releaseBatch(inFlightBatches.removeFirst());
+    if (!unsentBatches.isEmpty() || !backlogs.isEmpty()) {
+      sendTask.requestRun();
+    }
+  }
+
+  /** Takes back the refused batch and all later ones, none of which did anything. */
+  public void onRefusal(MatchingLink source, BatchReply reply) {
+    if (isFromLatestLeader(source, reply)) {
+      leader.revokeLeadership(source);
+      while (lastBatchNumber >= reply.getBatchNumber() && !inFlightBatches.isEmpty()) {
+        requeueLastBatch();
+      }
+    }
+  }
+
+  public void onDiskFull(MatchingLink source) {
+    if (leader.isLatestLink(source)) {
+      diskFullExpiryTick = tick + DISK_FULL_TICKS;
+      uncheckedCount = 0;
+    }
+  }
+
+  public void onNewLeader() {
+    while (!inFlightBatches.isEmpty()) {
+      inFlightBatches.getLast().markPossiblyApplied();
+      requeueLastBatch();
+    }
+    lastBatchNumber = 0;
+    overload.clearLimit();
+    sendTask.requestRun();
+  }
+
+  public void onTick() {
+    tick++;
+    // A client that fills its own window and then waits for results does not overload a shard.
+    overload.onTick(requestCount, pool.getRequestCount() > limits.maxSessionRequests());
+    long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
+    // A shard that still answers will reach every forwarded batch. A timeout would only discard
+    // those results and cause retries, which add load to an overloaded shard.
+    for (PendingBatch batch : inFlightBatches) {
+      if (Math.max(batch.getCreationTick(), lastResultTick) <= expiredTick) {
+        batch.answerRemainingRequests(Reason.TIMEOUT);
+      }
+    }
+    Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
+    drainBacklogs(expiredTick);
+    // A batch from a backlog can be older than those before it.
+    for (int remaining = unsentBatches.size(); remaining > 0; remaining--) {
+      PendingBatch batch = unsentBatches.removeFirst();
+      if (batch.getCreationTick() <= expiredTick) {
+        batch.answerRemainingRequests(refusal);
+        releaseBatch(batch);
+      } else {
+        unsentBatches.addLast(batch);
+      }
+    }
+    // The leader's link may have become responsive again.
+    sendBatches();
+  }
+
+  /** Returns the batches to which the next request of a credential must be appended. */
+  private ArrayDeque<PendingBatch> selectBatches(CredentialUsage usage) {
+    RequestBacklog backlog = backlogs.isEmpty() ? null : backlogs.get(usage);
+    if (backlog == null) {
+      if (usage.getRequestCount(shard) < usage.getRequestWindow()) {
+        return unsentBatches;
+      }
+      backlog = new RequestBacklog(usage, shard);
+      backlogs.put(usage, backlog);
+    }
+    return backlog.reserveRequest();
+  }
+
+  private void drainBacklogs(long expiredTick) {
+    if (!backlogs.isEmpty()) {
+      backlogs.values().forEach(backlog -> backlog.moveBatches(unsentBatches, expiredTick));
+      backlogs.values().removeIf(RequestBacklog::isEmpty);
+    }
+  }
+
+  private boolean hasQueueSpace(Session session, OrderRequest request) {
+    int shardCapacity = Limits.getQueueCapacity(limits.maxShardRequests(), request);
+    int loopCapacity = Limits.getQueueCapacity(limits.maxRequests(), request);
+    int credentialRequestCount = session.getUsage().getRequestCount(shard);
+    return session.getRequestCount(shard) < limits.maxSessionRequests()
+        && FairShare.canAcquire(credentialRequestCount, requestCount, shardCapacity)
+        && (requestCount < reservedRequestCount
+            || FairShare.canAcquire(requestCount, pool.getRequestCount(), loopCapacity));
+  }
+
+  /** Cancels pass, and so does a credential that holds less than an equal part of the limit. */
+  private boolean exceedsOverloadLimit(Session session, RequestRecord request) {
+    int limit = overload.getLimit();
+    if (requestCount < limit
+        || !request.getRequest().hasTerms()
+        || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard)
+            < limit) {
+      return false;
+    }
+    overload.recordRefusal();
+    return true;
+  }
+
+  private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {
+    return leader.isLatestLink(source) && reply.getTenure() == leader.getTenure();
+  }
+
+  private void sendBatches() {
+    uncheckedCount = 0;
+    drainBacklogs(NO_TICK);
+    Connection connection = leader.getConnection();
+    while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
+      PendingBatch batch = unsentBatches.removeFirst();
+      batch.recordSendTime();
+      inFlightBatches.addLast(batch);
+      inFlightRequestCount += batch.getRequestCount();
+      RequestBatch.send(
+          connection,
+          shard,
+          leader.getTenure(),
+          ++lastBatchNumber,
+          epochs.getHighestFillEpoch(),
+          batch.getRequestCount(),
+          batch.getRecords());
+    }
+  }
+
+  private boolean hasWindowSpace() {
+    return inFlightBatches.size() < MAX_IN_FLIGHT_BATCHES
+        && inFlightRequestCount + RequestBatch.MAX_REQUEST_COUNT
+            <= RequestBatch.MAX_IN_FLIGHT_REQUESTS;
+  }
+
+  private void requeueLastBatch() {
+    PendingBatch batch = inFlightBatches.removeLast();
+    inFlightRequestCount -= batch.getRequestCount();
+    lastBatchNumber--;
+    if (batch.getAnsweredCount() == 0) {
+      unsentBatches.addFirst(batch);
+    } else {
+      batch.answerRemainingRequests(Reason.TIMEOUT);
+      releaseBatch(batch);
+    }
+  }
+
+  private void releaseBatch(PendingBatch batch) {
+    requestCount -= batch.getRequestCount();
+    pool.releaseBatch(batch);
+  }
+}
