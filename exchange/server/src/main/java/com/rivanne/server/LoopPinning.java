@@ -1,10 +1,8 @@
 package com.rivanne.server;
 
 import com.rivanne.transport.EventLoop;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -13,7 +11,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -30,7 +27,6 @@ public final class LoopPinning {
   private static final int MIN_CPU_COUNT = 6;
   // Threads start, and other processes claim CPUs, at any time.
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
-  private static final File THREADS_DIRECTORY = new File("/proc/self/task");
 
   private static boolean started;
 
@@ -41,6 +37,8 @@ public final class LoopPinning {
   private BitSet unclaimedCpus = new BitSet();
   // Empty if the writer of the log counts as one of the other threads.
   private BitSet logCpus = new BitSet();
+  private BitSet urgentCpus = new BitSet();
+  private long urgentRunQueueNs;
 
   private LoopPinning(CpuClaims claims, List<EventLoop> loops) throws IOException {
     this.claims = claims;
@@ -91,19 +89,19 @@ public final class LoopPinning {
   }
 
   private void confineOtherThreads() throws IOException {
-    List<BitSet> previousCpus = List.of(logCpus, unclaimedCpus);
+    List<BitSet> previousCpus = List.of(logCpus, unclaimedCpus, urgentCpus);
     // No order waits for the log of a process without pinned loops.
     if (!loopCpus.isEmpty()
         && namesByThreadId.values().stream().anyMatch(LoopPinning::isLogWriter)) {
       logCpus = claims.claimLogCpu();
     }
     unclaimedCpus = claims.findUnclaimedCpus();
-    boolean changed = !List.of(logCpus, unclaimedCpus).equals(previousCpus);
+    updateUrgentCpus();
+    boolean changed = !List.of(logCpus, unclaimedCpus, urgentCpus).equals(previousCpus);
     Map<Integer, String> names = new HashMap<>();
-    for (String entry : Objects.requireNonNull(THREADS_DIRECTORY.list())) {
-      int threadId = Integer.parseInt(entry);
+    for (int threadId : ProcessThreads.listThreadIds()) {
       String knownName = namesByThreadId.get(threadId);
-      String name = knownName != null ? knownName : readThreadName(entry);
+      String name = knownName != null ? knownName : ProcessThreads.readName(threadId);
       names.put(threadId, name);
       if ((changed || knownName == null) && !loopThreadIds.contains(threadId)) {
         CpuAffinity.setCpus(threadId, selectCpus(name));
@@ -112,7 +110,24 @@ public final class LoopPinning {
     namesByThreadId = names;
   }
 
+  /** Lets urgent threads preempt loops while, on average, more than one of them waits for a CPU. */
+  private void updateUrgentCpus() {
+    long previousRunQueueNs = urgentRunQueueNs;
+    urgentRunQueueNs =
+        namesByThreadId.entrySet().stream()
+            .filter(thread -> isUrgent(thread.getValue()))
+            .mapToLong(thread -> ProcessThreads.readRunQueueNs(thread.getKey()))
+            .sum();
+    urgentCpus = (BitSet) unclaimedCpus.clone();
+    if (urgentRunQueueNs - previousRunQueueNs > UPDATE_INTERVAL.toNanos()) {
+      urgentCpus.or(loopCpus);
+    }
+  }
+
   private BitSet selectCpus(String threadName) {
+    if (isUrgent(threadName)) {
+      return urgentCpus;
+    }
     if (isLogWriter(threadName) && !logCpus.isEmpty()) {
       return logCpus;
     }
@@ -128,12 +143,8 @@ public final class LoopPinning {
     return threadName.startsWith("wal-");
   }
 
-  /** Returns an empty name for a thread that has ended. */
-  private static String readThreadName(String threadId) {
-    try {
-      return Files.readString(THREADS_DIRECTORY.toPath().resolve(threadId, "comm"));
-    } catch (IOException _) {
-      return "";
-    }
+  /** When the compiler or the lookups have a backlog, the loops are slow until it is gone. */
+  private static boolean isUrgent(String threadName) {
+    return threadName.contains("CompilerThre") || threadName.startsWith("foreground");
   }
 }
