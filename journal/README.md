@@ -6,6 +6,7 @@ Start with the [baseline](baseline.md).
 - [Cuts that outlive their ledger](abandoned-cuts.md)
 - [Audit](audit.md)
 - [Online backup](backup.md)
+- [Where the tail of a burst came from](stalls.md)
 - [Polling loops, and the division of 32 CPUs](polling.md)
 - [Baseline](baseline.md)
 - [Pacing a leader whose follower is behind](catch-up-pacing.md)

@@ -79,7 +79,7 @@ Its stages spin for a fixed wall time. Real code slows down when its neighbors r
 0.5 to 0.86 s on all 32 vCPUs at once, and the state machine takes 0.6 µs alone but 1.2 µs in the cluster. Its budget
 of 750 and 450 ns therefore means about 400 and 250 in a benchmark.
 
-## Not tried
+## Later
 
-- One link between each pair of processes, which would cut a gateway loop's links from 18 to 3, and the sum of rounds by about a third.
-- Letting idle polling loops run background work.
+[A later entry](stalls.md) changed the layout, the pace of writes and the confinement. [Shared links](shared-links.md) lost on
+loopback. Letting idle polling loops run background work was not tried.
