@@ -175,7 +175,7 @@ final class GatewayLink {
     // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
     boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && !readingPaused;
     silence.countTick(
-        mayLeaveEarly && hadPendingMessages && hasPendingMessages, frameCount > checkedFrameCount);
+        mayLeaveEarly && hadPendingMessages && hasPendingMessages && isGatewaySilent());
     hadPendingMessages = hasPendingMessages;
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
@@ -222,6 +222,10 @@ final class GatewayLink {
     closed = true;
     dropConnection();
     dropStandby();
+  }
+
+  private boolean isGatewaySilent() {
+    return attempt != null && !attempt.activity.receivedFrame;
   }
 
   private int getNextGatewayIndex() {
@@ -281,9 +285,11 @@ final class GatewayLink {
 
   /** One connection, whose late close event must not affect its successor. */
   private final class Attempt implements ConnectionHandler {
+    private final GatewayActivity activity;
     private final Connection connection;
 
     Attempt(int index) {
+      activity = resources.getActivity(gateways.get(index));
       connection = resources.loop.connect(gateways.get(index), this);
     }
 
@@ -295,6 +301,7 @@ final class GatewayLink {
         return;
       }
       awaitingFrame = false;
+      activity.receivedFrame = true;
       frameCount++;
       handler.onFrame(frame);
     }

@@ -8,9 +8,12 @@ import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.PacedQueue;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,7 @@ final class LoopResources {
   /** The router that last handled a result, and so is in the CPU cache. */
   @Nullable RequestRouter activeRouter;
 
+  private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();
   private long iterationTimeNs;
   private boolean hasIterationTime;
   private final DeferredTask iterationEndTask;
@@ -61,6 +65,15 @@ final class LoopResources {
             MAX_RECONNECT_DELAY_MS,
             GatewayLink::connect);
     iterationEndTask = new DeferredTask(loop, () -> hasIterationTime = false);
+  }
+
+  GatewayActivity getActivity(Endpoint.ClientPort gateway) {
+    return activitiesByGateway.computeIfAbsent(gateway, key -> new GatewayActivity());
+  }
+
+  /** Call at the end of each tick. */
+  void resetActivities() {
+    activitiesByGateway.values().forEach(activity -> activity.receivedFrame = false);
   }
 
   /** Returns the time of this iteration's first call, which saves a clock read per request. */

@@ -63,6 +63,7 @@ public final class SessionGroup {
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).checkTimeouts(nowNs);
     }
+    resources.resetActivities();
     sessions.removeIf(ClientSession::isClosed);
     if (!sessions.isEmpty()) {
       resources.loop.schedule(TICK_NS, this::runTick);

@@ -28,9 +28,11 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,6 +57,10 @@ final class FakeVenue {
 
   Reason queryReason = Reason.NONE;
   boolean resultsDropped;
+
+  /** The gateways send nothing to the sessions of these streams. */
+  final Set<Long> silencedStreamIds = new HashSet<>();
+
   int attemptCount;
   long lastReportSequence;
   long settledEpoch;
@@ -230,8 +236,10 @@ final class FakeVenue {
     }
 
     private void sendMessage(Consumer<ByteWriter> encoding) {
-      encoding.accept(connection.beginFrame());
-      connection.endFrame();
+      if (!silencedStreamIds.contains(streamId)) {
+        encoding.accept(connection.beginFrame());
+        connection.endFrame();
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,8 +84,9 @@ class RivanneClientTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"170, 1", "260, 2"})
-  void shouldLeaveAGatewaySoonerAfterSteadyResults(int pauseMs, int expectedLogonCount) {
+  @CsvSource({"260, 1", "360, 2"})
+  void shouldOutlastOneRetransmissionTimeoutAfterSteadyResults(
+      int pauseMs, int expectedLogonCount) {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
     for (int count = 0; count < 250; count++) {
       var _ = client.submitRequest(ORDER);
@@ -101,6 +103,32 @@ class RivanneClientTest {
 
     assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
     assertThat(venue.logons).hasSize(expectedLogonCount);
+  }
+
+  @Test
+  void shouldWaitForHeartbeatTimeoutWhileItsGatewayAnswersAnotherSession() {
+    SessionGroup group = new SessionGroup(fixture.clientHost.getEventLoop(0));
+    // Sessions alternate between the gateways, so the first and the last share one.
+    List<RivanneClient> clients =
+        Stream.generate(
+                () ->
+                    RivanneClient.connect(
+                        group, venue.getGateways(), FakeVenue.TOKEN, ClientOptions.DEFAULT))
+            .limit(3)
+            .map(fixture::awaitValue)
+            .toList();
+    venue.silencedStreamIds.add(venue.logons.getFirst().streamId());
+
+    var result = clients.getFirst().submitRequest(ORDER);
+    for (int count = 0; count < 10; count++) {
+      fixture.awaitValue(clients.getLast().submitRequest(ORDER));
+      fixture.runForMs(150);
+    }
+    assertThat(venue.logons).hasSize(3);
+
+    fixture.runUntil(() -> venue.logons.size() > 3);
+    venue.silencedStreamIds.clear();
+    assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
   }
 
   @Test

@@ -3,44 +3,35 @@ package com.rivanne.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SilenceDetectorTest {
   private final SilenceDetector detector = new SilenceDetector();
 
-  @ParameterizedTest
-  @CsvSource({"0, 6", "39, 6", "40, 4"})
-  void shouldTimeOutSoonerAfterSteadyFrames(int streamingTicks, int expectedTicks) {
-    receiveFrames(streamingTicks);
-
-    assertThat(countTicksUntilTimeout()).isEqualTo(expectedTicks);
-  }
-
   @Test
-  void shouldWaitLongerAfterOneSilentTick() {
+  void shouldRequestAStandbyOnlyInTheLastTwoTicks() {
     receiveFrames(100);
-    detector.countTick(/* awaitedAnswers= */ true, /* receivedFrame= */ false);
-    receiveFrames(30);
 
-    assertThat(countTicksUntilTimeout()).isEqualTo(6);
+    for (int silentTicks = 1; silentTicks <= 5; silentTicks++) {
+      detector.countTick(/* silent= */ true);
+      assertThat(detector.isStandbyDue()).isEqualTo(silentTicks >= 4);
+    }
   }
 
   @Test
   void shouldBackOffForThirtySecondsAfterATimeout() {
     receiveFrames(1000);
-    assertThat(countTicksUntilTimeout()).isEqualTo(4);
+    assertThat(countTicksUntilTimeout()).isEqualTo(6);
 
     receiveFrames(500);
-    assertThat(countTicksUntilTimeout()).isEqualTo(9);
+    assertThat(countTicksUntilTimeout()).isEqualTo(11);
 
     receiveFrames(600);
-    assertThat(countTicksUntilTimeout()).isEqualTo(4);
+    assertThat(countTicksUntilTimeout()).isEqualTo(6);
   }
 
   private void receiveFrames(int tickCount) {
     for (int tick = 0; tick < tickCount; tick++) {
-      detector.countTick(/* awaitedAnswers= */ true, /* receivedFrame= */ true);
+      detector.countTick(/* silent= */ false);
       assertThat(detector.checkTimeout()).isFalse();
     }
   }
@@ -48,7 +39,7 @@ class SilenceDetectorTest {
   private int countTicksUntilTimeout() {
     int tickCount = 0;
     do {
-      detector.countTick(/* awaitedAnswers= */ true, /* receivedFrame= */ false);
+      detector.countTick(/* silent= */ true);
       tickCount++;
     } while (!detector.checkTimeout());
     return tickCount;
