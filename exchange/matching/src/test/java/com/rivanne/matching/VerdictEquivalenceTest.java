@@ -82,7 +82,7 @@ class VerdictEquivalenceTest {
     OrderRequest request =
         isRetry ? new OrderRequest().copyFrom(sentRequests.get(drawSentIndex())) : drawRequest();
     if (!isRetry || random.nextInt(5) == 0) {
-      int day = Math.max(1, closedDay + 1 - random.nextInt(7) / 5);
+      int day = Math.max(0, closedDay + (random.nextInt(3) == 0 ? random.nextInt(-1, 3) : 1));
       request.setTradingDay(day, DaySource.fromCode(random.nextInt(DaySource.values().length)));
     }
     sentRequests.add(request);
