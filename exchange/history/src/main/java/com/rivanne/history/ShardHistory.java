@@ -253,8 +253,8 @@ public final class ShardHistory {
     loggedVerdicts.readNextVerdict();
   }
 
-  /** Notes the result of the request that has just been recorded. */
-  public void noteResult(Reason reason, long resultValue) {
+  /** Keeps the result of the request that has just been recorded, for verdicts that refer to it. */
+  public void cacheResult(Reason reason, long resultValue) {
     duplicates.getRecentResults().setResult(reason, resultValue);
   }
 

@@ -264,7 +264,7 @@ final class MatchingEngine implements FillListener {
   }
 
   private void sendResult(ResultListener results, Reason reason, long orderId) {
-    history.noteResult(reason, orderId);
+    history.cacheResult(reason, orderId);
     results.onResult(reason, orderId, history.getDays().getOpenDay());
   }
 

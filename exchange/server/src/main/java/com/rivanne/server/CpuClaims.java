@@ -36,10 +36,6 @@ final class CpuClaims {
             LinkOption.NOFOLLOW_LINKS);
   }
 
-  BitSet getAllowedCpus() {
-    return allowedCpus;
-  }
-
   /** Claims up to {@code cpuCount} CPUs, and returns all that this process holds. */
   BitSet claimCpus(int cpuCount) throws IOException {
     long claimableCount = (long) (allowedCpus.cardinality() * CLAIMABLE_SHARE);

@@ -25,10 +25,6 @@ public sealed interface LedgerEntry {
     return writer.toByteArray();
   }
 
-  static LedgerEntry fromPayload(byte[] payload) {
-    return readFrom(new ByteReader(payload));
-  }
-
   /** Returns an entry that shares no bytes with {@code reader}. */
   static LedgerEntry readFrom(ByteReader reader) {
     FormatVersions.checkVersion(reader, VERSION, "ledger entry");

@@ -123,8 +123,8 @@ class LedgerStoreTest {
   private void applyCommand(DayCommand.Type type, int day) {
     ledger.applyEntry(
         1,
-        LedgerEntry.fromPayload(
-            new LedgerEntry.ChangeDay(new DayCommand(type, day, 7)).toPayload()));
+        LedgerEntry.readFrom(
+            new ByteReader(new LedgerEntry.ChangeDay(new DayCommand(type, day, 7)).toPayload())));
   }
 
   /** Abandons a running merge and deletes the unlisted files, as a restart does. */

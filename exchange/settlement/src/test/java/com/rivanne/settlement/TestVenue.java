@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.Limits;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ final class TestVenue {
       entries.add(new LedgerEntry.Chunk(epoch, rows));
     }
     entries.add(new LedgerEntry.Close(epoch - 1, epoch, entries.size(), ranges));
-    entries.replaceAll(entry -> LedgerEntry.fromPayload(entry.toPayload()));
+    entries.replaceAll(entry -> LedgerEntry.readFrom(new ByteReader(entry.toPayload())));
     return entries;
   }
 

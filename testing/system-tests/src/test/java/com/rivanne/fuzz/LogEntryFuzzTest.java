@@ -93,7 +93,7 @@ class LogEntryFuzzTest {
   @FuzzTest
   void shouldSettleOnlyRisingEpochsThatSumToZero(byte[] input) {
     List<LedgerEntry> entries = new ArrayList<>();
-    FrameList.decodeFrames(input, frame -> entries.add(LedgerEntry.fromPayload(frame.getArray())));
+    FrameList.decodeFrames(input, frame -> entries.add(LedgerEntry.readFrom(frame)));
     Ledger ledger = new Ledger(LogEntryFuzzTest::assertZeroSums);
     for (LedgerEntry entry : entries) {
       long settledEpoch = ledger.getSettledEpoch();

@@ -2,6 +2,7 @@ package com.rivanne.node.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DeltaNetter;
 import com.rivanne.settlement.EpochAccumulator;
@@ -36,7 +37,8 @@ class EpochProposerTest {
     proposer.releaseProposals(entries.size());
     proposer.proposeEntries();
     assertThat(countProposedBytes()).isGreaterThan(HANDOVER_BACKLOG_BYTES);
-    assertThat(LedgerEntry.fromPayload(entries.getLast())).isInstanceOf(LedgerEntry.Close.class);
+    assertThat(LedgerEntry.readFrom(new ByteReader(entries.getLast())))
+        .isInstanceOf(LedgerEntry.Close.class);
   }
 
   private int countProposedBytes() {
