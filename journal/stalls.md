@@ -39,7 +39,7 @@ I had [tried that CPU before](polling.md), but only in runs that collapsed for a
 ## The compiler preempted the loops
 
 Long iterations lasted 8, 12, 16 or 20 ms, which are multiples of the scheduler's tick. Compiler threads were allowed on any
-CPU, and matching loops spent about 14 s of a run in iterations over 2.5 ms. With those threads confined it was 3.5 s. That had
+CPU, and the loops waited 1.9 s in run queues in 6 s. With those threads confined it was under 0.15 s. Confinement had
 once made the cluster collapse. With the log's own CPU it did not, even before the [warm-up](deoptimization.md) existed.
 
 Confining the lookups as well then seemed to starve `resends`, with up to 105 runnable threads. So both kinds may use their
