@@ -113,9 +113,10 @@ public final class TopologyChange {
 
   private List<String> findUnfinishedMoves() {
     ClusterStatus status = collector.collectStatus().join();
-    boolean done =
-        status.getMovingShards().isEmpty()
-            && status.getShards().stream().allMatch(shard -> shard.findLeader().isPresent());
-    return done ? List.of() : status.describeProblems().reversed();
+    // Progress shows only the first problem. Missing leaders are listed first, and moves last.
+    if (status.getShards().stream().anyMatch(shard -> shard.findLeader().isEmpty())) {
+      return status.describeProblems();
+    }
+    return status.getMovingShards().isEmpty() ? List.of() : status.describeProblems().reversed();
   }
 }
