@@ -57,3 +57,17 @@ A second attempt, with 30 commands, on an 8-core machine (three alternating runs
 ## CSV and spreadsheets
 
 A client order ID may be `=1+1` or `007`. Escaping it in `csv` would break programs that compare IDs exactly, and not escaping it lets a spreadsheet evaluate it. So `csv` is exact, and `spreadsheet` is a separate format.
+
+## A second cluster on one machine
+
+The restore drill of the runbook starts a second cluster beside the running one. On a machine of 32 GiB, each touched 18 GiB
+at start. The kernel killed the two largest processes, which were matching nodes of the *running* cluster, and `up` of the
+drill reported success. Heaps were shares of the total memory, and the matching nodes' initial heaps had just been raised.
+
+| Option | Decision | Reason |
+|---|---|---|
+| Refuse the start | No | The drill would need a second machine, although an idle cluster needs little memory. |
+| Compute heaps from the available memory | No | A node that restarts beside its peers would get a smaller maximum than its state needs. |
+| Keep the maximum, and start small if the initial heaps exceed 80% of the available memory | Done | Nothing changes for a machine's only cluster. |
+
+With that change, the two clusters took 20 GiB together, the drill passed its audit, and the running cluster had no problem.

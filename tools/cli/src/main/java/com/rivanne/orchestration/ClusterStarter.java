@@ -56,9 +56,10 @@ public final class ClusterStarter {
       ClusterDirectory directory,
       OperatorConnection connection,
       List<NodeConfig> nodes,
-      PrintWriter progress) {
+      PrintWriter progress)
+      throws IOException {
     NodeLauncher launcher =
-        node -> new NodeProcesses(directory).startNode(node, connection.getDeployment());
+        new NodeProcesses(directory).createLauncher(nodes, connection.getDeployment(), progress);
     return new ClusterStarter(directory, connection, launcher, nodes, progress);
   }
 

@@ -9,6 +9,7 @@ import com.rivanne.deployment.planning.Machine;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 /** Starts and stops the background processes of a cluster's local nodes. */
 public final class NodeProcesses {
   private static final String MAIN_CLASS_NAME = "com.rivanne.cli.Main";
+  private static final String SMALL_HEAP_OPTION = "-Xms48m";
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -38,16 +40,33 @@ public final class NodeProcesses {
   }
 
   /**
+   * Returns a launcher of {@code nodes}. If their usual heaps do not fit the available memory, it
+   * starts them with small ones, because the kernel would otherwise kill the largest processes,
+   * such as the matching nodes of another cluster.
+   */
+  NodeLauncher createLauncher(List<NodeConfig> nodes, Deployment deployment, PrintWriter progress)
+      throws IOException {
+    Machine machine = Machine.detectResources();
+    List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
+    List<NodeConfig> stoppedNodes = nodes.stream().filter(node -> !isRunning(node.name())).toList();
+    long availableBytes = Machine.readAvailableBytes();
+    int shardCount = deployment.config().getShardCount();
+    List<String> jvmOptions = new ArrayList<>();
+    if (!machine.canFitInitialHeaps(stoppedNodes, localNodes, shardCount, availableBytes)) {
+      progress.printf(
+          "warning: only %d MiB of memory is available, so the nodes start with small heaps, and pause when those grow%n",
+          availableBytes >> 20);
+      jvmOptions.add(SMALL_HEAP_OPTION);
+    }
+    List<String> nodeOptions =
+        machine.shouldPinLoops(localNodes) ? List.of("--pin-loops") : List.of();
+    return node -> startNode(node, deployment, jvmOptions, nodeOptions);
+  }
+
+  /**
    * Starts a process that outlives this one and appends its output to the node's log file. Its heap
    * is a share of the machine, which it divides with the local nodes of {@code deployment}.
    */
-  public Process startNode(NodeConfig node, Deployment deployment) throws IOException {
-    List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
-    boolean pinned = Machine.detectResources().shouldPinLoops(localNodes);
-    return startNode(node, deployment, List.of(), pinned ? List.of("--pin-loops") : List.of());
-  }
-
-  /** Also passes options to the JVM and to the {@code node} command. */
   public Process startNode(
       NodeConfig node,
       Deployment deployment,

@@ -3,9 +3,13 @@ package com.rivanne.deployment.planning;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 
 /**
  * Divides a machine among the nodes of a local cluster. The rest is left for workers, the page
@@ -18,6 +22,7 @@ public record Machine(int coreCount, long memoryBytes) {
   private static final int MAX_EVENT_LOOP_COUNT = 8;
   private static final int MIN_HEAP_MIB = 256;
   private static final int MIN_SCALED_HEAP_MIB = 128;
+  private static final int MAX_INITIAL_HEAP_PERCENT = 80;
   private static final int FULL_SIZE_SHARD_COUNT = 64;
   private static final double DEPLOYED_MATCHING_HEAP_PERCENT = 50;
   private static final double DEPLOYED_OTHER_HEAP_PERCENT = 25;
@@ -45,6 +50,13 @@ public record Machine(int coreCount, long memoryBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
+  /** Returns the memory that the kernel can give to new processes, the page cache included. */
+  public static long readAvailableBytes() throws IOException {
+    try (var scanner = new Scanner(Files.readString(Path.of("/proc/meminfo")))) {
+      return scanner.skip("(?s).*MemAvailable:").nextLong() << 10;
+    }
+  }
+
   int getEventLoopCount(Role role, int roleNodeCount) {
     int roleCoreCount =
         switch (role) {
@@ -66,39 +78,36 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   public List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes, int shardCount) {
-    long roleNodeCount = localNodes.stream().filter(other -> other.role() == node.role()).count();
-    long shareMib = (memoryBytes >> 20) / roleNodeCount;
-    int heapMib =
-        switch (node.role()) {
-          case MATCHING -> Math.clamp(shareMib * 35 / 100, MIN_HEAP_MIB, 12 << 10);
-          case LEDGER -> Math.clamp(shareMib * 20 / 100, MIN_HEAP_MIB, 3 << 10);
-          case GATEWAY -> Math.clamp(shareMib * 10 / 100, MIN_HEAP_MIB, 3 << 10);
-        };
     // Each JVM would otherwise size its collector and compiler threads for the whole machine.
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + heapMib + "m");
-    // The initial heap is touched at start, so that a burst does not wait for page faults. A large
-    // one makes pauses rare, and need not grow inside one.
-    int fullInitialHeapMib =
-        switch (node.role()) {
-          case MATCHING -> Math.min(heapMib, 8 << 10);
-          case LEDGER -> heapMib / 2;
-          case GATEWAY -> heapMib * 2 / 3;
-        };
-    int initialHeapMib = scaleToShardCount(fullInitialHeapMib, shardCount);
-    if (node.role() == Role.MATCHING
-        && roleNodeCount >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount)) {
-      initialHeapMib = OVERSUBSCRIBED_INITIAL_HEAP_MIB;
+    options.add("-Xmx" + getMaxHeapMib(node, localNodes) + "m");
+    if (isOversubscribed(node, localNodes)) {
       options.add("-XX:TieredStopAtLevel=1");
     }
-    options.add("-Xms" + initialHeapMib + "m");
+    options.add("-Xms" + getInitialHeapMib(node, localNodes, shardCount) + "m");
     options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {
       options.addAll(DELAYED_OPTIMIZATION_OPTIONS);
     }
     return options;
+  }
+
+  /**
+   * Returns whether {@code availableBytes} holds the initial heaps of {@code startingNodes}, and
+   * their memory outside the heaps.
+   */
+  public boolean canFitInitialHeaps(
+      List<NodeConfig> startingNodes,
+      List<NodeConfig> localNodes,
+      int shardCount,
+      long availableBytes) {
+    long totalMib =
+        startingNodes.stream()
+            .mapToLong(node -> getInitialHeapMib(node, localNodes, shardCount))
+            .sum();
+    return totalMib <= (availableBytes >> 20) * MAX_INITIAL_HEAP_PERCENT / 100;
   }
 
   /**
@@ -117,6 +126,43 @@ public record Machine(int coreCount, long memoryBytes) {
     options.add("-XX:InitialRAMPercentage=" + heapPercent);
     options.addAll(getCollectorOptions(node));
     return options;
+  }
+
+  private int getMaxHeapMib(NodeConfig node, List<NodeConfig> localNodes) {
+    long shareMib = (memoryBytes >> 20) / countNodes(node.role(), localNodes);
+    return switch (node.role()) {
+      case MATCHING -> Math.clamp(shareMib * 35 / 100, MIN_HEAP_MIB, 12 << 10);
+      case LEDGER -> Math.clamp(shareMib * 20 / 100, MIN_HEAP_MIB, 3 << 10);
+      case GATEWAY -> Math.clamp(shareMib * 10 / 100, MIN_HEAP_MIB, 3 << 10);
+    };
+  }
+
+  /**
+   * The initial heap is touched at start, so that a burst does not wait for page faults. A large
+   * one makes pauses rare, and need not grow inside one.
+   */
+  private int getInitialHeapMib(NodeConfig node, List<NodeConfig> localNodes, int shardCount) {
+    if (isOversubscribed(node, localNodes)) {
+      return OVERSUBSCRIBED_INITIAL_HEAP_MIB;
+    }
+    int heapMib = getMaxHeapMib(node, localNodes);
+    int fullInitialHeapMib =
+        switch (node.role()) {
+          case MATCHING -> Math.min(heapMib, 8 << 10);
+          case LEDGER -> heapMib / 2;
+          case GATEWAY -> heapMib * 2 / 3;
+        };
+    return scaleToShardCount(fullInitialHeapMib, shardCount);
+  }
+
+  private boolean isOversubscribed(NodeConfig node, List<NodeConfig> localNodes) {
+    return node.role() == Role.MATCHING
+        && countNodes(Role.MATCHING, localNodes)
+            >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
+  }
+
+  private static long countNodes(Role role, List<NodeConfig> nodes) {
+    return nodes.stream().filter(node -> node.role() == role).count();
   }
 
   private static List<String> getCollectorOptions(NodeConfig node) {

@@ -18,6 +18,17 @@ class MachineTest {
     assertThat(readSizeMib("-Xmx", 4)).isEqualTo(readSizeMib("-Xmx", 64));
   }
 
+  @Test
+  void shouldFitTheInitialHeapsOfOneClusterButNotOfASecond() {
+    var small = new Machine(8, 32L << 30);
+    long bytesBesideCluster = 13L << 30;
+
+    assertThat(small.canFitInitialHeaps(nodes, nodes, 64, 30L << 30)).isTrue();
+    assertThat(small.canFitInitialHeaps(nodes, nodes, 64, bytesBesideCluster)).isFalse();
+    assertThat(small.canFitInitialHeaps(nodes.subList(0, 1), nodes, 64, bytesBesideCluster))
+        .isTrue();
+  }
+
   private int readSizeMib(String prefix, int shardCount) {
     return machine.getJvmOptions(nodes.getFirst(), nodes, shardCount).stream()
         .filter(option -> option.startsWith(prefix))
