@@ -92,7 +92,14 @@ public final class ClusterStarter {
       throw new CommandException(releaseConflict.get());
     }
     closedToClients = status.isClosedToClients();
-    List<String> problems = new ArrayList<>(status.describeProblems());
+    List<String> problems = new ArrayList<>();
+    // Progress shows the first problem, which must not ask the operator to start these nodes.
+    for (NodeReport report : status.getNodes()) {
+      if (report.getState() == NodeReport.State.DOWN && startedNodes.containsKey(report.node())) {
+        problems.add(report.node().name() + " was started, but does not answer yet");
+      }
+    }
+    problems.addAll(status.describeProblems());
     // Only the operator can resolve this one, and needs the running cluster to do so.
     problems.remove(ClientAccess.CLOSED_MESSAGE);
     if (!problems.isEmpty()) {
