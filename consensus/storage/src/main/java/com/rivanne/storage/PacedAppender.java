@@ -1,19 +1,20 @@
 package com.rivanne.storage;
 
 /**
- * Appends bulk data to a file and syncs after every {@link #SYNC_INTERVAL_BYTES}, so that a sync of
- * the write-ahead log never queues behind one large write-back. Not thread-safe.
+ * Appends bulk data to a file and writes it back after every {@link #WRITE_BACK_BYTES}, so that a
+ * sync of the write-ahead log never queues behind one large write. Only {@link #sync} makes the
+ * data durable, and reports a failed write-back. Not thread-safe.
  */
 public final class PacedAppender implements AutoCloseable {
-  // The replicas of a group fill their files in step, so on a shared disk they all sync at once.
-  static final int SYNC_INTERVAL_BYTES = 256 << 10;
+  // The replicas of a group fill their files in step, so on a shared disk they all write at once.
+  static final int WRITE_BACK_BYTES = 256 << 10;
   private static final int EVICTION_INTERVAL_BYTES = 2 << 20;
   // A page that the kernel reuses is much cheaper than one that a virtual machine never touched.
   private static final int CACHED_TAIL_BYTES = 2 * EVICTION_INTERVAL_BYTES;
 
   private final StorageFile file;
   private long length;
-  private int unsyncedBytes;
+  private int dirtyBytes;
 
   /** Takes ownership of {@code file} and appends at its end. */
   public PacedAppender(StorageFile file) {
@@ -28,20 +29,21 @@ public final class PacedAppender implements AutoCloseable {
   public void appendBytes(byte[] source, int offset, int byteCount) {
     int writtenBytes = 0;
     while (writtenBytes < byteCount) {
-      int chunkBytes = Math.min(byteCount - writtenBytes, SYNC_INTERVAL_BYTES - unsyncedBytes);
+      int chunkBytes = Math.min(byteCount - writtenBytes, WRITE_BACK_BYTES - dirtyBytes);
       file.write(length, source, offset + writtenBytes, chunkBytes);
       length += chunkBytes;
       writtenBytes += chunkBytes;
-      unsyncedBytes += chunkBytes;
-      if (unsyncedBytes == SYNC_INTERVAL_BYTES) {
-        sync();
+      dirtyBytes += chunkBytes;
+      if (dirtyBytes == WRITE_BACK_BYTES) {
+        file.writeBack();
+        dirtyBytes = 0;
       }
     }
   }
 
   public void sync() {
     file.sync();
-    unsyncedBytes = 0;
+    dirtyBytes = 0;
   }
 
   /** Call after an append of {@code appendedBytes}, to keep only the file's tail in memory. */

@@ -132,6 +132,11 @@ final class RetainedDirectory implements Directory {
     }
 
     @Override
+    public void writeBack() {
+      file.writeBack();
+    }
+
+    @Override
     public void evictPrefix(long endPosition) {
       file.evictPrefix(endPosition);
     }

@@ -36,6 +36,9 @@ public interface StorageFile extends AutoCloseable {
   /** Makes the contents and length durable, whichever handle wrote them. Never retry a failure. */
   void sync();
 
+  /** Hints that the written bytes should go to the device now, and waits. This is not a sync. */
+  default void writeBack() {}
+
   /** Hints that the synced bytes before a positive {@code endPosition} need not stay cached. */
   default void evictPrefix(long endPosition) {}
 

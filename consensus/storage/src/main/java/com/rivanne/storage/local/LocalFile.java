@@ -100,6 +100,11 @@ final class LocalFile implements StorageFile {
   }
 
   @Override
+  public void writeBack() {
+    PageCache.writeBack(path);
+  }
+
+  @Override
   public void evictPrefix(long endPosition) {
     PageCache.evictPrefix(path, endPosition);
   }

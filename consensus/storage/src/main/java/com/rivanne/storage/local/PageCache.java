@@ -8,18 +8,28 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Advice to Linux about cached file data. The kernel may ignore it. */
 public final class PageCache {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final MethodHandle OPEN =
       Libc.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle ADVISE =
       Libc.linkFunction(
           "posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle SYNC_RANGE =
+      Libc.linkFunction(
+          "sync_file_range", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE =
       Libc.linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
+
+  // With one write-back for each worker, a slow device has a long queue, in which the log's writes
+  // wait or starve. See journal/stalls.md.
+  private static final Lock WRITE_BACK_LOCK = new ReentrantLock(/* fair= */ true);
 
   private PageCache() {}
 
@@ -30,15 +40,32 @@ public final class PageCache {
 
   /** Evicts the synced pages before {@code endPosition}, for which 0 means the end of the file. */
   static void evictPrefix(Path path, long endPosition) {
+    callOnPrefix(ADVISE, path, endPosition, POSIX_FADV_DONTNEED);
+  }
+
+  /**
+   * Writes the file's dirty pages to the device, without its metadata or a flush. Linux reports a
+   * failure to the next sync of every descriptor that is open meanwhile.
+   */
+  static void writeBack(Path path) {
+    WRITE_BACK_LOCK.lock();
+    try {
+      callOnPrefix(SYNC_RANGE, path, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    } finally {
+      WRITE_BACK_LOCK.unlock();
+    }
+  }
+
+  private static void callOnPrefix(MethodHandle function, Path path, long endPosition, int flags) {
     try (Arena arena = Arena.ofConfined()) {
       // A FileChannel does not reveal its descriptor.
       int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
       if (descriptor >= 0) {
-        ADVISE.invokeExact(descriptor, 0L, endPosition, POSIX_FADV_DONTNEED);
+        function.invokeExact(descriptor, 0L, endPosition, flags);
         CLOSE.invokeExact(descriptor);
       }
     } catch (Throwable e) {
-      throw new LinkageError("cannot call posix_fadvise for " + path, e);
+      throw new LinkageError("cannot advise the page cache about " + path, e);
     }
   }
 }
