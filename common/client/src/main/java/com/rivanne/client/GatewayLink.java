@@ -69,9 +69,9 @@ final class GatewayLink {
   private long frameCount;
   private long checkedFrameCount;
   private boolean hadPendingMessages;
-  // Silence counts from a message that needs an answer, so a pause of this process is not silence.
   private boolean awaitingFrame;
-  private long responseDeadlineNs;
+  // Counts down by ticks, so a pause of this process is not silence.
+  private long remainingResponseNs;
 
   GatewayLink(
       LoopResources resources,
@@ -142,7 +142,7 @@ final class GatewayLink {
       attempt = standby != null ? standby : new Attempt(gatewayIndex);
       standby = null;
       awaitingFrame = true;
-      responseDeadlineNs = resources.loop.getTimeNs() + LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
+      remainingResponseNs = LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
       handler.onConnect(getConnection());
     }
   }
@@ -181,8 +181,7 @@ final class GatewayLink {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
     }
-    if (silence.checkTimeout()
-        || (awaitingFrame && !readingPaused && nowNs - responseDeadlineNs >= 0)) {
+    if (silence.checkTimeout() || (awaitingFrame && !readingPaused && remainingResponseNs <= 0)) {
       // The requests are sent again, so a gateway that resumes must not forward its old copies.
       getConnection().abort();
       reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
@@ -190,6 +189,7 @@ final class GatewayLink {
         && (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages))) {
       sendHeartbeat(nowNs);
     }
+    remainingResponseNs -= SessionGroup.TICK_NS;
     if (attempt != null) {
       updateStandby();
     }
@@ -267,7 +267,7 @@ final class GatewayLink {
     idleSinceNs = nowNs;
     if (!awaitingFrame) {
       awaitingFrame = true;
-      responseDeadlineNs = nowNs + heartbeatTimeoutNs;
+      remainingResponseNs = heartbeatTimeoutNs;
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * one copy of the reference data, which keeps an idle session small. Owned by that loop.
  */
 public final class SessionGroup {
-  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Limits the handshakes that a restarted gateway gets from this loop.
   private static final int MAX_PROBES_PER_TICK = 5;
   // The rate at which other reconnects are paced.

@@ -144,6 +144,24 @@ class RivanneClientTest {
   }
 
   @Test
+  void shouldNotCountItsOwnPauseAgainstAnUnansweredHeartbeat() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    var gateway = venue.getCurrentGateway();
+    gateway.pauseProcess();
+    var result = client.submitRequest(ORDER);
+    fixture.runForMs(120);
+
+    fixture.clientHost.pauseProcess();
+    fixture.runForMs(3_000);
+    fixture.clientHost.resumeProcess();
+    fixture.runForMs(10);
+    gateway.resumeProcess();
+
+    assertThat(fixture.awaitValue(result).isAccepted()).isTrue();
+    assertThat(venue.logons).hasSize(1);
+  }
+
+  @Test
   void shouldRetryAQueryAcrossRefusalsAndReconnects() {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
     long orderId = fixture.awaitValue(client.submitRequest(ORDER)).orderId();
