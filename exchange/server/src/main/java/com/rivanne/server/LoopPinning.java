@@ -53,21 +53,15 @@ public final class LoopPinning {
   /** Has an effect only the first time in a process. {@code loops} may be empty. */
   public static synchronized void pinLoops(List<EventLoop> loops) {
     BitSet allowedCpus = CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID);
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    if (started || !canPinLoops(loops.size(), allowedCpus.cardinality(), processorCount)) {
+    // The processor count, unlike the affinity, reflects a container's CPU quota. Without a quota,
+    // 5 polling loops on 8 CPUs also raised the latency; see journal/shared-links.md.
+    if (started
+        || allowedCpus.cardinality() < MIN_CPU_COUNT
+        || Runtime.getRuntime().availableProcessors() < 2 * loops.size()) {
       return;
     }
     started = true;
     Thread.ofPlatform().daemon().name("cpu-affinity").start(() -> runUpdates(allowedCpus, loops));
-  }
-
-  /**
-   * A container's CPU quota makes {@code processorCount} less than {@code allowedCpuCount}. Polling
-   * may use only half of a quota, because an exhausted one suspends all threads.
-   */
-  static boolean canPinLoops(int loopCount, int allowedCpuCount, int processorCount) {
-    return allowedCpuCount >= Math.max(MIN_CPU_COUNT, loopCount)
-        && processorCount >= Math.min(allowedCpuCount, 2 * loopCount);
   }
 
   private static void runUpdates(BitSet allowedCpus, List<EventLoop> loops) {
