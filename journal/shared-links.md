@@ -48,8 +48,8 @@ at most once in a round trip. That adds 0.7 ms at 300,000/s.
 | The same, with 2.6 cores of steal on a matching machine | 70 | 7,668 |
 
 These runs do not prove the gain. All of them had 88,000 to 802,000 unknown results. In an overloaded run the gateways
-logged hundreds of extra logons, so the likely cause is clients that leave a gateway after 200 ms of silence, which one
-retransmission timeout reaches. At 3M/s offered, 2.2M/s were served. No load reported `no_leader`. Leaders did change under
+logged hundreds of extra logons, because clients [left a gateway after 200 ms of silence](silent-gateways.md#the-limit-of-200-ms-was-unsafe).
+At 3M/s offered, 2.2M/s were served. No load reported `no_leader`. Leaders did change under
 load, and I did not separate the balancer's transfers from elections.
 
 ## Rates at 300,000/s
@@ -64,6 +64,21 @@ Each setting had six to eight seconds within one run. These are their medians.
 | 2, 4 or 8 entries in flight | 23, 47; 22, 75; 21, 49 |
 
 The existing rule already gives about 45 client writes in 2 ms here, so it stayed for hosts of 8 cores.
+
+## Pinning on a deployed host
+
+`deploy` gives two thirds of a host's cores to loops, and a process pins only with two CPUs for each loop. So deployed nodes neither pin nor
+poll. Commit 55d87f9f applied that rule only under a CPU quota. These pairs ran alternately, with warmed-up nodes, for 8 s at 300,000/s
+and then 20 s at 2M/s.
+
+| Loops | 300,000/s | 2M/s |
+|---|---|---|
+| Pinned and polling | 29, 76; 20, 33; 28, 53 | 36, 360; 25, 85; 34, 162 |
+| Not pinned (kept) | 24, 60; 17, 27; 20, 35 | 42, 185; 27, 122; 27, 98 |
+
+**A wrong guess: that less busy loops mean lower latency.** In a first pair at 2M/s, pinned matching loops were 18 to 38% busy instead of 35 to
+83%, and I committed the change on that. The pairs above led to its revert. Polling leaves three CPUs for the link thread, the log, the workers
+and these machines' network tunnel, which may be the cause. Larger hosts and hardware networks were not measured.
 
 ## 40,000 connections
 

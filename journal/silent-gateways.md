@@ -50,3 +50,36 @@ My guess was the move of each request to a `ShardSender`, which took 36 to 78 ms
 `83e0024c` took it out again. A log of deoptimizations on 8 cores then showed traps in `GatewayLink.canSendRequests`, `ShardSender.completeRequest`
 and `AnswerBatch.addResult` at the failover. Those discard the compiled code of both the request and the result path. The load's warm-up has
 no disconnect, and adding one is the next step.
+
+## The limit of 200 ms was unsafe
+
+All of the above ran on loopback, which loses no packet. On separate machines, loads without any fault then had `unknown`
+attempts. A log of the client's disconnects showed why: in one run 18 of a gateway's 128 sessions left it at the early timeout
+while the rest stayed, and in another 92 sessions left, from both gateways. Linux retransmits after 200 ms at the earliest, so one
+lost segment at the end of a write reaches that limit. That mechanism is inferred: the gateways retransmitted up to 277 segments
+a second, and I traced no single socket.
+
+| Option | Outcome |
+|---|---|
+| Return to 300 ms | Done. Alone, it would not outlast two retransmissions, or a paced connection's turns in both directions. |
+| **Count a tick as silent only if no session of the loop had a frame from that gateway** | Done. A single silent connection waits for `heartbeatTimeout`. Sessions of a gateway that answers also send no early heartbeat. |
+| Probe the silent gateway on a new connection | Not built. It would also protect a client of one session, but sends handshakes to a gateway that may be overloaded. |
+| Only `heartbeatTimeout` | Not chosen. A paused gateway would cost 2.5 s again. |
+
+The early handshake stays, and starts after 200 ms instead of 100. The two changes were not measured apart.
+
+`open` at 2M/s for 20 s on [11 machines](shared-links.md#problem), without faults. The old build ran first, fourth and last, and
+the new builds also had a few other commits.
+
+| Client | Requests with an `unknown` attempt | Refused | Ack p99 |
+|---|---|---|---|
+| `f20182e3`, three runs | 53,938, 49,169, 243,552 | 0, 0, 3,581 | 256, 272, 848 ms |
+| With `7343bd35`, four runs | 0 | 0 | 116, 185, 122, 98 ms |
+| The same with pinned nodes, four runs | 0 | 0 | 299, 360, 85, 162 ms |
+
+The cost is 100 ms more for a real failure. With a gateway paused at 1M/s, the worst second's p99 was 651 ms, so the target of 500 is
+still missed. The load of 40,000 connections was not repeated. A client of one session still leaves after 300 ms of its own silence.
+
+**The client's own pause.** A load whose machine was saturated stood still for up to 3 s, and had new timeouts afterwards. The early
+timeout counted ticks, but `heartbeatTimeout` was a deadline, so a pause with a heartbeat outstanding ended the connection.
+`RivanneClientTest` reproduced that. Both now count ticks.
