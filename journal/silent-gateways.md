@@ -77,6 +77,12 @@ the new builds also had a few other commits.
 | With `7343bd35`, four runs | 0 | 0 | 116, 185, 122, 98 ms |
 | The same with pinned nodes, four runs | 0 | 0 | 299, 360, 85, 162 ms |
 
+With 4,000 connections at 600,000/s, one run each, the old client left 402 times and had 13,420 such requests, and `c593e1bd` had none.
+
+**Overload still causes some.** Later, one gateway's machine had over 2 cores of steal time, and 2M/s became an overload with refusals. One
+run of `c593e1bd` then had 528,951 such requests at a p99 of 10 s, and one of the pinned build had none at 3.5 s. I did not log whether
+`heartbeatTimeout`, the early timeout or the gateway's own timeout caused them. All were retried and verified.
+
 The cost is 100 ms more for a real failure. With a gateway paused at 1M/s, the worst second's p99 was 651 ms, so the target of 500 is
 still missed. The load of 40,000 connections was not repeated. A client of one session still leaves after 300 ms of its own silence.
 
