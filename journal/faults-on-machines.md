@@ -64,5 +64,7 @@ In run 3 the emptied node, which had held 3.3 GiB, restored its last shard 11 s 
   build then had a p99 of 10 s, and the build of run 3 had 3.5 s instead of at most 0.4. So the machines had become slower. One pair does not
   exclude that the newer or the unpinned build is also worse under steal. Run 6 repeats the faults at a rate that the machines carried.
 - **Run 6 had an unexplained stall**, from 5 to 13 s after the matching node's power loss, while that node restarted. The p99 reached 5.7 s and
-  73,944 requests had an unknown attempt. The median stayed near or below 250 ms and the lag at 4 epochs or fewer, which points to the connections
-  between the clients and a gateway, not to a shard. I did not confirm that.
+  73,944 requests had an unknown attempt. The median stayed near or below 250 ms and the lag at 4 epochs or fewer. My guess was the clients'
+  connections, but the logs point to a link between nodes. One gateway found the 8 shards of one surviving matching loop unreachable, and that loop gave
+  them up for `lower_connectivity`. Three seconds later the same gateway lost one shard of the other survivor. The second gateway lost none.
+  Whether that loop, its stream's window or the network delayed the pings is still open.
