@@ -105,6 +105,7 @@ Start with the [baseline](baseline.md).
 Measurements of commits up to release 0.1.0, with the worse runs.
 
 - [Bursts, costs and reads on one machine](runs/performance.md)
+- [The burst with the first polling loops](runs/first-polling-loops.md), after release 0.1.0
 - [Scaling on separate machines](runs/scaling.md)
 - [Comparison with Raft libraries](runs/peers.md)
 - [The one-hour soak](runs/soak.md)

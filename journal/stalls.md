@@ -80,7 +80,7 @@ it took 149 ms inside a pause. The young generation is now at most 30% and a col
 A shard that turns hot got its loop after 600 to 800 ms, which alone uses up a third of the slow answers that a p99 allows.
 A rise of 18 points now counts after three samples of 40 ms. It was not measured alone.
 
-## Tried and not kept
+## Tried without a gain
 
 | Idea | Result |
 |---|---|
@@ -91,3 +91,25 @@ A rise of 18 points now counts after three samples of 40 ms. It was not measured
 
 Pausing the CPU for about 10 µs between empty polls is kept on weak evidence: medians of 4.6, 5.2, 6.8 and 12.4 against 4.7, 5.2,
 6.8 and 13.6.
+
+## The disk in a full burst
+
+Most of the trials above were too short to meet the next limit. In full bursts, typical seconds had a p99 of 5 to 10 ms until,
+after 32 to 65 s, log syncs rose to 10 ms and more for most of the rest. A trace of such a period showed no single slow operation.
+The device was 90% busy, and a slow write of the log had nine requests ahead of it on average, since every worker could sync at once.
+
+So I took up `sync_file_range` after all, with one chunk at a time in each process. **It is not the cure.**
+
+| Background writes, 3M/s for 90 s | p99 of each run | Refused |
+|---|---|---|
+| Sync every 256 KiB | 504, 408 | 404, 2,788 |
+| Write-back every 256 KiB, one at a time | 10.7, 4,948, 655 | 0, 514,876, 116,564 |
+| `c65f4d68`, before all of this: sync every 2 MiB | 19 | 0 |
+
+One run at 2M/s, with 103 s of steal and syncs of 256 KiB, had 5.9/23.
+
+## The hot shard
+
+`news` held 3M/s for 13 s at 5.0/20 on 18 matching loops, with its hot leader's loop 75% busy. With another seed and 90 s, that loop
+reached 98% and the shard fell behind after 14 s, while the median shard's p99 stayed at 13 ms. Its rate is at the limit of one thread.
+Moving reports, packing and Raft off that loop is still untried.
