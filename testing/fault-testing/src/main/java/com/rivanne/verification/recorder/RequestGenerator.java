@@ -69,7 +69,9 @@ final class RequestGenerator {
     String symbol = drawInstrument();
     long limit =
         switch (reason) {
-          case FIRM_VALUE_LIMIT -> Prices.toUnits(drawPrice(symbol, Side.BUY)) * MAX_QUANTITY / 2;
+          // The drawn price can be 0, and a limit of 0 would lift the control.
+          case FIRM_VALUE_LIMIT ->
+              Math.max(1, Prices.toUnits(drawPrice(symbol, Side.BUY)) * MAX_QUANTITY / 2);
           case PRICE_BAND ->
               MID_PRICE_TICKS * Objects.requireNonNull(instrumentsBySymbol.get(symbol)).tickSize();
           case RATE_LIMITED -> MAX_ORDER_RATE;
