@@ -41,16 +41,11 @@ final class AnswerSequencer {
       ShardQueues.Entry entry, OrderLookup.FoundOrder queried, Consumer<TrackedOrder> sender) {
     entry.attemptInOrder(
         () -> {
-          TrackedOrder relayed = relay.findOrder(queried.order().getOrderId());
-          boolean ready =
-              (relayed != null && relayed.hasSameState(queried.order()))
-                  || relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())
-                  || (nextReported != null && entry.isBefore(nextReported));
-          if (ready) {
-            sender.accept(
-                relayed != null ? relayed.copyAcceptanceTime(queried.order()) : queried.order());
+          TrackedOrder order = findReportedState(entry, queried);
+          if (order != null) {
+            sender.accept(order.copyAcceptanceTime(queried.order()));
           }
-          return ready;
+          return order != null;
         });
     resumeReports(entry.getShard());
   }
@@ -70,6 +65,20 @@ final class AnswerSequencer {
 
   void onRelayProgress(int shard) {
     answers.drainQueue(shard);
+  }
+
+  /** Returns the state that the answer of {@code entry} must give, or null if it has to wait. */
+  private @Nullable TrackedOrder findReportedState(
+      ShardQueues.Entry entry, OrderLookup.FoundOrder queried) {
+    TrackedOrder relayed = relay.findOrder(queried.order().getOrderId());
+    if (relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())) {
+      return relayed != null ? relayed : queried.order();
+    }
+    boolean blocksReport = nextReported != null && entry.isBefore(nextReported);
+    if (relayed == null) {
+      return blocksReport ? relay.findStateBeforeQueue(queried) : null;
+    }
+    return blocksReport || relayed.hasSameState(queried.order()) ? relayed : null;
   }
 
   private void resumeReports(int shard) {

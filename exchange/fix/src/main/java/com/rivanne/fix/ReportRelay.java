@@ -159,6 +159,26 @@ final class ReportRelay {
   }
 
   /**
+   * Returns the state before the queued reports of an order that {@link #findOrder} does not know.
+   * Returns null until the stream shows whether {@code queried} reflects an unsent report. A full
+   * queue pauses the stream, so {@code queried} then counts as current.
+   */
+  @Nullable TrackedOrder findStateBeforeQueue(OrderLookup.FoundOrder queried) {
+    long orderId = queried.order().getOrderId();
+    int shard = OrderIds.getShard(orderId);
+    for (QueuedReport queued : queuesByShard.get(shard)) {
+      if (queued.report.getOrderId() == orderId) {
+        if (!queued.tryRestorePrecedingState()) {
+          return null;
+        }
+        return queued.order.hasTerms() ? queued.order : queried.order();
+      }
+    }
+    boolean received = queried.reportSequence() <= stream.getReportSequence(shard);
+    return received || isFull() ? queried.order() : null;
+  }
+
+  /**
    * Returns whether the initiator and {@link #findOrder} both have the reports through this one.
    */
   boolean hasRelayedThrough(int shard, long reportSequence) {
@@ -218,7 +238,9 @@ final class ReportRelay {
       uncertainShards.clear(shard);
       recoveringShards.clear(shard);
     }
-    if (gate != null) {
+    if (!queuesByShard.get(shard).isEmpty()) {
+      drainQueue(shard);
+    } else if (gate != null) {
       gate.onRelayProgress(shard);
     }
   }
@@ -270,13 +292,9 @@ final class ReportRelay {
 
   /** Brings the order to its state just before the report, and returns whether that can be sent. */
   private boolean prepareReport(QueuedReport queued) {
-    if (!queued.isReady()) {
+    if (!queued.tryRestorePrecedingState()) {
       return false;
     }
-    if (queued.details != null) {
-      queued.order.applyDetails(queued.details);
-    }
-    queued.order.addFillsBefore(queued.report);
     String requestId =
         queued.report.getKind() == ReportKind.REPLACED
             ? queued.report.getClientOrderId().toString()
@@ -309,8 +327,16 @@ final class ReportRelay {
       this.needsDetails = needsDetails;
     }
 
-    boolean isReady() {
-      return (!needsDetails || details != null) && (cancels == null || cancels.isDecided());
+    /** Returns false while a query or cancel is pending. Only for an order's oldest report. */
+    boolean tryRestorePrecedingState() {
+      if ((needsDetails && details == null) || (cancels != null && !cancels.isDecided())) {
+        return false;
+      }
+      if (details != null) {
+        order.applyDetails(details);
+      }
+      order.addFillsBefore(report);
+      return true;
     }
 
     String getCancelId() {

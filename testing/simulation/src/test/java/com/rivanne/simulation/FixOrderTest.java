@@ -174,6 +174,28 @@ class FixOrderTest extends FixScenario {
         expected + "|11=c");
   }
 
+  /** The rejection's query runs after all three requests, so it reflects the last. */
+  @ParameterizedTest
+  @CsvSource({
+    "35=F|11=d|41=a|" + BUY + ", 150=4|11=d",
+    "35=D|11=d|" + TERMS + "|54=2, 150=0|11=d 150=F|39=2 150=F|39=2",
+    "35=D|11=d|" + TERMS + ", 150=0|11=d"
+  })
+  void shouldStateNoUnreportedStatusOfOrderFromBeforeLogon(String lastRequest, String lastAnswers) {
+    enterOrder();
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    assertAnswers(other, "35=D|11=z|" + TERMS, "150=0");
+
+    expectMessages(
+        other,
+        () -> {
+          other.sendMessage("35=F|11=b|41=a|55=SIM0|54=2");
+          other.sendMessage("35=F|11=c|41=z|" + BUY);
+          other.sendMessage(lastRequest);
+        },
+        ("35=9|11=b|39=0 150=4|11=c " + lastAnswers).split(" ", -1));
+  }
+
   @Test
   void shouldSayTooLateOnlyOfEndedOrder() {
     enterOrder();
