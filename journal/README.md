@@ -25,6 +25,7 @@ Start with the [baseline](baseline.md).
 - [CPU time of the load generator and the gateways](edge-cpu.md)
 - [Spinning, pacing and batching on the event loops](event-loop-pacing.md)
 - [Checking real processes under faults](fault-testing.md)
+- [The check of the rewritten order path](order-path-check.md)
 - [Faults on eleven machines](faults-on-machines.md)
 - [What the features cost in a burst](feature-costs.md)
 - [Fills stored, or recomputed from a retained log](fill-storage.md)

@@ -227,7 +227,7 @@ independently of their authors. That found no wrong answer. Of the changed tests
 ## The check of release 0.2.0
 
 Duplicate detection, the history format, the book, the rules of trading days, failover and flow control had been
-rewritten without a fault campaign. [Testing](../docs/testing.md#results) has the final runs. Before them, `ef96ac16`
+rewritten without a fault campaign. `docs/testing.md` of `c593e1bd` has the final runs. Before them, `ef96ac16`
 passed `fault-test` seeds 31001 and 31002 (40 faults, at 10,000 and 30,000 requests/s) and one run of every interface.
 Every failure came from the simulation, because no test of real processes archives a day under faults.
 
