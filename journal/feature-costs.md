@@ -30,6 +30,27 @@ their cost with the deferred linking has not been profiled again.
 I expected market data to dominate the matching loops, and it was the smallest part. Self-trade prevention is the
 largest, but it reads the orders that matching reads next, so some of its cache misses have only moved.
 
+## Price bands
+
+Trade records and bands together may cost 3% of the burst rate. At `d6281531`, `open` ran for 10 s at 300,000/s and 10 s at
+3M/s, alternately without and with bands, on one 32-vCPU VM. `scripts/measure-features` has no mode for bands, so
+`scripts/measure-burst` ran with `RIVANNE_DURING_LOAD='./rivanne instrument band --all --follow-last-trade --percent 10'`.
+`instrument list` confirmed the bands afterwards. Every run was verified and made 0.95 fills per request.
+
+| Bands | Seed | Steal, s | Achieved | Refused | Ack p50, ms | p99 | Mean busy time of the 15 matching loops |
+|---|---|---|---|---|---|---|---|
+| Off | 52301 | 752 | 1,801,395 | 1,024,743, and 462,290 unknown | 2,507 | 17,564 | 80.5% |
+| On | 52301 | 407 | 2,795,818 | 1,215,985 | 177 | 4,227 | 76.0% |
+| Off | 52302 | 237 | 2,995,995 | 223,967 | 47 | 905 | 68.3% |
+| On | 52302 | 178 | 2,994,118 | 0 | 38 | 348 | 75.7% |
+| Off | 52303 | 155 | 2,997,071 | 0 | 22 | 252 | 70.1% |
+| On | 52303 | 151 | 2,957,679 | 585,124 | 64 | 1,737 | 78.7% |
+
+In the two pairs that served about the offered rate, the loops were 11% and 12% busier with bands. So the 3% is not shown to
+hold. Neither is that cost established: busy time includes steal, and the script's sampling window is inexact on a saturated
+machine, where it reported 34.5 cores of 32 for the fifth run. This needs a quiet host or a profile. Timestamps and the other
+features were not measured alone in these runs.
+
 ## The close of a day
 
 A bulk cancellation sorted its orders in a `PriorityQueue` of records. `OrderIdHeap` keeps the IDs in an array.
