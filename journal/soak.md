@@ -2,6 +2,62 @@
 
 [Soak](runs/soak.md) has the method and the figures of the second run.
 
+## The third run
+
+One run of `eb77ac5c` with seed 300401281 followed [the manual](../docs/performance.md#soak) on 11 AMD EPYC VMs: 8 cores
+for each matching node (5 unpinned loops), 2 for each ledger node, 4 for each of two gateways, and 6 for the load. Heaps
+were the defaults of `up`, and all traffic crossed user-space tunnels. A matching machine lost 0.35 to 2.1 cores to steal,
+as a mean over ten minutes. The manual lacked two steps, which it now has: a package has no `scripts/soak`, and `status`
+fails on a node's bundle.
+
+All 540,001,557 requests were verified across 60 faults, and no attempt was refused or unknown. The audit of 511,178,235
+fills and 197 replicas found no difference. The lag never exceeded 8 epochs. The percentiles below are medians of eight
+phases; the [samples](runs/data/soak-eb77ac5c.csv) and the [timeline](runs/data/soak-eb77ac5c-timeline.svg) have the rest.
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| Acknowledgement p50/p99 at 100,000/s, ms | 11/39 | 12/41 | 12/51 | 11/44 | 11/38 | 10/41 |
+| The same in the bursts | 13/42 | 12/42 | 12/32 | 13/58 | 14/37 | 13/42 |
+| Settlement p99 in the bursts, ms | 165 | 176 | 195 | 172 | 159 | 162 |
+| Acknowledgement p99 of the worst burst, ms | 58 | 279 | 115 | 397 | 73 | 440 |
+| Slowest request, ms | 557 | 586 | 745 | 672 | 651 | 770 |
+| Matching node's restart until `up`, s | 6 to 10 | 7 to 15 | 8 to 13 | 8 to 13 | 8 to 25 | 8 to 11 |
+| Ledger node's restart until `up`, s | 6 | 4 to 5 | 4 to 6 | 5 to 7 | 5 to 7 | 4 to 7 |
+| Largest live heap of `matching-1`, MiB | 1,130 | 1,200 | 1,267 | 1,300 | 1,373 | 1,435 |
+| Its largest resident memory, MiB | 8,804 | 8,831 | 8,834 | 8,834 | 8,842 | 8,920 |
+| Its history, MiB | 1,381 | 2,849 | 4,322 | 5,803 | 7,285 | 8,765 |
+
+- **Latency.** It does not follow the history. A second's p99 exceeded 250 ms only at the 15 pauses of `matching-1`, and
+  the four bursts above 100 ms overlapped or directly followed one. The bursts' median p99 is higher than the second run's
+  22 to 36 ms. That run had less steal, and its load shared the gateways' machine, so the two do not compare the code.
+- **Memory.** From minute 5, the live heap of `matching-1` grew by 0.72 B per request (least squares), against 2.0 to 2.1 B
+  in the second run and a limit of 2 B. The two restarted nodes grew by 0.48 and 0.50 B. Each node has one replica of every
+  shard. The growth is mostly in `long` and `byte` arrays. Ledger nodes stayed under 190 MiB, and gateways under 60 MiB.
+  The longest collection pause of a matching node, apart from the forced ones, was 86 ms.
+- **Rejoin.** The emptied node was `up` after 58 s, with about 8 GiB to copy and 2.8 cores of steal. The second run took
+  122 s for 15 GiB.
+- **Open: one restart of 25 s.** In minute 46, `matching-2` connected to its peers after 7 s, then ran with no idle CPU
+  and restored its first snapshot only 14 s later. It used 114 s of user time, against 27 to 62 s in the other restarts,
+  and lost 34 s to steal. It read 655 MiB, as the others did (570 to 703), so the history is an unlikely cause. My guess is
+  that the loops ran unoptimized code while the compiler waited for CPUs; the later restarts, whose threads I sampled,
+  were not slow. No second's p99 exceeded 60 ms meanwhile.
+
+Times of commands on the final history include the start of their JVM:
+
+| Command | Rows | Seconds | In the second run |
+|---|---|---|---|
+| `status` | 10 | 0.7 | 1.7 |
+| `order query` for the first order, with and without `--instrument` | 1 | 0.9, 0.9 | 1.2, 1.4 |
+| `nets` of one early epoch | 13,503 | 0.7 | 1.9 |
+| `nets --firm 1` | 5,248 | 1.8 | 3.9 |
+| `fills --instrument RV0001` | 44,309 | 1.7 | 3.5 |
+| `fills --firm 1` | 4,770 | 39.4, and 34.0 when repeated | 13.6 |
+| `audit` | | 116.8 | 116.2 |
+
+`fills --firm` is the one read that became slower. It decodes every event, and most thread dumps of its workers were in the
+decoder of packed blocks. But `matching-2` lost about 3.6 of its 8 cores to steal during the repeat, so this run does not
+separate the cost of that format from the machine's.
+
 ## The second run
 
 | | First, `aba4f02` | Second, `c3fac1b` |
