@@ -104,7 +104,12 @@ So I took up `sync_file_range` after all, with one chunk at a time in each proce
 |---|---|---|
 | Sync every 256 KiB | 504, 408 | 404, 2,788 |
 | Write-back every 256 KiB, one at a time | 10.7, 4,948, 655 | 0, 514,876, 116,564 |
+| Write-back every 2 MiB, one at a time | 3,228, 1,196 | 2,332,829, 700,640 |
 | `c65f4d68`, before all of this: sync every 2 MiB | 19 | 0 |
+
+The old build's one run never met the slowdown, so I suspected the smaller chunks. The runs with 2 MiB rule that out. All builds
+write 163 to 173 B for a request. **Whether the old build was lucky or this one has a regression is open**; they did not run in
+turn. Suspects are the warm-up's own writes just before the load, and the three writers' single CPU.
 
 One run at 2M/s, with 103 s of steal and syncs of 256 KiB, had 5.9/23.
 
