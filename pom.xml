@@ -46,7 +46,7 @@
 
   <properties>
     <!-- Names the release. The Maven version stays, because firms' builds depend on it. -->
-    <rivanne.release>0.2.0</rivanne.release>
+    <rivanne.release>0.3.0</rivanne.release>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -272,6 +272,12 @@
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <version>1.9.3</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

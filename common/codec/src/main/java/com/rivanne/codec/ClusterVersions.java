@@ -14,11 +14,14 @@ public final class ClusterVersions {
   /** A verdict of duplicate detection can refer to an earlier request of the log. */
   public static final int V3 = 3;
 
+  /** The rules and formats of release 0.3.0. docs/upgrade.md lists them. */
+  public static final int V4 = 4;
+
   /** The lowest version under which this build leads a group. It only replays earlier ones. */
-  public static final int MIN_WRITABLE = V2;
+  public static final int MIN_WRITABLE = V4;
 
   /** The highest version that this build can run. */
-  public static final int LATEST = V3;
+  public static final int LATEST = V4;
 
   private ClusterVersions() {}
 }

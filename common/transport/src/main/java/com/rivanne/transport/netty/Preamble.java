@@ -23,8 +23,9 @@ record Preamble(
     Endpoint.Service target,
     int sourceIncarnation,
     int targetIncarnation) {
-  // Release 6b81d4e has 2. Raise it only for a release that cannot run beside its predecessor.
-  static final int VERSION = 4;
+  // Release 0.1.0 has 2, and 0.2.0 has 4. Raise it only for a release that cannot run beside its
+  // predecessor.
+  static final int VERSION = 5;
   static final int BYTES = 7 * Integer.BYTES;
 
   /** The loop index in {@code target} that asks for a {@link SharedLink}. */
