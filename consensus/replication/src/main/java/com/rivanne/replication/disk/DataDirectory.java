@@ -31,9 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  // The versions have one layout. Release 6b81d4e refuses a directory that has version 2.
-  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 2);
-  private static final FileFormat IDENTITY_FORMAT_V1 = new FileFormat("RVID", 1);
+  // The versions have one layout. Each makes earlier releases refuse a log that they would misread.
+  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 3);
   private static final String IDENTITY_FILE_NAME = "identity";
   static final String WAL_DIRECTORY_NAME = "wal";
 
@@ -45,6 +44,7 @@ public final class DataDirectory {
    *
    * @param markedDamaged whether the stored hard state has the damaged mark, whatever the {@code
    *     loss}
+   * @param orphanedSuffix the entries that continue a lost snapshot, which {@code raftState} omits
    */
   public record StoredReplica(
       int groupId,
@@ -52,7 +52,8 @@ public final class DataDirectory {
       StoredState raftState,
       long commitIndex,
       StorageLoss loss,
-      boolean markedDamaged) {}
+      boolean markedDamaged,
+      LogSuffix orphanedSuffix) {}
 
   private record Identity(FileFormat format, String description) {}
 
@@ -79,6 +80,7 @@ public final class DataDirectory {
     try (WriteAheadLog log =
         WriteAheadLog.open(walDirectory, config, Runnable::run, Runnable::run).log()) {
       WalAppender appender = log.createAppender(Runnable::run);
+      appender.appendOwner(describeIdentity(cluster, nodeId));
       for (int groupId : cluster.getGroupIds(nodeId)) {
         appender.appendHardState(
             groupId,
@@ -92,15 +94,11 @@ public final class DataDirectory {
       Directory root, Topology cluster, int nodeId, WalConfig config, Host host) {
     String expectedIdentity = describeIdentity(cluster, nodeId);
     Identity identity = readIdentity(root);
-    if (identity != null && !identity.description().equals(expectedIdentity)) {
-      throw new StorageException(
-          "the data directory belongs to "
-              + identity.description()
-              + ", not to "
-              + expectedIdentity);
-    }
-    if (identity == null || !identity.format().equals(IDENTITY_FORMAT)) {
-      writeIdentity(root, expectedIdentity);
+    if (identity != null) {
+      verifyOwner(identity.description(), expectedIdentity);
+      if (!identity.format().equals(IDENTITY_FORMAT)) {
+        writeIdentity(root, expectedIdentity);
+      }
     }
     RecoveredWal recoveredWal =
         WriteAheadLog.open(
@@ -111,7 +109,42 @@ public final class DataDirectory {
     if (recoveredWal.damage() != null) {
       LOGGER.warn("Recovering the write-ahead log from peers: {}", recoveredWal.damage());
     }
-    return new DataDirectory(root, recoveredWal);
+    var directory = new DataDirectory(root, recoveredWal);
+    if (recoveredWal.owner() != null) {
+      verifyOwner(recoveredWal.owner(), expectedIdentity);
+    } else if (identity == null && directory.hasUsableData(cluster, nodeId)) {
+      throw new StorageException(
+          "file identity is missing or corrupt and the write-ahead log names no owner, so the data"
+              + " directory may belong to another node than "
+              + expectedIdentity
+              + "; put that file back, or empty the directory to copy the data from the peers");
+    }
+    if (identity == null) {
+      writeIdentity(root, expectedIdentity);
+    }
+    if (recoveredWal.owner() == null) {
+      WalAppender appender = recoveredWal.log().createAppender(Runnable::run);
+      appender.appendOwner(expectedIdentity);
+      appender.submitRecords(() -> {});
+    }
+    return directory;
+  }
+
+  private static void verifyOwner(String owner, String expectedIdentity) {
+    if (!owner.equals(expectedIdentity)) {
+      throw new StorageException(
+          "the data directory belongs to " + owner + ", not to " + expectedIdentity);
+    }
+  }
+
+  /** Retained files do not count: they are used only if they match the manifest of a snapshot. */
+  private boolean hasUsableData(Topology cluster, int nodeId) {
+    return !recoveredWal.groups().isEmpty()
+        || findGroupIds(cluster, nodeId).stream()
+            .map(cluster::getGroupName)
+            .filter(root::hasSubdirectory)
+            .map(name -> new SnapshotStore(root.openSubdirectory(name)))
+            .anyMatch(store -> store.findIntactSnapshot() != null);
   }
 
   public WriteAheadLog getLog() {
@@ -120,13 +153,19 @@ public final class DataDirectory {
 
   /** Returns the groups that {@code cluster} assigns to the node, and any others that it stores. */
   public List<StoredReplica> recoverReplicas(Topology cluster, int nodeId) {
+    return findGroupIds(cluster, nodeId).stream()
+        .map(groupId -> recoverReplica(cluster, groupId))
+        .toList();
+  }
+
+  private Set<Integer> findGroupIds(Topology cluster, int nodeId) {
     Set<Integer> groupIds = new TreeSet<>(cluster.getGroupIds(nodeId));
     groupIds.addAll(recoveredWal.groups().subMap(0, cluster.getMovableGroupCount()).keySet());
     // A group may have moved away while the log was lost, and its files must still be deleted.
     IntStream.range(0, cluster.getMovableGroupCount())
         .filter(groupId -> root.hasSubdirectory(cluster.getGroupName(groupId)))
         .forEach(groupIds::add);
-    return groupIds.stream().map(groupId -> recoverReplica(cluster, groupId)).toList();
+    return groupIds;
   }
 
   private StoredReplica recoverReplica(Topology cluster, int groupId) {
@@ -156,7 +195,10 @@ public final class DataDirectory {
         state,
         recoveredWal.getGroup(groupId).getCommitIndex(),
         loss,
-        WalCodec.readHardState(recoveredWal, groupId, configuredNodeIds).damaged());
+        WalCodec.readHardState(recoveredWal, groupId, configuredNodeIds).damaged(),
+        loss == StorageLoss.SNAPSHOT
+            ? WalCodec.decodeSuffix(recoveredWal, groupId)
+            : LogSuffix.EMPTY);
   }
 
   private StorageLoss findLoss(
@@ -181,15 +223,17 @@ public final class DataDirectory {
   private static void writeIdentity(Directory root, String identity) {
     ByteWriter content = new ByteWriter();
     content.writeString(identity);
-    IDENTITY_FORMAT.writeFile(root, IDENTITY_FILE_NAME, content);
+    String temporaryName = IDENTITY_FILE_NAME + ".tmp";
+    IDENTITY_FORMAT.writeFile(root, temporaryName, content);
+    root.renameFile(temporaryName, IDENTITY_FILE_NAME);
     root.sync();
   }
 
   /** Returns null if the file is missing or corrupt. */
   private static @Nullable Identity readIdentity(Directory root) {
     try (StorageFile file = root.openFile(IDENTITY_FILE_NAME)) {
-      boolean isV1 = IDENTITY_FORMAT.readVersion(file) == IDENTITY_FORMAT_V1.version();
-      FileFormat format = isV1 ? IDENTITY_FORMAT_V1 : IDENTITY_FORMAT;
+      int version = Math.min(IDENTITY_FORMAT.readVersion(file), IDENTITY_FORMAT.version());
+      var format = new FileFormat(IDENTITY_FORMAT.magic(), version);
       return new Identity(format, format.readFile(root, IDENTITY_FILE_NAME).readString());
     } catch (CorruptDataException e) {
       return null;

@@ -14,9 +14,11 @@ public final class DeferredSnapshotLoss {
   private final long snapshotIndex;
   private final long snapshotTerm;
   private final boolean wasMarkedDamaged;
+  private final LogSuffix storedSuffix;
   private HardState hardState;
 
-  public DeferredSnapshotLoss(StoredState state, boolean wasMarkedDamaged) {
+  public DeferredSnapshotLoss(StoredState state, boolean wasMarkedDamaged, LogSuffix storedSuffix) {
+    this.storedSuffix = storedSuffix;
     this.wasMarkedDamaged = wasMarkedDamaged;
     snapshotIndex = state.snapshotIndex();
     snapshotTerm = state.snapshotTerm();
@@ -26,6 +28,11 @@ public final class DeferredSnapshotLoss {
   /** Returns the index of the snapshot from which Raft started, or 0 without one. */
   public long getSnapshotIndex() {
     return snapshotIndex;
+  }
+
+  /** Returns the entries that continue the lost snapshot. */
+  public LogSuffix getStoredSuffix() {
+    return storedSuffix;
   }
 
   /** Notes Raft's {@code damagedState}, and returns it without the mark that the loss caused. */

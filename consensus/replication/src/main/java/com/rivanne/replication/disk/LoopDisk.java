@@ -99,6 +99,12 @@ public final class LoopDisk {
     completions.add(onReleased);
   }
 
+  /** Appends a group's stored entries again, so that their older copies pin no segment. */
+  public void rewriteLog(int groupId, LogSuffix suffix, Runnable onSynced) {
+    appendEntries(groupId, suffix.snapshotIndex() + 1, suffix.entries(), () -> {});
+    releaseEntries(groupId, suffix.snapshotIndex(), onSynced);
+  }
+
   /** Atomically replaces all records of a group with {@code state}, which has no entries. */
   public void replaceState(int groupId, StoredState state, Runnable onSynced) {
     appendHardState(groupId, state.hardState(), onSynced);

@@ -56,6 +56,17 @@ final class WalCodec {
         || wal.getGroup(groupId).getSnapshotIndex() > snapshotIndex;
   }
 
+  /** Returns the entries after the snapshot on which the log relies, even if that one is lost. */
+  static LogSuffix decodeSuffix(RecoveredWal wal, int groupId) {
+    RecoveredGroup group = wal.getGroup(groupId);
+    long snapshotIndex = Math.max(group.getResetIndex(), group.getSnapshotIndex());
+    List<WalEntry> entries =
+        group.getEntries().stream().filter(entry -> entry.index() > snapshotIndex).toList();
+    return new LogSuffix(
+        entries.isEmpty() ? snapshotIndex : entries.getFirst().index() - 1,
+        entries.stream().map(WalCodec::decodeEntry).toList());
+  }
+
   private static Entry decodeEntry(WalEntry entry) {
     EntryType type = entry.payload().length == 0 ? EntryType.NO_OP : EntryType.COMMAND;
     return new Entry(entry.term(), type, entry.payload());

@@ -10,6 +10,7 @@ import com.rivanne.raft.Trust;
 import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
 import com.rivanne.replication.disk.DeferredSnapshotLoss;
+import com.rivanne.replication.disk.LogSuffix;
 import com.rivanne.replication.disk.StorageLoss;
 import com.rivanne.replication.leadership.LeaderLog;
 import com.rivanne.replication.leadership.LeadershipPolicy;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica on its event loop: Raft, its state machine, and flow control between them. */
@@ -57,6 +59,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private boolean workerStalled;
   private boolean backlogFull;
   private boolean commitIndexWriteDue;
+  private boolean rewritingLog;
   private long storedCommitIndex;
   private @Nullable ReplicaHost moveTarget;
   private long moveDeadlineNs;
@@ -76,7 +79,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     storedCommitIndex = stored.loss() == StorageLoss.SNAPSHOT ? 0 : stored.commitIndex();
     if (stored.loss() == StorageLoss.SNAPSHOT) {
       effects.deferSnapshotLoss(
-          new DeferredSnapshotLoss(stored.raftState(), stored.markedDamaged()));
+          new DeferredSnapshotLoss(
+              stored.raftState(), stored.markedDamaged(), stored.orphanedSuffix()));
     }
     raft =
         new RaftReplica(
@@ -293,6 +297,28 @@ final class HostedReplica implements ApplyScheduler.Applier {
       storedCommitIndex = raft.getCommitIndex();
       binding.getContext().disk().appendCommitIndex(groupId, storedCommitIndex);
     }
+  }
+
+  /**
+   * Appends the entries after the snapshot again, so that the log can recycle their segments. They
+   * cannot be dropped, because this replica's acknowledgement may have committed them.
+   */
+  void rewriteLog() {
+    if (rewritingLog) {
+      return;
+    }
+    rewritingLog = true;
+    // Afterwards, the stored log equals the one in memory.
+    raft.flush();
+    LogSuffix suffix = effects.getOrphanedSuffix();
+    if (suffix == null) {
+      long snapshotIndex = lifecycle.getSnapshotIndex();
+      LongStream indexes = LongStream.rangeClosed(snapshotIndex + 1, raft.getLastIndex());
+      suffix = new LogSuffix(snapshotIndex, indexes.mapToObj(raft::getEntry).toList());
+    }
+    Runnable onSynced = binding.bindCallback(() -> rewritingLog = false);
+    binding.getContext().disk().rewriteLog(groupId, suffix, onSynced);
+    requestFlush();
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.rivanne.raft.HardState;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.RaftOutput;
 import com.rivanne.replication.disk.DeferredSnapshotLoss;
+import com.rivanne.replication.disk.LogSuffix;
 import com.rivanne.replication.disk.LoopDisk;
 import com.rivanne.replication.loop.LoopBinding;
 import com.rivanne.replication.peer.PeerNetwork;
@@ -40,6 +41,11 @@ final class RaftEffects implements RaftOutput {
   /** Keeps the group's stored entries until Raft writes what a leader has sent. */
   void deferSnapshotLoss(DeferredSnapshotLoss loss) {
     snapshotLoss = loss;
+  }
+
+  /** Returns the stored entries that Raft lacks because their snapshot is lost, or null. */
+  @Nullable LogSuffix getOrphanedSuffix() {
+    return snapshotLoss == null ? null : snapshotLoss.getStoredSuffix();
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.rivanne.raft.Membership;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.StoredState;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
+import com.rivanne.replication.disk.LogSuffix;
 import com.rivanne.replication.disk.StorageLoss;
 import com.rivanne.replication.loop.LoopContext;
 import com.rivanne.storage.Directory;
@@ -83,7 +84,13 @@ final class ReplicaProvisioner {
           deleteFiles(snapshots);
           var stored =
               new StoredReplica(
-                  groupId, snapshots, state, 0, StorageLoss.NONE, /* markedDamaged= */ true);
+                  groupId,
+                  snapshots,
+                  state,
+                  0,
+                  StorageLoss.NONE,
+                  /* markedDamaged= */ true,
+                  LogSuffix.EMPTY);
           Runnable start =
               () -> {
                 context.disk().replaceState(groupId, state, () -> {});

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
-/** Staggers the snapshots and snapshot downloads of one event loop's replicas. */
+/** Staggers the snapshots, log rewrites and snapshot downloads of one event loop's replicas. */
 public final class SnapshotScheduler {
   // The first capture of a process links its code, which holds the loop for about 20 ms. So it
   // comes
@@ -46,7 +46,17 @@ public final class SnapshotScheduler {
   void startDueWork() {
     Collections.rotate(replicas, 1);
     startSave();
+    startLogRewrites();
     startDownloads();
+  }
+
+  private void startLogRewrites() {
+    List<Integer> groupIds = log.getGroupsToRewrite();
+    for (HostedReplica replica : replicas) {
+      if (groupIds.contains(replica.getGroupId()) && !disk.isCongested()) {
+        replica.rewriteLog();
+      }
+    }
   }
 
   private void startSave() {

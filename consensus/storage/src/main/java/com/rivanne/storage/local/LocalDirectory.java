@@ -11,6 +11,7 @@ import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -100,24 +101,23 @@ public final class LocalDirectory implements Directory {
 
   @Override
   public boolean hasSubdirectory(String name) {
-    return Files.isDirectory(resolveName(name));
+    return FileStatus.isDirectory(resolveName(name));
   }
 
   @Override
   public boolean hasFile(String name) {
-    // An unreadable directory must not look empty.
-    return !Files.notExists(resolveName(name));
+    return FileStatus.exists(resolveName(name));
   }
 
   @Override
   public List<String> listFiles() {
     try (Stream<Path> entries = Files.list(path)) {
       return entries
-          .filter(Files::isRegularFile)
+          .filter(FileStatus::isRegularFile)
           .map(entry -> entry.getFileName().toString())
           .sorted()
           .toList();
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       throw new StorageException("cannot list " + path, e);
     }
   }

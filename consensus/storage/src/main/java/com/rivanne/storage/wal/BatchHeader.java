@@ -18,10 +18,11 @@ record BatchHeader(
     long sequence, long firstLiveSequence, Segment nextSegment, int bodyLength, int bodyChecksum) {
   static final int BYTES = 48;
   private static final int MAGIC = 0x4C57_5652; // "RVWL"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int LEGACY_VERSION = 2;
 
   /** Returns the header at {@code position}, or null if there is no valid one. */
-  static @Nullable BatchHeader readFrom(StorageFile file, long position) {
+  static @Nullable BatchHeader readFrom(StorageFile file, Segment segment, long position) {
     if (position + BYTES > file.getLength()) {
       return null;
     }
@@ -31,8 +32,13 @@ record BatchHeader(
     }
     int version = reader.readInt();
     // Version 1 differs only in records that WalRecord converts.
-    if (version != 1) {
+    if (!segment.isLegacy()) {
       FileFormat.verifyVersion(file.getName(), version, VERSION);
+    } else if (version != 1 && version != LEGACY_VERSION) {
+      if (position > 0) {
+        return null; // The block is a part of a payload.
+      }
+      FileFormat.verifyVersion(file.getName(), version, LEGACY_VERSION);
     }
     return new BatchHeader(
         reader.readLong(),
@@ -42,11 +48,10 @@ record BatchHeader(
         reader.readInt());
   }
 
-  /** Overwrites the first {@link #BYTES} of {@code batch}. */
-  void writeTo(byte[] batch) {
-    ByteWriter writer = new ByteWriter(BYTES);
+  /** Writes the header, in the version of {@code segment}, to the empty {@code writer}. */
+  void writeTo(ByteWriter writer, Segment segment) {
     writer.writeInt(MAGIC);
-    writer.writeInt(VERSION);
+    writer.writeInt(segment.isLegacy() ? LEGACY_VERSION : VERSION);
     writer.writeLong(sequence);
     writer.writeLong(firstLiveSequence);
     writer.writeInt(nextSegment.number());
@@ -54,6 +59,5 @@ record BatchHeader(
     writer.writeInt(bodyLength);
     writer.writeInt(bodyChecksum);
     Checksums.appendChecksum(writer);
-    System.arraycopy(writer.getArray(), 0, batch, 0, BYTES);
   }
 }

@@ -5,7 +5,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,7 @@ final class BatchWriter implements AutoCloseable {
   private final SegmentFiles files;
   private final SegmentPool pool;
   private final LiveSegments liveSegments;
+  private final ByteWriter body = new ByteWriter();
   private final ByteWriter batch = new ByteWriter();
   private final ByteReader recordReader = new ByteReader();
   private LogTail tail;
@@ -43,15 +43,15 @@ final class BatchWriter implements AutoCloseable {
   }
 
   int getBatchBytes() {
-    return batch.getLength();
+    return body.getLength();
   }
 
   /** Copies encoded {@link WalRecord}s into the batch. */
   void addRecords(ByteWriter records) {
-    if (batch.isEmpty() && !records.isEmpty()) {
+    if (body.isEmpty() && !records.isEmpty()) {
       startBatch();
     }
-    batch.writeBytes(records);
+    body.writeBytes(records);
     recordReader.wrap(records.getArray(), 0, records.getLength());
     while (recordReader.hasRemaining()) {
       WalRecord.applyNextRecord(recordReader, liveSegments);
@@ -60,27 +60,30 @@ final class BatchWriter implements AutoCloseable {
 
   /** Makes the added records durable, and then recycles the segments that they released. */
   void commitBatch() {
-    if (batch.isEmpty()) {
-      return;
+    if (!body.isEmpty()) {
+      writeBatch(liveSegments.removeUnpinnedSegments());
     }
-    int bodyLength = batch.getLength() - BatchHeader.BYTES;
-    padBatch();
-    List<Segment> releasedSegments = liveSegments.removeUnpinnedSegments();
-    LogTail nextTail = chooseNextTail();
+  }
+
+  private void writeBatch(List<Segment> releasedSegments) {
+    BatchLayout layout = BatchLayout.forSegment(tail.segment(), files.getBlockBytes());
+    LogTail nextTail = chooseNextTail(layout.computeBatchBytes(body.getLength()));
+    batch.clear();
     new BatchHeader(
             tail.sequence(),
             liveSegments.getFirstSequence(),
             nextTail.segment(),
-            bodyLength,
-            Checksums.computeChecksum(batch.getArray(), BatchHeader.BYTES, bodyLength))
-        .writeTo(batch.getArray());
+            body.getLength(),
+            Checksums.computeChecksum(body.getArray(), 0, body.getLength()))
+        .writeTo(batch, tail.segment());
+    layout.writeBody(batch, body, tail.sequence());
     try {
       file.write(tail.position(), batch.getArray(), 0, batch.getLength());
     } catch (StorageException e) {
       eraseFailedBatch(e);
       throw e;
     }
-    batch.clear();
+    body.clear();
 
     for (Segment segment : releasedSegments) {
       pool.recycleSegment(segment, liveSegments.getTotalBytes());
@@ -111,23 +114,23 @@ final class BatchWriter implements AutoCloseable {
   }
 
   private void startBatch() {
-    batch.reserveBytes(BatchHeader.BYTES);
     if (tail.position() == 0) {
       liveSegments.addSegment(tail.segment(), tail.sequence());
-      liveSegments.getRetainedRecords().forEach(record -> record.writeTo(batch));
+    }
+    if (tail.segment().isLegacy()) {
+      // An empty batch ends the legacy segment and names its successor.
+      writeBatch(List.of());
+      startBatch();
+    } else if (tail.position() == 0) {
+      liveSegments.getRetainedRecords().forEach(record -> record.writeTo(body));
     }
   }
 
-  private void padBatch() {
-    int paddedLength = Math.toIntExact(files.alignToBlock(batch.getLength()));
-    int paddingOffset = batch.reserveBytes(paddedLength - batch.getLength());
-    Arrays.fill(batch.getArray(), paddingOffset, paddedLength, (byte) 0);
-  }
-
-  private LogTail chooseNextTail() {
-    long endPosition = tail.position() + batch.getLength();
+  private LogTail chooseNextTail(long batchBytes) {
+    long endPosition = tail.position() + batchBytes;
     long segmentLength = tail.segment().length();
-    return segmentLength - endPosition > segmentLength / HEADROOM_DIVISOR
+    boolean hasSpace = segmentLength - endPosition > segmentLength / HEADROOM_DIVISOR;
+    return hasSpace && !tail.segment().isLegacy()
         ? new LogTail(tail.segment(), endPosition, tail.sequence() + 1)
         : new LogTail(pool.takeSegment(), 0, tail.sequence() + 1);
   }

@@ -10,17 +10,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The segments that recovery must read, oldest first, and the groups that pin each. Owned by the
- * log's writer, except for {@link #getPinningGroups} and {@link #setSpaceLow}.
+ * log's writer, except for {@link #getPinningGroups}, {@link #getGroupsToRewrite} and {@link
+ * #setSpaceLow}.
  */
 final class LiveSegments {
   private static final long NO_INDEX = -1;
   private static final int LOW_SPACE_BUDGET_DIVISOR = 16;
   private static final int MAX_IDLE_SEGMENT_COUNT = 2;
   private static final int GROUPS_PER_SEGMENT = 2;
+  // Groups have the time in which the log exceeds its budget by this fraction to snapshot instead.
+  private static final int REWRITE_MARGIN_DIVISOR = 4;
+  private static final int MIN_FREED_BYTES_PER_REWRITTEN_BYTE = 2;
+  private static final int ESTIMATED_RECORD_HEADER_BYTES = 12;
 
   private final long budgetBytes;
   private final long segmentBytes;
@@ -32,6 +38,7 @@ final class LiveSegments {
   private boolean hasPinChanges;
   private volatile boolean spaceLow;
   private volatile List<Integer> pinningGroups = List.of();
+  private volatile List<Integer> groupsToRewrite = List.of();
 
   LiveSegments(WalConfig config) {
     this.budgetBytes = config.budgetBytes();
@@ -72,8 +79,14 @@ final class LiveSegments {
     return pinningGroups;
   }
 
+  List<Integer> getGroupsToRewrite() {
+    return groupsToRewrite;
+  }
+
   void addSegment(Segment segment, long firstSequence) {
-    segments.addLast(new LiveSegment(segment, firstSequence, new Long2LongHashMap(NO_INDEX)));
+    segments.addLast(
+        new LiveSegment(
+            segment, firstSequence, new Long2LongHashMap(NO_INDEX), new Long2LongCounterMap(0)));
     totalBytes += segment.length();
     hasPinChanges = true;
   }
@@ -82,8 +95,8 @@ final class LiveSegments {
   void applyRecord(WalRecord record) {
     int groupId = record.groupId();
     switch (record.type()) {
-      case ENTRY -> applyEntry(groupId, record.index());
-      case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX -> {
+      case ENTRY -> applyEntry(groupId, record.index(), record.payload().length);
+      case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX, OWNER -> {
         // Replaces the record of the same group and type.
         retainedRecords.remove(record);
         retainedRecords.add(record);
@@ -96,7 +109,11 @@ final class LiveSegments {
     }
   }
 
-  void applyEntry(int groupId, long index) {
+  void applyEntry(int groupId, long index, int payloadBytes) {
+    segments
+        .getLast()
+        .entryBytesByGroup()
+        .addAndGet(groupId, (long) ESTIMATED_RECORD_HEADER_BYTES + payloadBytes);
     if (index <= lastIndexByGroup.get(groupId)) {
       truncatePins(groupId, index - 1);
     }
@@ -114,6 +131,7 @@ final class LiveSegments {
         removedSegments.add(segment);
       }
       pinningGroups = findPinningGroups();
+      groupsToRewrite = findGroupsToRewrite();
     }
     return removedSegments;
   }
@@ -129,6 +147,38 @@ final class LiveSegments {
       excessBytes -= live.segment().length();
     }
     return List.copyOf(groupIds);
+  }
+
+  /**
+   * Returns the groups of the longest run of oldest segments that is far beyond the budget and
+   * mostly released. The second condition ends the rewrites if the entries alone exceed the budget.
+   */
+  private List<Integer> findGroupsToRewrite() {
+    Set<Integer> groupIds = new LinkedHashSet<>();
+    long excessBytes = totalBytes - getBudgetBytes() - getBudgetBytes() / REWRITE_MARGIN_DIVISOR;
+    long freedBytes = 0;
+    long rewrittenBytes = 0;
+    int groupCount = 0;
+    for (LiveSegment live : segments) {
+      if (freedBytes >= excessBytes || live.firstSequence() == segments.getLast().firstSequence()) {
+        break;
+      }
+      for (long groupId : live.pinnedIndexByGroup().keySet()) {
+        rewrittenBytes += groupIds.add((int) groupId) ? estimateUnreleasedBytes(groupId) : 0;
+      }
+      freedBytes += live.segment().length();
+      if (freedBytes >= MIN_FREED_BYTES_PER_REWRITTEN_BYTE * rewrittenBytes) {
+        groupCount = groupIds.size();
+      }
+    }
+    return groupIds.stream().limit(groupCount).toList();
+  }
+
+  private long estimateUnreleasedBytes(long groupId) {
+    return segments.stream()
+        .filter(live -> live.pinnedIndexByGroup().containsKey(groupId))
+        .mapToLong(live -> live.entryBytesByGroup().get(groupId))
+        .sum();
   }
 
   private long getBudgetBytes() {
@@ -162,5 +212,8 @@ final class LiveSegments {
 
   /** A group pins the segment until it releases the index in {@code pinnedIndexByGroup}. */
   private record LiveSegment(
-      Segment segment, long firstSequence, Long2LongHashMap pinnedIndexByGroup) {}
+      Segment segment,
+      long firstSequence,
+      Long2LongHashMap pinnedIndexByGroup,
+      Long2LongCounterMap entryBytesByGroup) {}
 }

@@ -20,7 +20,7 @@ public final class RecoveredGroup {
     return hardState;
   }
 
-  /** Returns entries with consecutive indexes: all unreleased ones, and maybe released ones. */
+  /** Returns entries with consecutive indexes: all unreleased ones, and maybe one before them. */
   public List<WalEntry> getEntries() {
     return Collections.unmodifiableList(entries);
   }
@@ -50,7 +50,15 @@ public final class RecoveredGroup {
         entries.clear();
         resetIndex = record.index();
       }
-      case RELEASE -> {} // Released entries can still serve a lagging follower.
+      case RELEASE -> removeEntriesBefore(record.index());
+      case OWNER -> throw new IllegalArgumentException("an OWNER record belongs to no group");
+    }
+  }
+
+  /** The entry at {@code index} stays: its term shows whether the rest continues the snapshot. */
+  private void removeEntriesBefore(long index) {
+    if (!entries.isEmpty()) {
+      entries.subList(0, Math.clamp(index - entries.getFirst().index(), 0, entries.size())).clear();
     }
   }
 

@@ -39,7 +39,10 @@ final class SegmentFiles {
       }
     }
     directory.sync();
-    lastNumber.set(listSegments().stream().mapToInt(Segment::number).max().orElse(0));
+    lastNumber.set(
+        listSegments().stream()
+            .mapToInt(Segment::number)
+            .reduce(Segment.LAST_LEGACY_NUMBER, Math::max));
   }
 
   List<Segment> listSegments() {

@@ -46,10 +46,10 @@ final class SegmentPool {
         : files.createSparseSegment(Math.ceilDiv(segmentBytes, SPARSE_LENGTH_DIVISOR));
   }
 
-  /** Keeps a released segment as a spare, unless it is short or the directory is too large. */
+  /** Keeps a released segment as a spare, unless it is legacy, short, or one too many. */
   void recycleSegment(Segment segment, long liveBytes) {
     long totalBytes = liveBytes + (long) spares.size() * segmentBytes + segment.length();
-    if (segment.length() >= segmentBytes && totalBytes <= maxTotalBytes) {
+    if (!segment.isLegacy() && segment.length() >= segmentBytes && totalBytes <= maxTotalBytes) {
       spares.add(segment);
     } else {
       background.execute(() -> files.deleteSegment(segment));
@@ -66,7 +66,7 @@ final class SegmentPool {
 
   /** A log that ended just before an unreadable block would count as damaged. */
   private void admitRecoveredSpare(Segment spare) {
-    if (files.isReadable(spare)) {
+    if (!spare.isLegacy() && files.isReadable(spare)) {
       spares.add(spare);
     } else {
       files.deleteSegment(spare);

@@ -5,20 +5,24 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the batches of one segment during recovery. */
 final class SegmentReader implements AutoCloseable {
+  // A million batches per second for 50 days.
+  private static final long MAX_LEGACY_SEQUENCE = 1L << 42;
+
   private final SegmentFiles files;
   private final Segment segment;
+  private final BatchLayout layout;
   private final StorageFile file;
 
   /** Throws {@link CorruptDataException} if the file is missing or shorter than {@code segment}. */
   SegmentReader(SegmentFiles files, Segment segment) {
     this.files = files;
     this.segment = segment;
+    this.layout = BatchLayout.forSegment(segment, files.getBlockBytes());
     this.file = files.openForReading(segment);
     long length = file.getLength();
     if (length < segment.length()) {
@@ -30,20 +34,19 @@ final class SegmentReader implements AutoCloseable {
 
   /** Returns the batch at {@code position}, or null if it fails a checksum. */
   @Nullable Batch readBatch(long position) {
-    BatchHeader header = BatchHeader.readFrom(file, position);
+    BatchHeader header = BatchHeader.readFrom(file, segment, position);
     return header == null ? null : readBody(position, header);
   }
 
   private @Nullable Batch readBody(long position, BatchHeader header) {
-    long bodyPosition = position + BatchHeader.BYTES;
-    if (bodyPosition + header.bodyLength() > file.getLength()) {
+    long endPosition = position + layout.computeBatchBytes(header.bodyLength());
+    if (header.bodyLength() < 0 || endPosition > file.getLength()) {
       return null;
     }
     // Includes the padding, so that no block of a live segment is reused without having been read.
-    long endPosition = files.alignToBlock(bodyPosition + header.bodyLength());
-    int paddedLength = Math.toIntExact(Math.min(endPosition, file.getLength()) - bodyPosition);
-    byte[] body = Arrays.copyOf(file.readBytes(bodyPosition, paddedLength), header.bodyLength());
-    if (Checksums.computeChecksum(body, 0, body.length) != header.bodyChecksum()) {
+    byte[] body =
+        layout.readBody(file.readBytes(position, Math.toIntExact(endPosition - position)), header);
+    if (body == null || Checksums.computeChecksum(body, 0, body.length) != header.bodyChecksum()) {
       return null;
     }
     boolean endsSegment = header.nextSegment().number() != segment.number();
@@ -58,7 +61,8 @@ final class SegmentReader implements AutoCloseable {
   /** Returns the successor of {@code batch}, or null if this segment holds no valid one. */
   @Nullable Batch readSuccessor(Batch batch) {
     LogTail next = batch.next();
-    BatchHeader header = next.position() == 0 ? null : BatchHeader.readFrom(file, next.position());
+    BatchHeader header =
+        next.position() == 0 ? null : BatchHeader.readFrom(file, segment, next.position());
     return header != null && header.sequence() == next.sequence()
         ? readBody(next.position(), header)
         : null;
@@ -78,9 +82,14 @@ final class SegmentReader implements AutoCloseable {
     for (long position = startPosition; position < length; position += files.getBlockBytes()) {
       BatchHeader header =
           position == startPosition
-              ? BatchHeader.readFrom(file, position)
+              ? BatchHeader.readFrom(file, segment, position)
               : findHeader(position, unreadablePositions);
-      if (header != null && header.sequence() > sequence) {
+      // At position 0, the batch that names this segment may be a stale one with a low sequence.
+      long maxSequence =
+          startPosition == 0
+              ? MAX_LEGACY_SEQUENCE
+              : sequence + (position - startPosition) / files.getBlockBytes();
+      if (header != null && header.sequence() > sequence && !isLegacyPayload(header, maxSequence)) {
         throw new CorruptDataException(
             file.getName(),
             "batch " + sequence + " is unreadable, but batch " + header.sequence() + " exists");
@@ -89,9 +98,18 @@ final class SegmentReader implements AutoCloseable {
     unreadablePositions.forEach(position -> writeBlocks(position, new byte[files.getBlockBytes()]));
   }
 
+  /** Returns whether {@code header} is in a legacy segment, and no writer could have made it. */
+  private boolean isLegacyPayload(BatchHeader header, long maxSequence) {
+    return segment.isLegacy()
+        && (header.sequence() > maxSequence
+            || header.firstLiveSequence() > header.sequence()
+            || files.listSegments().stream()
+                .noneMatch(existing -> existing.number() == header.nextSegment().number()));
+  }
+
   private @Nullable BatchHeader findHeader(long position, List<Long> unreadablePositions) {
     try {
-      return BatchHeader.readFrom(file, position);
+      return BatchHeader.readFrom(file, segment, position);
     } catch (CorruptDataException e) {
       unreadablePositions.add(position);
       return null;
@@ -109,11 +127,8 @@ final class SegmentReader implements AutoCloseable {
 
   /** Makes {@code batch} durable even if the kernel considers its pages clean. */
   void rewriteBatch(Batch batch) {
-    int length =
-        Math.toIntExact(files.alignToBlock((long) BatchHeader.BYTES + batch.body().length));
-    byte[] blocks = new byte[length];
-    file.read(batch.position(), blocks, 0, BatchHeader.BYTES + batch.body().length);
-    writeBlocks(batch.position(), blocks);
+    int length = Math.toIntExact(layout.computeBatchBytes(batch.body().length));
+    writeBlocks(batch.position(), file.readBytes(batch.position(), length));
   }
 
   private void writeBlocks(long position, byte[] blocks) {

@@ -2,6 +2,7 @@ package com.rivanne.storage.wal;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.wal.WriteAheadLog.Submission;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
@@ -66,6 +67,12 @@ public final class WalAppender {
    */
   public void appendCommitIndex(int groupId, long index) {
     appendRecord(new WalRecord(WalRecord.Type.COMMIT_INDEX, groupId, index, 0, NO_PAYLOAD));
+  }
+
+  /** Replaces the description of the log's owner, which is retained like a hard state. */
+  public void appendOwner(String owner) {
+    byte[] payload = owner.getBytes(StandardCharsets.UTF_8);
+    appendRecord(new WalRecord(WalRecord.Type.OWNER, 0, 0, 0, payload));
   }
 
   /** Discards all of the group's entries in favor of the snapshot at {@code index}. */

@@ -15,7 +15,8 @@ record WalRecord(Type type, int groupId, long index, long term, byte[] payload) 
     RESET,
     RELEASE,
     SNAPSHOT_INDEX,
-    COMMIT_INDEX
+    COMMIT_INDEX,
+    OWNER
   }
 
   static WalRecord readFrom(ByteReader reader) {
@@ -36,9 +37,12 @@ record WalRecord(Type type, int groupId, long index, long term, byte[] payload) 
       return;
     }
     reader.skipBytes(1);
-    segments.applyEntry((int) reader.readSignedVarLong(), reader.readVarLong());
+    int groupId = (int) reader.readSignedVarLong();
+    long index = reader.readVarLong();
     reader.readVarLong(); // The term.
-    reader.skipBytes(reader.readVarInt());
+    int payloadBytes = reader.readVarInt();
+    reader.skipBytes(payloadBytes);
+    segments.applyEntry(groupId, index, payloadBytes);
   }
 
   /**

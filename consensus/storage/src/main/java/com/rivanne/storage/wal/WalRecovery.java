@@ -3,6 +3,7 @@ package com.rivanne.storage.wal;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.wal.SegmentReader.Batch;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -21,6 +22,7 @@ final class WalRecovery {
   private final NavigableMap<Long, Segment> segmentsByFirstSequence = new TreeMap<>();
   private final SortedMap<Integer, RecoveredGroup> groups = new TreeMap<>();
   private @Nullable LogTail tail;
+  private @Nullable String owner;
 
   private WalRecovery(SegmentFiles files, WalConfig config) {
     this.files = files;
@@ -55,6 +57,10 @@ final class WalRecovery {
 
   SortedMap<Integer, RecoveredGroup> getGroups() {
     return groups;
+  }
+
+  @Nullable String getOwner() {
+    return owner;
   }
 
   /** Returns the location of the next batch, or null if the log has none yet. */
@@ -123,7 +129,11 @@ final class WalRecovery {
     while (reader.hasRemaining()) {
       WalRecord record = WalRecord.readFrom(reader);
       liveSegments.applyRecord(record);
-      groups.computeIfAbsent(record.groupId(), _ -> new RecoveredGroup()).applyRecord(record);
+      if (record.type() == WalRecord.Type.OWNER) {
+        owner = new String(record.payload(), StandardCharsets.UTF_8);
+      } else {
+        groups.computeIfAbsent(record.groupId(), _ -> new RecoveredGroup()).applyRecord(record);
+      }
     }
   }
 

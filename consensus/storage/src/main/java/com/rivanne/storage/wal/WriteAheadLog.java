@@ -57,7 +57,10 @@ public final class WriteAheadLog implements AutoCloseable {
     SegmentPool pool = new SegmentPool(files, config, background, recovery.getSpareSegments());
     BatchWriter batchWriter = new BatchWriter(files, pool, liveSegments, recovery.getTail());
     return new RecoveredWal(
-        new WriteAheadLog(writer, batchWriter, liveSegments), recovery.getGroups(), damage);
+        new WriteAheadLog(writer, batchWriter, liveSegments),
+        recovery.getGroups(),
+        recovery.getOwner(),
+        damage);
   }
 
   /** Creates the appender of one event loop, on which its completions run. */
@@ -72,6 +75,14 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public List<Integer> getPinningGroups() {
     return liveSegments.getPinningGroups();
+  }
+
+  /**
+   * Returns the pinning groups that have not released their entries in time. Each must append all
+   * its unreleased entries again and repeat its release, in one submission. Does not block.
+   */
+  public List<Integer> getGroupsToRewrite() {
+    return liveSegments.getGroupsToRewrite();
   }
 
   /**

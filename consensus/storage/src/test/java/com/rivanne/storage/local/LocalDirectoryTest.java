@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.storage.wal.RecoveredWal;
 import com.rivanne.storage.wal.WalAppender;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -46,6 +49,18 @@ class LocalDirectoryTest {
       file.truncate(3);
       assertThatThrownBy(() -> file.readBytes(0, 4)).isInstanceOf(CorruptDataException.class);
     }
+  }
+
+  @Test
+  void shouldReportAFailedStatInsteadOfOmittingTheFile() throws IOException {
+    Directory directory = LocalDirectory.open(path);
+    // The stat of a link to itself fails with ELOOP.
+    Files.createSymbolicLink(path.resolve("loop"), path.resolve("loop"));
+
+    assertThatThrownBy(directory::listFiles).isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> directory.hasSubdirectory("loop"))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining("loop");
   }
 
   @Test

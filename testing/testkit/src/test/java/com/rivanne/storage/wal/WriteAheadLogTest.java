@@ -142,6 +142,19 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldNotRecoverReleasedEntriesOfPinnedSegments() {
+    commitEntries(2, 1, 1);
+    commitEntries(1, 1, 100);
+    appender.releaseEntries(1, 99);
+    commitRecords();
+
+    restartLog();
+
+    assertThat(wal.getGroup(1).getEntries()).extracting(WalEntry::index).containsExactly(99L, 100L);
+    assertThat(wal.getGroup(2).getEntries()).hasSize(1);
+  }
+
+  @Test
   void shouldNotLetReplacedEntriesPinSegments() {
     commitEntries(1, 1, 40);
     appender.appendEntry(1, 2, 2, PAYLOAD);
