@@ -2,7 +2,7 @@ package com.rivanne.gateway;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
-import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.balancing.SessionBalancer;
 import com.rivanne.gateway.balancing.SessionMover;
@@ -25,6 +25,8 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -47,8 +49,8 @@ public final class Gateway {
   private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
   private final Authenticator authenticator;
-  private Listing listing = Listing.EMPTY;
-  private Consumer<Listing> listingConsumer = _ -> {};
+  private final Map<Integer, ShardListing> listingsByShard = new TreeMap<>();
+  private Consumer<ShardListing> listingConsumer = _ -> {};
   private final CompletableFuture<Void> drainRequest = new CompletableFuture<>();
   private final AtomicInteger drainedLoopCount = new AtomicInteger();
 
@@ -146,10 +148,10 @@ public final class Gateway {
     epochs.recordFillEpoch(epoch);
   }
 
-  /** Passes added firms and instruments to {@code consumer} before any client. Thread-safe. */
-  public synchronized void setListingConsumer(Consumer<Listing> consumer) {
+  /** Passes the shards' listings to {@code consumer} before any client. Thread-safe. */
+  public synchronized void setListingConsumer(Consumer<ShardListing> consumer) {
     listingConsumer = consumer;
-    consumer.accept(listing);
+    listingsByShard.values().forEach(consumer);
   }
 
   /** Takes the best loop's count, so that one overloaded loop does not look like a partition. */
@@ -157,9 +159,8 @@ public final class Gateway {
     return IntStream.range(0, routers.length).map(connectedShardCounts::get).max().orElseThrow();
   }
 
-  private synchronized void publishListing(Listing announced) {
-    if (announced.isExtensionOf(listing)) {
-      listing = announced;
+  private synchronized void publishListing(ShardListing announced) {
+    if (!announced.equals(listingsByShard.put(announced.shard(), announced))) {
       listingConsumer.accept(announced);
     }
   }

@@ -10,6 +10,7 @@ import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.book.BookObserver;
@@ -19,7 +20,6 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.TradingState;
 import java.util.Collections;
-import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 
@@ -33,7 +33,7 @@ public final class CommandProcessor {
   private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
   private ShardControls controls = ShardControls.NONE;
-  private Outcome lastOutcome = new Outcome(false, 0, 0, controls, List.of());
+  private Outcome lastOutcome;
 
   CommandProcessor(int shard, Markets markets, MatchingEngine engine) {
     this.shard = shard;
@@ -42,10 +42,16 @@ public final class CommandProcessor {
     this.orders = markets.getOrders();
     this.bulkCanceller = engine.getBulkCanceller();
     this.riskChecker = engine.getRiskChecker();
+    lastOutcome = describeState();
   }
 
   public ShardControls getControls() {
     return controls;
+  }
+
+  public ShardListing getListing() {
+    ShardConfig config = markets.getConfig();
+    return new ShardListing(shard, config.firmCount(), config.instruments(), controls.listing());
   }
 
   /** Returns what market data shows of one of the shard's instruments. */
@@ -67,8 +73,7 @@ public final class CommandProcessor {
 
   /** Returns the outcome of a request that changes nothing. */
   public Outcome describeState() {
-    return new Outcome(
-        false, 0, markets.getConfig().instruments().size(), controls, bands.listBands());
+    return new Outcome(false, 0, getListing(), controls, bands.listBands());
   }
 
   /** Returns the outcome of the latest command entry. */
@@ -99,13 +104,7 @@ public final class CommandProcessor {
       controls = controls.withNextRevision();
     }
     riskChecker.setControls(controls);
-    lastOutcome =
-        new Outcome(
-            true,
-            cancelledCount,
-            markets.getConfig().instruments().size(),
-            controls,
-            bands.listBands());
+    lastOutcome = new Outcome(true, cancelledCount, getListing(), controls, bands.listBands());
     return true;
   }
 

@@ -154,7 +154,7 @@ class ControlScenarioTest {
 
   @Test
   void shouldHaltAnAddedInstrumentThatTheConfigurationLacks() {
-    assertThat(scenario.operator.getConfig().instruments())
+    assertThat(scenario.operator.getLocalInstruments())
         .extracting(InstrumentConfig::symbol)
         .doesNotContain(SYMBOL);
 

@@ -1,6 +1,7 @@
 package com.rivanne.cli;
 
 import com.rivanne.client.ClientException;
+import com.rivanne.cluster.control.ListingException;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
@@ -52,6 +53,7 @@ final class ErrorReporter {
       case CommandException _,
           ClientException _,
           OperatorException _,
+          ListingException _,
           StorageException _,
           CorruptDataException _,
           IOException _ ->

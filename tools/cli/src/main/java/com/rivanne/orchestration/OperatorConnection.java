@@ -11,13 +11,13 @@ import com.rivanne.server.TopologyReplicator;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** An {@link OperatorSession} over real sockets, with the operator's certificate. */
 public final class OperatorConnection implements AutoCloseable {
-  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LISTING_GRACE_PERIOD = Duration.ofSeconds(2);
 
   private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,10 +32,7 @@ public final class OperatorConnection implements AutoCloseable {
     this.loops = loops;
     session = new OperatorSession(resolver, loops.getEventLoops().getFirst());
     topology = new TopologyReplicator(directory, resolver, session);
-    // A node that runs from this directory keeps its cluster.toml current.
-    if (Files.notExists(directory.getNodesDirectory())) {
-      topology.fetchTopology(TOPOLOGY_TIMEOUT);
-    }
+    topology.fetchTopology(TOPOLOGY_TIMEOUT);
     topology.startPolling();
   }
 
@@ -56,12 +53,20 @@ public final class OperatorConnection implements AutoCloseable {
   }
 
   /**
-   * As {@link #open}, but the session also knows the firms and instruments added from elsewhere.
+   * As {@link #open}, but the session has the cluster's firms and instruments. Fails if no shard
+   * answers within {@code timeout}.
    */
-  public static OperatorConnection openWithListing(ClusterDirectory directory) throws IOException {
+  public static OperatorConnection openWithListing(ClusterDirectory directory, Duration timeout)
+      throws IOException {
     OperatorConnection connection = open(directory);
-    OperatorSession session = connection.getSession();
-    session.addListing(new VenueControls(session, LISTING_TIMEOUT).readListing().join());
+    try {
+      new VenueControls(connection.getSession(), timeout)
+          .refreshListing(LISTING_GRACE_PERIOD)
+          .join();
+    } catch (CompletionException exception) {
+      connection.close();
+      throw exception;
+    }
     return connection;
   }
 

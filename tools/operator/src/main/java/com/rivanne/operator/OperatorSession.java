@@ -2,13 +2,16 @@ package com.rivanne.operator;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
-import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.ListingReconciler;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,7 +26,7 @@ public final class OperatorSession {
   private final ClusterView cluster;
   private final EventLoop loop;
   // The source of firms and instruments, once a listing has been added. Guarded by this.
-  private @Nullable ClusterConfig referenceData;
+  private @Nullable ListingReconciler reconciler;
   // Owned by the loop.
   private final Map<Endpoint.Service, ConnectionPool> pools = new HashMap<>();
 
@@ -34,14 +37,24 @@ public final class OperatorSession {
 
   public synchronized ClusterConfig getConfig() {
     ClusterConfig current = cluster.getConfig();
-    return referenceData == null
-        ? current
-        : current.withReferenceData(referenceData.instruments(), referenceData.firmCount());
+    if (reconciler == null) {
+      return current;
+    }
+    ClusterConfig listed = reconciler.getConfig();
+    return current.withReferenceData(listed.instruments(), listed.firmCount());
   }
 
-  /** Adds the firms and instruments of {@code listing} to {@link #getConfig}. */
-  public synchronized void addListing(Listing listing) {
-    referenceData = listing.extendConfig(getConfig());
+  /** Returns the rows of the instrument file, which the cluster may not have. */
+  public List<InstrumentConfig> getLocalInstruments() {
+    return cluster.getConfig().instruments();
+  }
+
+  /** Applies {@link ListingReconciler#addListing} to {@link #getConfig}. */
+  public synchronized void addListing(ShardListing listing) {
+    if (reconciler == null) {
+      reconciler = new ListingReconciler(cluster.getConfig());
+    }
+    reconciler.addListing(listing);
   }
 
   public EventLoop getEventLoop() {

@@ -14,7 +14,7 @@ public sealed interface ControlResponse {
         ? new Outcome(
             frame.readBoolean(),
             frame.readVarInt(),
-            frame.readVarInt(),
+            ShardListing.readFrom(frame),
             ShardControls.readFrom(frame),
             ListCodec.readList(frame, InstrumentBand::readFrom))
         : new Refusal(frame.readString());
@@ -25,13 +25,12 @@ public sealed interface ControlResponse {
    *
    * @param applied false for a read, and for a command that expected another revision
    * @param cancelledOrderCount the number of orders that the command cancelled
-   * @param instrumentCount the number of instruments that the shard has opened
    * @param bands each with its current reference price
    */
   record Outcome(
       boolean applied,
       int cancelledOrderCount,
-      int instrumentCount,
+      ShardListing listing,
       ShardControls controls,
       List<InstrumentBand> bands)
       implements ControlResponse {
@@ -40,7 +39,7 @@ public sealed interface ControlResponse {
       frame.writeBoolean(true);
       frame.writeBoolean(applied);
       frame.writeVarInt(cancelledOrderCount);
-      frame.writeVarInt(instrumentCount);
+      listing.writeTo(frame);
       controls.writeTo(frame);
       ListCodec.writeList(frame, bands, InstrumentBand::writeTo);
     }

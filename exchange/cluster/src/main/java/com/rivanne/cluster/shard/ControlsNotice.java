@@ -2,33 +2,35 @@ package com.rivanne.cluster.shard;
 
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.FirmValues;
-import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.transport.Connection;
 
 /**
- * The controls that gateways need. A leader sends it before its {@link LeadershipNotice}, unless it
- * has never applied a command, and after each change.
+ * The controls that gateways need. A leader sends it before its {@link LeadershipNotice}, and after
+ * each change.
  *
  * @param maxOrderRates empty unless {@code shard} is {@link #RATE_SHARD}
  */
-public record ControlsNotice(int shard, long tenure, Listing listing, FirmValues maxOrderRates) {
+public record ControlsNotice(
+    int shard, long tenure, ShardListing listing, FirmValues maxOrderRates) {
   /** Every shard holds the rate limits, and gateways follow this one's. */
   public static final int RATE_SHARD = 0;
 
-  public static ControlsNotice of(int shard, long tenure, ShardControls controls) {
+  public static ControlsNotice of(long tenure, ShardListing listing, ShardControls controls) {
+    int shard = listing.shard();
     FirmValues rates =
         shard == RATE_SHARD ? controls.getValues(FirmControl.MAX_ORDER_RATE) : FirmValues.EMPTY;
-    return new ControlsNotice(shard, tenure, controls.listing(), rates);
+    return new ControlsNotice(shard, tenure, listing, rates);
   }
 
   public static ControlsNotice readFrom(ByteReader frame) {
     return new ControlsNotice(
         frame.readVarInt(),
         frame.readVarLong(),
-        Listing.readFrom(frame),
+        ShardListing.readFrom(frame),
         FirmValues.readFrom(frame));
   }
 

@@ -1,14 +1,18 @@
 package com.rivanne.gateway.context;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ListingException;
+import com.rivanne.cluster.control.ListingReconciler;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.ReferenceData;
+import java.util.Collections;
 import java.util.function.Consumer;
 
-/** The firms and instruments of the configuration, and those that leaders announce. Loop-owned. */
+/** The firms and instruments, as the shards' leaders announce them. Loop-owned. */
 public final class VenueListing {
-  private final Consumer<Listing> publisher;
+  private final Consumer<ShardListing> publisher;
+  private final ListingReconciler reconciler;
   private ClusterConfig config;
   private ReferenceData referenceData;
   private Listener listener = (_, _) -> {};
@@ -22,7 +26,8 @@ public final class VenueListing {
     void onGrowth(int previousFirmCount, int previousInstrumentCount);
   }
 
-  public VenueListing(ClusterConfig config, Consumer<Listing> publisher) {
+  public VenueListing(ClusterConfig config, Consumer<ShardListing> publisher) {
+    reconciler = new ListingReconciler(config);
     this.publisher = publisher;
     this.config = config;
     referenceData = createReferenceData(config);
@@ -65,15 +70,25 @@ public final class VenueListing {
     }
   }
 
-  public void addListing(Listing listing) {
-    int firmCount = config.firmCount();
-    int instrumentCount = config.instruments().size();
-    if (listing.firmCount() > firmCount || listing.getInstrumentIdLimit() > instrumentCount) {
-      config = listing.extendConfig(config);
-      referenceData = createReferenceData(config);
-      publisher.accept(listing);
-      listener.onGrowth(firmCount, instrumentCount);
+  /**
+   * Returns whether the listing has corrected an instrument that clients may have been told. A
+   * {@link ListingException} ends the process, before any request reaches that shard.
+   */
+  public boolean addListing(ShardListing listing) {
+    ClusterConfig previous = config;
+    reconciler.addListing(listing);
+    config = reconciler.getConfig();
+    publisher.accept(listing);
+    if (config.equals(previous)) {
+      return false;
     }
+    referenceData = createReferenceData(config);
+    boolean isCorrection =
+        Collections.indexOfSubList(config.instruments(), previous.instruments()) != 0;
+    if (!isCorrection) {
+      listener.onGrowth(previous.firmCount(), previous.instruments().size());
+    }
+    return isCorrection;
   }
 
   private static ReferenceData createReferenceData(ClusterConfig cluster) {

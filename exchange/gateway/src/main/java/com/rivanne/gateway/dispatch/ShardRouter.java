@@ -36,6 +36,7 @@ import com.rivanne.gateway.request.RequestQueue;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.gateway.session.SessionRegistry;
 import com.rivanne.gateway.session.SessionTable;
+import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
@@ -252,7 +253,12 @@ public final class ShardRouter implements MatchingLink.Listener {
   }
 
   private void applyControls(ControlsNotice notice) {
-    listing.addListing(notice.listing());
+    if (listing.addListing(notice.listing())) {
+      for (Session session : registry.getSessions()) {
+        session.closeWithError(
+            SessionError.Code.UNAVAILABLE, "log on again to get the corrected instruments");
+      }
+    }
     throttle.applyNotice(notice);
   }
 

@@ -1,8 +1,11 @@
 package com.rivanne.node.control;
 
+import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.matching.CommandProcessor;
+import com.rivanne.matching.ShardConfig;
 import com.rivanne.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,17 +17,23 @@ public final class ControlsPublisher {
   private ControlsNotice notice;
   private long revision;
 
-  public ControlsPublisher(int shard, long tenure, CommandProcessor commands) {
+  /** {@code proposedConfig} is what the leader proposes if the shard has no configuration. */
+  public ControlsPublisher(
+      int shard, long tenure, CommandProcessor commands, ShardConfig proposedConfig) {
     this.commands = commands;
-    notice = ControlsNotice.of(shard, tenure, commands.getControls());
+    ShardListing listing = commands.getListing();
+    if (listing.firmCount() == 0) {
+      listing =
+          new ShardListing(
+              shard, proposedConfig.firmCount(), proposedConfig.instruments(), Listing.EMPTY);
+    }
+    notice = ControlsNotice.of(tenure, listing, commands.getControls());
     revision = commands.getControls().revision();
   }
 
   public void addConnection(Connection connection) {
     connections.add(connection);
-    if (revision > 0) {
-      notice.send(connection);
-    }
+    notice.send(connection);
   }
 
   public void removeConnection(Connection connection) {
@@ -37,7 +46,7 @@ public final class ControlsPublisher {
       return;
     }
     revision = controls.revision();
-    ControlsNotice current = ControlsNotice.of(notice.shard(), notice.tenure(), controls);
+    ControlsNotice current = ControlsNotice.of(notice.tenure(), commands.getListing(), controls);
     if (!current.equals(notice)) {
       notice = current;
       connections.forEach(notice::send);

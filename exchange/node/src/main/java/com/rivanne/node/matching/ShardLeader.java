@@ -59,7 +59,7 @@ final class ShardLeader {
         new MarketPublisher(
             replica, state, config.reportFrameBytes(), config.maxLinkBacklogBytes());
     this.commands = new CommandProposer(loop, replica, state);
-    this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands());
+    this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands(), shardConfig);
     this.disconnects = new DisconnectWatcher(loop, replica, state.getCommands().getSessions());
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());

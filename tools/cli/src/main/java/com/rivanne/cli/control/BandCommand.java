@@ -43,9 +43,7 @@ final class BandCommand extends ControlCommand {
         selection.submitCommand(venue, config, ids -> new SetBand(ids, band));
     getErr()
         .println((band == null ? "band lifted: " : "band set: ") + selection.describeInstruments());
-    ClusterConfig current =
-        VenueControls.findLatestListing(outcomes.stream().map(Outcome::controls).toList())
-            .extendConfig(config);
+    ClusterConfig current = venue.getConfig();
     List<String> untraded =
         outcomes.stream()
             .flatMap(outcome -> outcome.bands().stream())

@@ -6,7 +6,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
-import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.orchestration.OperatorConnection;
@@ -33,10 +32,10 @@ abstract class ControlCommand extends ClusterCommand {
 
   @Override
   public final Integer call() throws IOException {
-    try (OperatorConnection connection =
-        OperatorConnection.openWithListing(getClusterDirectory())) {
-      OperatorSession session = connection.getSession();
-      runCommand(new VenueControls(session, timeout), session.getConfig());
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      VenueControls venue = new VenueControls(connection.getSession(), timeout);
+      venue.refreshListing(Duration.ZERO).join();
+      runCommand(venue, venue.getConfig());
     }
     return ExitCode.SUCCESS;
   }

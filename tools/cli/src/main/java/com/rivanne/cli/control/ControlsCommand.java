@@ -47,8 +47,7 @@ public final class ControlsCommand extends ControlCommand {
     ShardAnswers<Outcome> answers = venue.readStates().join();
     Map<Integer, ShardControls> controlsByShard = new TreeMap<>();
     answers.values().forEach((shard, outcome) -> controlsByShard.put(shard, outcome.controls()));
-    ClusterConfig current =
-        VenueControls.findLatestListing(controlsByShard.values()).extendConfig(config);
+    ClusterConfig current = venue.getConfig();
     Map<FirmRule, List<Integer>> shardsByRule = groupShardsByRule(controlsByShard);
     try (RowWriter rows =
         format

@@ -30,7 +30,7 @@ final class ListInstrumentsCommand extends ControlCommand {
     ShardAnswers<Outcome> answers = venue.readStates().join();
     InstrumentStates states = new InstrumentStates(answers);
     InstrumentFile.printInstruments(
-        config.instruments(),
+        venue.getConfig().instruments(),
         InstrumentFile.STATE_COLUMNS,
         instrument -> listStateCells(instrument, states),
         format.getFormat(),

@@ -47,7 +47,7 @@ final class ArchiveDaysCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException {
-    try (OperatorConnection connection = OperatorConnection.openWithListing(getClusterDirectory());
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory());
         ExecutorService pool = AuditRunner.createPool()) {
       ClusterHistory cluster =
           new ClusterHistory(connection.getSession(), timeoutOption.getTimeout());

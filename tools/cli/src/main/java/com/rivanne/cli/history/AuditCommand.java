@@ -25,8 +25,7 @@ public final class AuditCommand extends ClusterCommand {
   @Override
   public Integer call() throws IOException {
     AuditReport report;
-    try (OperatorConnection connection =
-        OperatorConnection.openWithListing(getClusterDirectory())) {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
       report = AuditRunner.runAudit(connection.getSession(), timeoutOption.timeout);
     }
     printReport(report);

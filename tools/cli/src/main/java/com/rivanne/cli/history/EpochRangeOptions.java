@@ -83,6 +83,8 @@ final class EpochRangeOptions {
                         + ".");
         cluster.getLedger().waitUntilSettled(range.lastEpoch(), executor, onWait).join();
       }
+      // The range may have instruments that were added since the command started.
+      cluster.refreshListing().join();
     } else if (range.firstEpoch() < held.firstEpoch() || range.lastEpoch() > held.lastEpoch()) {
       throw new InputException(
           "the archive holds only epochs " + held.firstEpoch() + " to " + held.lastEpoch());

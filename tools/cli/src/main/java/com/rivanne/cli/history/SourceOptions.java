@@ -42,7 +42,8 @@ final class SourceOptions {
       return;
     }
     // Output has its own thread, so that a slow pipe cannot cause timeouts on the event loop.
-    try (OperatorConnection connection = OperatorConnection.openWithListing(directory);
+    try (OperatorConnection connection =
+            OperatorConnection.openWithListing(directory, timeoutOption.timeout);
         ExecutorService outputThread = Executors.newSingleThreadExecutor()) {
       task.readHistory(
           new ClusterHistory(connection.getSession(), timeoutOption.timeout), outputThread);

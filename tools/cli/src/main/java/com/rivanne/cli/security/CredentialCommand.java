@@ -2,6 +2,8 @@ package com.rivanne.cli.security;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
+import com.rivanne.cli.common.ReadTimeoutOption;
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.credential.CredentialTable;
@@ -11,11 +13,14 @@ import com.rivanne.console.input.FirmRanges;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.security.CredentialFiles;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.protocol.FirmSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,17 +60,28 @@ public final class CredentialCommand extends ClusterCommand {
     if ((name == null) != (firms == null)) {
       throw new InputException("a new credential needs both NAME and --firms");
     }
-    try (OperatorConnection connection =
-        OperatorConnection.openWithListing(getClusterDirectory())) {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
       if (name != null && firms != null) {
-        int firmCount = connection.getSession().getConfig().firmCount();
+
         issueCredential(
-            connection, ClusterDirectory.checkName(name), FirmRanges.parseFirms(firms, firmCount));
+            connection,
+            ClusterDirectory.checkName(name),
+            parseFirms(firms, connection.getSession()));
       } else {
         printCredentials(options.createClient(connection).readCredentials().join());
       }
     }
     return ExitCode.SUCCESS;
+  }
+
+  /** Needs a shard only for firms that the cluster directory does not have. */
+  private static FirmSet parseFirms(String text, OperatorSession session) {
+    FirmSet requested = FirmRanges.parseFirms(text, ClusterConfig.MAX_FIRM_COUNT);
+    if (!requested.equals(ClusterConfig.ALL_FIRMS)
+        && !FirmSet.ofRange(1, session.getConfig().firmCount()).containsAll(requested)) {
+      new VenueControls(session, ReadTimeoutOption.DEFAULT).refreshListing(Duration.ZERO).join();
+    }
+    return FirmRanges.parseFirms(text, session.getConfig().firmCount());
   }
 
   private void issueCredential(OperatorConnection connection, String clientName, FirmSet firmSet)

@@ -69,8 +69,7 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
             .mapToObj(id -> new InstrumentConfig(id, "ADDED" + id, 1, id % initial.getShardCount()))
             .toList();
     return new VenueControls(session, COMMAND_TIMEOUT)
-        .extendListing(_ -> new Listing(initial.firmCount() + count, added))
-        .thenAccept(session::addListing);
+        .extendListing(_ -> new Listing(initial.firmCount() + count, added));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rivanne.cli.verification;
 
 import com.rivanne.cli.common.ClusterCommand;
+import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.console.ExitCode;
@@ -40,7 +41,7 @@ public final class RecordCommand extends ClusterCommand {
     options.checkValues();
     ClusterDirectory directory = getClusterDirectory().requireCluster();
     ClientCredential credential = ClientCredential.load(directory.getOperatorCredentialFile());
-    try (var connection = OperatorConnection.openWithListing(directory);
+    try (var connection = OperatorConnection.openWithListing(directory, ReadTimeoutOption.DEFAULT);
         var _ = new Recording(file, credential, connection.getSession(), options)) {
       getErr().println("Recording to " + file + " with --seed " + options.seed);
       Thread.sleep(duration);

@@ -86,7 +86,10 @@ final class RangeAudit {
     return shard
         .findEpochStart(previousDay.closeEpoch() + 1)
         .thenCombine(
-            shard.readHead(),
+            shard
+                .readHead()
+                .thenCompose(
+                    head -> source.confirmInstruments(shard.getShard()).thenApply(_ -> head)),
             (start, head) -> {
               FillCursor cursor = new FillCursor(shard, ALL_FILLS, executor);
               cursor.setBounds(start, head);

@@ -14,12 +14,17 @@ import com.rivanne.operator.UnusableResponseException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends commands to one shard's leader. A failure is an {@link OperatorException}. Thread-safe. */
+/**
+ * Sends commands to one shard's leader, and adds each answer's listing to the session. A failure is
+ * an {@link OperatorException}. Thread-safe.
+ */
 public final class ControlClient {
+  private final OperatorSession session;
   private final int shard;
   private final GroupCaller caller;
 
   public ControlClient(OperatorSession session, int shard, Duration timeout) {
+    this.session = session;
     this.shard = shard;
     caller = new GroupCaller(session, shard, ServiceId.CONTROL, timeout);
   }
@@ -51,12 +56,18 @@ public final class ControlClient {
   }
 
   private CompletableFuture<Outcome> sendRequest(ControlRequest request) {
-    return caller.sendRequest(
-        request::writeTo,
-        frame ->
-            switch (ControlResponse.readFrom(frame)) {
-              case Outcome outcome -> outcome;
-              case Refusal refusal -> throw new UnusableResponseException(refusal.reason());
+    return caller
+        .sendRequest(
+            request::writeTo,
+            frame ->
+                switch (ControlResponse.readFrom(frame)) {
+                  case Outcome outcome -> outcome;
+                  case Refusal refusal -> throw new UnusableResponseException(refusal.reason());
+                })
+        .thenApply(
+            outcome -> {
+              session.addListing(outcome.listing());
+              return outcome;
             });
   }
 }

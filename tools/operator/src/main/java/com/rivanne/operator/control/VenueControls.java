@@ -1,16 +1,22 @@
 package com.rivanne.operator.control;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ListingException;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.ShardListing;
+import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -23,8 +29,6 @@ import java.util.stream.Stream;
  */
 public final class VenueControls {
   public static final String REPEAT_ADVICE = "run the same command again to complete it";
-
-  private static final int LISTING_SOURCE_COUNT = 3;
 
   private final OperatorSession session;
   private final List<ControlClient> clients;
@@ -39,40 +43,51 @@ public final class VenueControls {
   }
 
   /**
-   * Returns the listing of the first of a few shards to answer, which has every firm and instrument
-   * that has traded. It is empty if none answers.
+   * Brings the session's firms and instruments up to date, and fails if no shard answers. Any one
+   * shard has all additions. After the first answer, the others have {@code gracePeriod} to check
+   * their rows of the instrument file.
    */
-  public CompletableFuture<Listing> readListing() {
-    CompletableFuture<Listing> listing = new CompletableFuture<>();
-    var _ =
-        ShardAnswers.collectAnswers(
-                streamShards().limit(LISTING_SOURCE_COUNT),
-                shard ->
-                    clients
-                        .get(shard)
-                        .readControls()
-                        .thenApply(controls -> listing.complete(controls.listing())))
-            .whenComplete((_, _) -> listing.complete(Listing.EMPTY));
-    return listing;
+  public CompletableFuture<Void> refreshListing(Duration gracePeriod) {
+    CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
+    return ShardAnswers.collectAnswers(
+            streamShards(),
+            shard -> clients.get(shard).readState().thenApply(_ -> firstAnswer.complete(null)))
+        .thenAccept(
+            answers -> {
+              if (answers.values().isEmpty()) {
+                answers.requireAll("the list of firms and instruments needs one shard");
+              }
+            })
+        .acceptEither(
+            firstAnswer.thenCompose(_ -> AsyncLoop.waitFor(session.getEventLoop(), gracePeriod)),
+            _ -> {});
+  }
+
+  /** Returns the configuration with the firms and instruments of all answers so far. */
+  public ClusterConfig getConfig() {
+    return session.getConfig();
   }
 
   public CompletableFuture<ShardAnswers<Outcome>> submitCommand(ShardCommand command) {
     return submitCommand(streamShards(), command);
   }
 
-  /** Sends the command for the IDs of {@code instruments}, and needs only their shards. */
+  /**
+   * Sends the command for the IDs of {@code instruments}, and needs only their shards. Fails with a
+   * {@link ListingException} if one is not open, since its shard would ignore the command.
+   */
   public CompletableFuture<ShardAnswers<Outcome>> changeInstruments(
       List<InstrumentConfig> instruments, Function<List<Integer>, ShardCommand> command) {
-    return submitCommand(
+    return changeSelection(
         instruments.stream().mapToInt(InstrumentConfig::shard).distinct(),
-        command.apply(listIds(instruments)));
+        listing -> selectOpenInstruments(instruments, listing),
+        command);
   }
 
-  /** Also covers the added instruments that this session's configuration lacks. */
+  /** Sends each shard the command for the IDs of its open instruments. */
   public CompletableFuture<ShardAnswers<Outcome>> changeAllInstruments(
       Function<List<Integer>, ShardCommand> command) {
-    return ShardAnswers.collectAnswers(
-        streamShards(), shard -> changeShardInstruments(clients.get(shard), command));
+    return changeSelection(streamShards(), ShardListing::openInstruments, command);
   }
 
   public CompletableFuture<ShardAnswers<Outcome>> readStates() {
@@ -95,29 +110,50 @@ public final class VenueControls {
         .thenCompose(listing -> submitListing(streamShards(), listing, true));
   }
 
-  public static Listing findLatestListing(Collection<ShardControls> shards) {
+  private static Listing findLatestListing(Collection<ShardControls> shards) {
     return shards.stream()
         .map(ShardControls::listing)
         .reduce(Listing.EMPTY, (latest, other) -> other.isExtensionOf(latest) ? other : latest);
   }
 
-  private CompletableFuture<Outcome> changeShardInstruments(
-      ControlClient client, Function<List<Integer>, ShardCommand> command) {
-    return client
-        .readControls()
-        .thenApply(
-            controls -> controls.listing().extendInstruments(session.getConfig().instruments()))
-        .thenCompose(instruments -> client.submitCommand(command.apply(listIds(instruments))));
+  private CompletableFuture<ShardAnswers<Outcome>> changeSelection(
+      IntStream shards,
+      Function<ShardListing, List<InstrumentConfig>> selection,
+      Function<List<Integer>, ShardCommand> command) {
+    return ShardAnswers.collectAnswers(
+        shards,
+        shard ->
+            clients
+                .get(shard)
+                .readState()
+                .thenApply(state -> command.apply(listIds(selection.apply(state.listing()))))
+                .thenCompose(clients.get(shard)::submitCommand));
+  }
+
+  private static List<InstrumentConfig> selectOpenInstruments(
+      List<InstrumentConfig> instruments, ShardListing listing) {
+    Map<Integer, String> openSymbols = new HashMap<>();
+    listing.openInstruments().forEach(open -> openSymbols.put(open.id(), open.symbol()));
+    List<InstrumentConfig> selected =
+        instruments.stream().filter(instrument -> instrument.shard() == listing.shard()).toList();
+    for (InstrumentConfig instrument : selected) {
+      if (!instrument.symbol().equals(openSymbols.get(instrument.id()))) {
+        throw new ListingException(
+            "%s is not open, so nothing changed on shard %d; complete its 'instrument add' first"
+                .formatted(instrument.symbol(), listing.shard()));
+      }
+    }
+    return selected;
   }
 
   private static List<Integer> listIds(List<InstrumentConfig> instruments) {
     return instruments.stream().map(InstrumentConfig::id).toList();
   }
 
-  /** Includes the instruments that only the configuration has, since gateways may use their IDs. */
+  /** Includes the rows that were appended to the instrument file. */
   private Listing findCurrentListing(Collection<Outcome> shards) {
     Listing latest = findLatestListing(shards.stream().map(Outcome::controls).toList());
-    List<InstrumentConfig> configured = session.getConfig().instruments();
+    List<InstrumentConfig> configured = session.getLocalInstruments();
     for (InstrumentConfig listed : latest.instruments()) {
       if (listed.id() < configured.size() && !configured.get(listed.id()).equals(listed)) {
         throw new OperatorException(
@@ -128,7 +164,7 @@ public final class VenueControls {
     int listedCount =
         Math.max(
             latest.getInstrumentIdLimit(),
-            shards.stream().mapToInt(Outcome::instrumentCount).sum());
+            shards.stream().mapToInt(shard -> shard.listing().openInstruments().size()).sum());
     return new Listing(
         latest.firmCount(),
         Stream.concat(latest.instruments().stream(), configured.stream().skip(listedCount))

@@ -3,11 +3,13 @@ package com.rivanne.operator.read;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.control.VenueControls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The history that a running cluster holds. Thread-safe. */
 public final class ClusterHistory implements HistorySource {
@@ -28,7 +30,20 @@ public final class ClusterHistory implements HistorySource {
 
   /** Reads the firms and instruments that were added since the session opened. */
   public CompletableFuture<Void> refreshListing() {
-    return new VenueControls(session, timeout).readListing().thenAccept(session::addListing);
+    return new VenueControls(session, timeout).refreshListing(Duration.ZERO);
+  }
+
+  @Override
+  public CompletableFuture<?> confirmInstruments(int shard) {
+    return new ControlClient(session, shard, timeout).readState();
+  }
+
+  /** Makes {@link #getInstruments} exactly those of the shards' logs. Needs every shard. */
+  public CompletableFuture<?> confirmAllInstruments() {
+    return CompletableFuture.allOf(
+        IntStream.range(0, getShardCount())
+            .mapToObj(this::confirmInstruments)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

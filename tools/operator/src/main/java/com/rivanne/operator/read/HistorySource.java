@@ -17,6 +17,11 @@ public interface HistorySource {
   /** Returns the instruments, by ID. */
   List<InstrumentConfig> getInstruments();
 
+  /** Completes once {@link #getInstruments} has all that {@code shard} has traded so far. */
+  default CompletableFuture<?> confirmInstruments(int shard) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   LedgerReader getLedger();
 
   ShardReader getShard(int shard);
@@ -31,7 +36,9 @@ public interface HistorySource {
   default String getAssetName(int asset) {
     if (asset >= getInstruments().size()) {
       throw new OperatorException(
-          "instrument ID " + asset + " is not in this copy of the instrument file");
+          "instrument ID "
+              + asset
+              + " has no symbol; if this is an archive, run 'rivanne day repair'");
     }
     return asset == NetsReader.CASH ? NetChange.CASH_SYMBOL : getInstruments().get(asset).symbol();
   }

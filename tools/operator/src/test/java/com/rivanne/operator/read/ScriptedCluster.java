@@ -6,6 +6,11 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.ControlRequest;
+import com.rivanne.cluster.control.ControlResponse;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.history.BlocksRequest;
 import com.rivanne.cluster.history.DigestPage;
@@ -67,6 +72,9 @@ public final class ScriptedCluster {
   public long settledEpoch = 10;
   public long openEpoch = 12;
   public int shardLeaderId = 0;
+  public Listing additions = Listing.EMPTY;
+  private final List<InstrumentConfig> instruments =
+      List.of(new InstrumentConfig(0, "AAA", 1, 0), new InstrumentConfig(1, "BBB", 1, 1));
 
   private final List<ScriptedNode> nodes = new ArrayList<>();
   private EpochHash lastHash = EpochHash.INITIAL;
@@ -78,8 +86,7 @@ public final class ScriptedCluster {
     LEDGER_NODE_IDS.forEach(
         id -> nodeConfigs.add(new NodeConfig(id, "ledger-" + id, Role.LEDGER, 1)));
     nodeConfigs.forEach(node -> nodes.add(new ScriptedNode(node.id())));
-    List<InstrumentConfig> instruments =
-        List.of(new InstrumentConfig(0, "AAA", 1, 0), new InstrumentConfig(1, "BBB", 1, 1));
+
     ClusterConfig config =
         new ClusterConfig(
             new UUID(0, 1),
@@ -163,6 +170,19 @@ public final class ScriptedCluster {
       host = simulator.startNode(nodeId, 1);
       host.listen(0, ServiceId.HISTORY, _ -> this::serveHistory);
       host.listen(0, ServiceId.LEDGER, _ -> this::serveLedger);
+      host.listen(0, ServiceId.CONTROL, _ -> this::serveControls);
+    }
+
+    private void serveControls(Connection connection, ByteReader frame) {
+      int shard = ControlRequest.readFrom(frame).shard();
+      var open =
+          additions.extendInstruments(instruments).stream()
+              .filter(instrument -> instrument.shard() == shard)
+              .toList();
+      new ControlResponse.Outcome(
+              false, 0, new ShardListing(shard, 9, open, additions), ShardControls.NONE, List.of())
+          .writeTo(connection.beginFrame());
+      connection.endFrame();
     }
 
     public List<Fill> getFills(int shard) {
