@@ -27,21 +27,28 @@ public record MassCancelResult(
 
   /** Returns whether a retry would get the same result. */
   public boolean isFinal() {
-    return getStatus().isFinal();
+    return reason.endsRetries();
   }
 
   /** Combines the results of different shards. */
   public MassCancelResult mergeWith(MassCancelResult other) {
-    // Codes rise from accepted through rejected and refused to unknown.
-    Reason worst = reason.getCode() >= other.reason.getCode() ? reason : other.reason;
+    Reason worst = getSeverity(reason) >= getSeverity(other.reason) ? reason : other.reason;
     // A refusal would claim that the request did nothing.
-    boolean partial =
-        !worst.getStatus().isFinal()
-            && (isAccepted() || other.isAccepted() || cancelledOrderCount > 0);
+    boolean partial = !worst.endsRetries() && (mayHaveExecuted() || other.mayHaveExecuted());
     return new MassCancelResult(
         request,
         partial ? Reason.TIMEOUT : worst,
         cancelledOrderCount + other.cancelledOrderCount,
         Math.min(tradingDay, other.tradingDay));
+  }
+
+  private boolean mayHaveExecuted() {
+    return isAccepted() || cancelledOrderCount > 0 || reason.isUndecidable();
+  }
+
+  /** Rises from accepted through rejected, undecidable and refused to timed out. */
+  private static int getSeverity(Reason reason) {
+    int group = reason.getStatus().isFinal() ? 0 : reason.isUndecidable() ? 1 : 2;
+    return (group << Byte.SIZE) + reason.getCode();
   }
 }

@@ -47,7 +47,7 @@ final class PendingQueries {
 
   void onAnswer(QueryResult result) {
     PendingQuery pending = queriesById.get(result.queryId());
-    if (result.reason().getStatus().isFinal()) {
+    if (result.reason().endsRetries()) {
       completeQuery(result);
     } else if (pending != null) {
       pending.endAttempt(result.reason());

@@ -27,6 +27,6 @@ public record Result(Request request, Reason reason, long orderId, int tradingDa
 
   /** Returns whether a retry would get the same result. */
   public boolean isFinal() {
-    return getStatus().isFinal();
+    return reason.endsRetries();
   }
 }

@@ -97,7 +97,7 @@ final class ShardSender {
       return;
     }
     endAttempt(pending, reason);
-    if (reason.getStatus().isFinal()) {
+    if (reason.endsRetries()) {
       backoffNs = MIN_BACKOFF_NS;
       inFlightLimit =
           Math.min(inFlightLimit + inFlightLimitIncrement, router.getMaxInFlightCount());
@@ -235,7 +235,7 @@ final class ShardSender {
     pending.inFlight = false;
     pending.possiblyApplied |= reason.getStatus() == ResultStatus.UNKNOWN;
     inFlightCount--;
-    if (!reason.getStatus().isFinal()) {
+    if (!reason.endsRetries()) {
       steadySequence = window.getEndSequence();
     }
   }
@@ -250,7 +250,7 @@ final class ShardSender {
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
-    boolean unknown = pending.possiblyApplied && !reason.getStatus().isFinal();
+    boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);
   }
 }

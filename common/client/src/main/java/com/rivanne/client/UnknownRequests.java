@@ -42,9 +42,7 @@ final class UnknownRequests {
   /** Records a result of {@code request}, and returns the reason to report for it. */
   Reason recordResult(OrderRequest request, Reason reason) {
     ResultStatus status = reason.getStatus();
-    if ((status != ResultStatus.UNKNOWN && empty)
-        || reason == Reason.TRADING_DAY_ARCHIVED
-        || reason == Reason.TRADING_DAY_REQUIRED) {
+    if ((status != ResultStatus.UNKNOWN && empty) || reason.isUndecidable()) {
       return reason;
     }
     long hash = hashRequest(request);

@@ -2,14 +2,14 @@ package com.rivanne.protocol;
 
 /** Who chose a request's trading day, which decides the days in which its ID must be unused. */
 public enum DaySource {
-  /** The session supplied its current day. A use on any day that is not archived is a repeat. */
+  /**
+   * The session supplied its current day. A use on any earlier day is a repeat, so an ID that an
+   * archived day may hold is {@linkplain Reason#isUndecidable refused}.
+   */
   SESSION,
   /** The caller named the day, so a use on an earlier day belongs to another request. */
   CALLER,
-  /**
-   * As {@link #SESSION}, for a caller that may have sent the request on any earlier day. An ID that
-   * an archived day may hold is refused with {@link Reason#TRADING_DAY_REQUIRED}.
-   */
+  /** As {@link #SESSION}, for a caller that may have sent the request on any day. */
   UNKNOWN;
 
   private static final DaySource[] BY_CODE = values();

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cause of a result. Each reason implies its {@link ResultStatus}, so one byte holds both.
  * Codes are stored on disk and never change. The range of a code gives its status: 0 accepted, 1 to
- * 63 rejected, 64 to 95 busy, 96 to 111 unavailable, 112 to 127 unknown.
+ * 63 rejected or {@linkplain #isUndecidable undecidable}, 64 to 95 busy, 96 to 111 unavailable, 112
+ * to 127 unknown.
  */
 public enum Reason {
   /** The request was accepted. */
@@ -40,11 +41,11 @@ public enum Reason {
   /**
    * The request was first sent on an archived day. Only the archive shows whether it was applied.
    */
-  TRADING_DAY_ARCHIVED(16, ResultStatus.REJECTED),
+  TRADING_DAY_ARCHIVED(16, ResultStatus.UNKNOWN),
   /** The request carries a trading day that has not begun. */
   TRADING_DAY_NOT_OPEN(40, ResultStatus.REJECTED),
   /** The request names no trading day, and an archived day may have used its ID. */
-  TRADING_DAY_REQUIRED(41, ResultStatus.REJECTED),
+  TRADING_DAY_REQUIRED(41, ResultStatus.UNKNOWN),
   INSTRUMENT_HALTED(17, ResultStatus.REJECTED),
   /** The operator has applied the kill switch to the firm. */
   FIRM_BLOCKED(18, ResultStatus.REJECTED),
@@ -61,7 +62,7 @@ public enum Reason {
   GATEWAY_QUEUE_FULL(66, ResultStatus.BUSY),
   /** The client library holds its maximum of pending requests. */
   CLIENT_QUEUE_FULL(67, ResultStatus.BUSY),
-  /** The firm exceeds the order rate that the operator has set for it. */
+  /** The firm exceeds the order rate that the operator has set for it, or a limit of its shard. */
   RATE_LIMITED(68, ResultStatus.BUSY),
   /** Applying the request would break the send order of its stream. */
   OUT_OF_ORDER(69, ResultStatus.BUSY),
@@ -102,6 +103,19 @@ public enum Reason {
 
   public ResultStatus getStatus() {
     return status;
+  }
+
+  /**
+   * Returns whether the attempt did nothing, but only an archive shows whether an earlier one was
+   * applied. The status is unknown, and an unchanged retry cannot resolve it.
+   */
+  public boolean isUndecidable() {
+    return this == TRADING_DAY_ARCHIVED || this == TRADING_DAY_REQUIRED;
+  }
+
+  /** Returns whether the status is final or the request is undecidable. */
+  public boolean endsRetries() {
+    return status.isFinal() || isUndecidable();
   }
 
   /** Returns the lower-case name that command output uses, which is empty for {@link #NONE}. */

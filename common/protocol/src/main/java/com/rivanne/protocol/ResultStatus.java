@@ -10,7 +10,7 @@ public enum ResultStatus {
   BUSY,
   /** The attempt did nothing, because the shard could not be reached. */
   UNAVAILABLE,
-  /** The request was forwarded, and may or may not have been applied. Retry or query. */
+  /** The request may have been applied. Retry or query, unless {@link Reason#isUndecidable}. */
   UNKNOWN;
 
   /** Returns the lower-case name that files and command output use. */

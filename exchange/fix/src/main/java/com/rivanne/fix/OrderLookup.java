@@ -5,7 +5,6 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.ArrayDeque;
@@ -33,7 +32,7 @@ final class OrderLookup {
     }
 
     boolean isAnswered() {
-      return reason.getStatus().isFinal();
+      return reason.endsRetries();
     }
   }
 
@@ -116,7 +115,7 @@ final class OrderLookup {
   private static Result selectOrder(OrderReference reference, QueryResult result) {
     if (result.reason() != Reason.NONE) {
       // A query changes nothing, so its timeout leaves no result unknown.
-      boolean timedOut = result.reason().getStatus() == ResultStatus.UNKNOWN;
+      boolean timedOut = result.reason() == Reason.TIMEOUT;
       return new Result(timedOut ? Reason.NO_LEADER : result.reason(), null);
     }
     for (QueryResult.Match match : result.matches()) {

@@ -6,7 +6,6 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
@@ -56,7 +55,7 @@ final class OrderSubmitter {
           if (reason == Reason.NONE) {
             orderDays.addOrder(orderId, tradingDay);
           }
-          if (reason.getStatus() == ResultStatus.UNKNOWN) {
+          if (reason == Reason.TIMEOUT) {
             venue.scheduleRetry(client, () -> resolveRequest(request, callback));
           } else {
             callback.accept(reason, orderId);
@@ -120,7 +119,7 @@ final class OrderSubmitter {
         cancel,
         (reason, _) -> {
           switch (reason) {
-            case NOT_AUTHORIZED -> callback.accept(reason, OrderIds.NONE);
+            case NOT_AUTHORIZED, TRADING_DAY_REQUIRED -> callback.accept(reason, OrderIds.NONE);
             // After each of these, the request can no longer execute.
             case NONE, UNKNOWN_ORDER, ORDER_NOT_LIVE, TRADING_DAY_ARCHIVED ->
                 repeatUntilFinal(request, callback);
@@ -133,7 +132,7 @@ final class OrderSubmitter {
     attemptRequest(
         request,
         (reason, orderId, _) -> {
-          if (reason.getStatus().isFinal()) {
+          if (reason.endsRetries()) {
             callback.accept(reason, orderId);
           } else {
             venue.scheduleRetry(client, () -> repeatUntilFinal(request, callback));

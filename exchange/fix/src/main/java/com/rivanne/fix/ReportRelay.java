@@ -251,7 +251,7 @@ final class ReportRelay {
     queries.submitQuery(
         query,
         result -> {
-          if (!result.reason().getStatus().isFinal()) {
+          if (!result.reason().endsRetries()) {
             venue.scheduleRetry(queries, () -> queryDetails(queued));
           } else if (result.matches().stream().allMatch(match -> match.details() == null)) {
             listener.onFailure(

@@ -32,6 +32,10 @@ final class CandidateBlocks {
     blocks.forEach(block -> recentBlocks.add(log.captureRange(block, 1)));
   }
 
+  boolean isEmpty() {
+    return recentBlocks.isEmpty() && segments.isEmpty();
+  }
+
   /** Searches as far as possible without blocking, and returns whether the search is over. */
   boolean searchMemory(BlockSearch search) {
     while (!recentBlocks.isEmpty() && recentBlocks.getFirst().isCached()) {
@@ -39,7 +43,7 @@ final class CandidateBlocks {
         return true;
       }
     }
-    return recentBlocks.isEmpty() && segments.isEmpty();
+    return isEmpty();
   }
 
   /** Searches the remaining blocks, newest first, and returns whether one matched. Blocks. */

@@ -33,6 +33,7 @@ final class DuplicateDetector {
   private DayEnds dayEnds = DayEnds.NONE;
   // How many more ended IDs to cache. Late cancels raise it, so other traffic pays nothing.
   private int endedIdCredit;
+  private boolean sendDayCheckEnabled;
 
   /** Who needs a lookup, which decides how a search runs. */
   enum Caller {
@@ -69,6 +70,11 @@ final class DuplicateDetector {
     dayEnds = value;
     searches.setDayEnds(value);
     recentResults.clear();
+  }
+
+  /** Starts to compare the send days of a cancel or replace and its original. Cluster version 4. */
+  void enableSendDayCheck() {
+    sendDayCheckEnabled = true;
   }
 
   /** Notes that the log has opened a block. */
@@ -115,7 +121,7 @@ final class DuplicateDetector {
     Lookup lookup = ofOpenDay && isEnded(request, id) ? Lookup.FOUND : findId(request, id, caller);
     if (lookup == Lookup.FOUND) {
       endedIdCredit = Math.min(endedIdCredit + CACHED_IDS_PER_LATE_CANCEL, MAX_ENDED_ID_CREDIT);
-      return ofOpenDay || foundUse.getDay() == dayEnds.getOpenDay()
+      return ofOpenDay || isFoundUseChangeableBy(request)
           ? OriginalUse.USED
           : OriginalUse.CLOSED_DAY;
     }
@@ -156,6 +162,16 @@ final class DuplicateDetector {
 
   void discardSearches() {
     searches.releaseAll();
+  }
+
+  /** Returns whether a request of a closed day can mean a live order under {@link #foundUse}. */
+  private boolean isFoundUseChangeableBy(OrderRequest request) {
+    // A session's day may be outdated, but then IDs are unique across days.
+    boolean sentOnLaterDay =
+        sendDayCheckEnabled
+            && request.getDaySource() == DaySource.CALLER
+            && foundUse.getSendDay() > dayEnds.getRequestDay(request);
+    return foundUse.getDay() == dayEnds.getOpenDay() && !sentOnLaterDay;
   }
 
   private void addId(OrderRequest request, ClientOrderId id, boolean indexed) {

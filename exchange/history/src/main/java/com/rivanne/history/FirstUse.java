@@ -7,6 +7,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable holder of one trading day's use of a client order ID: the request that carried it, or
@@ -21,6 +22,19 @@ final class FirstUse {
   private long orderSequence;
   private int sendDay;
   private int day;
+
+  /** Returns the use of the ID {@code id} of {@code firm} by {@code event}, or null. */
+  static @Nullable FirstUse findInEvent(Event event, int eventDay, int firm, ClientOrderId id) {
+    if (event.request.getFirm() != firm) {
+      return null;
+    }
+    if (id.equals(event.request.getClientOrderId())) {
+      return new FirstUse().setToOwnId(event, eventDay);
+    }
+    return event.consumesOriginalId() && id.equals(event.request.getOriginalClientOrderId())
+        ? new FirstUse().setToUsedUpId(event, eventDay)
+        : null;
+  }
 
   OrderRequest getRequest() {
     return request;

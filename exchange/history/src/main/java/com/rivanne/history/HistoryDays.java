@@ -3,8 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
-import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,9 +61,9 @@ public final class HistoryDays {
     return dayEnds.getDayOfBlock(recorder.getBlockNumber(OrderIds.getReportSequence(orderId)));
   }
 
-  /** Returns false only if no archived day has used the request's own ID. */
-  public boolean mightHaveArchivedId(OrderRequest request) {
-    return archivedIds.mightContain(request.getFirm(), request.getClientOrderId());
+  /** Returns false only if no archived day has used {@code id} for {@code firm}. */
+  public boolean mightHaveArchivedId(int firm, ClientOrderId id) {
+    return archivedIds.mightContain(firm, id);
   }
 
   /**

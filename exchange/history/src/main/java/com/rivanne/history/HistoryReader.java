@@ -35,8 +35,11 @@ final class HistoryReader {
   private final KeyHasher hasher;
 
   // A query without an instrument looks one ID up on each, which one search serves.
-  private @Nullable RisingIdSearch sharedSearch;
-  private long sharedSearchSequence;
+  private @Nullable SharedSearch sharedSearch;
+
+  /** Valid for one ID while the history has the same events. Only the query worker may run it. */
+  private record SharedSearch(
+      long firstBlock, long lastSequence, BlockUses uses, @Nullable RisingIdSearch unindexed) {}
 
   HistoryReader(
       int shard,
@@ -67,6 +70,7 @@ final class HistoryReader {
         instrumentId,
         id,
         dayEnds,
+        /* latest= */ true,
         use ->
             callback.accept(
                 use == null
@@ -86,6 +90,7 @@ final class HistoryReader {
         instrumentId,
         id,
         dayEnds,
+        /* latest= */ false,
         use -> {
           if (use != null && use.isRejectedChange() && maxLookups > 1) {
             ClientOrderId originalId = use.getRequest().getOriginalClientOrderId();
@@ -96,26 +101,28 @@ final class HistoryReader {
         });
   }
 
+  /** Unless {@code latest} is set, a cancel that used the ID up yields to an earlier day's use. */
   private void searchRequest(
       int firm,
       int instrumentId,
       ClientOrderId id,
       DayEnds dayEnds,
+      boolean latest,
       Consumer<@Nullable FirstUse> callback) {
     RequestSearch search =
         new RequestSearch(
             firm,
             instrumentId,
             id,
-            new DayScope(dayEnds.getOpenDay(), /* named= */ false),
+            new DayScope(dayEnds.getOpenDay(), /* named= */ latest),
             dayEnds);
     CandidateBlocks candidates =
         new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
-    RequestLookup lookup =
-        new RequestLookup(search, candidates, getRisingIdSearch(firm, id, dayEnds));
-    // Only the worker may run the shared search.
-    if (lookup.unindexed() == null && lookup.searchMemory()) {
+    SharedSearch shared = getSharedSearch(firm, id, dayEnds);
+    search.setSharedUses(shared.uses());
+    RequestLookup lookup = new RequestLookup(search, candidates, shared.unindexed());
+    if (lookup.unindexed() == null && candidates.isEmpty()) {
       sendResult.run();
     } else {
       workers.runTask(
@@ -128,12 +135,17 @@ final class HistoryReader {
     }
   }
 
-  private @Nullable RisingIdSearch getRisingIdSearch(int firm, ClientOrderId id, DayEnds dayEnds) {
+  private SharedSearch getSharedSearch(int firm, ClientOrderId id, DayEnds dayEnds) {
     if (sharedSearch == null
-        || !sharedSearch.canServe(firm, id, log.getFirstBlockNumber())
-        || sharedSearchSequence != recorder.getLastSequence()) {
-      sharedSearch = risingIds.createSearch(firm, id, 0, dayEnds);
-      sharedSearchSequence = recorder.getLastSequence();
+        || !sharedSearch.uses().canServe(firm, id)
+        || sharedSearch.firstBlock() != log.getFirstBlockNumber()
+        || sharedSearch.lastSequence() != recorder.getLastSequence()) {
+      sharedSearch =
+          new SharedSearch(
+              log.getFirstBlockNumber(),
+              recorder.getLastSequence(),
+              new BlockUses(firm, id),
+              risingIds.createSearch(firm, id, 0, dayEnds));
     }
     return sharedSearch;
   }
@@ -194,16 +206,21 @@ final class HistoryReader {
         callback);
   }
 
-  void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
+  void readReports(long afterSequence, ReportSink page, HistoryDays days, LongConsumer callback) {
     ReportGenerator generator = new ReportGenerator(shard, page, Math.max(0, afterSequence));
     Runnable finishPage =
         () -> {
           long position = generator.getThroughSequence();
+          if (position < days.getArchivedSequence()) {
+            callback.accept(position);
+            return;
+          }
           if (position < recorder.getLastSequence() && !page.isFull() && isNearHead(position)) {
             generator.emitPage(
                 log.captureRange(getBlockNumber(position), config.maxLoopScanBlockCount()));
           }
-          callback.accept(generator.getThroughSequence());
+          callback.accept(
+              skipArchivedPadding(generator.getThroughSequence(), recorder.getLastSequence()));
         };
     if (isNearHead(generator.getThroughSequence())) {
       finishPage.run();
@@ -213,7 +230,12 @@ final class HistoryReader {
     }
   }
 
-  void readFills(FillsRequest request, Consumer<FillsPage> callback) {
+  void readFills(FillsRequest request, long archivedEpoch, Consumer<FillsPage> callback) {
+    long position = skipArchivedPadding(request.afterSequence(), request.throughSequence());
+    if (position > request.afterSequence()) {
+      callback.accept(new FillsPage(position, archivedEpoch, new byte[0]));
+      return;
+    }
     FillScan scan = new FillScan(request);
     if (request.afterSequence() >= recorder.getLastSequence()) {
       callback.accept(scan.createPage());
@@ -275,6 +297,18 @@ final class HistoryReader {
   // Starts in the block of afterSequence itself, because a fill there may hold the next sequence.
   private BlockRange captureScanRange(long afterSequence) {
     return log.captureRange(getBlockNumber(afterSequence), config.maxWorkerScanBlockCount());
+  }
+
+  /**
+   * Advances a position that follows every archived report to {@code throughSequence}, if no
+   * retained event lies between them. A scan advances only with the events that it visits.
+   */
+  private long skipArchivedPadding(long position, long throughSequence) {
+    long endSequence = Math.min(throughSequence, recorder.getLastSequence());
+    return position < endSequence
+            && recorder.getBlockNumber(endSequence) < log.getFirstBlockNumber()
+        ? endSequence
+        : position;
   }
 
   private boolean isNearHead(long sequence) {

@@ -14,6 +14,7 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
   private final ClientOrderId id;
   private final DayScope scope;
   private final DayEnds dayEnds;
+  private @Nullable BlockUses sharedUses;
   private @Nullable FirstUse firstUse;
   private long blockNumber;
 
@@ -23,6 +24,11 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     this.id = new ClientOrderId().copyFrom(id);
     this.scope = scope;
     this.dayEnds = dayEnds;
+  }
+
+  /** Takes the uses in each block from {@code uses}, which must serve this firm and ID. */
+  void setSharedUses(BlockUses uses) {
+    sharedUses = uses;
   }
 
   /** Returns whether this is the search for {@code requestId}, an ID in {@code request}. */
@@ -63,7 +69,11 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     int day = dayEnds.getDayOfBlock(block.firstBlock());
     // A day uses an ID once, and the index may list a block twice.
     if (firstUse == null || day < firstUse.getDay()) {
-      block.visitRequests(firm, id::equals, event -> visitEvent(event, block.firstBlock(), day));
+      if (sharedUses == null) {
+        block.visitRequests(firm, id::equals, event -> visitEvent(event, block.firstBlock(), day));
+      } else {
+        addUseIfAny(sharedUses.findUse(block, day, instrumentId), block.firstBlock());
+      }
     }
     return isOver();
   }
@@ -82,17 +92,14 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
   }
 
   private boolean visitEvent(Event event, long eventBlock, int day) {
-    OrderRequest request = event.request;
-    FirstUse use;
-    if (matchesKey(request, request.getClientOrderId())) {
-      use = new FirstUse().setToOwnId(event, day);
-    } else if (event.consumesOriginalId()
-        && matchesKey(request, request.getOriginalClientOrderId())) {
-      use = new FirstUse().setToUsedUpId(event, day);
-    } else {
-      return true;
+    return event.request.getInstrumentId() != instrumentId
+        || !addUseIfAny(FirstUse.findInEvent(event, day, firm, id), eventBlock);
+  }
+
+  private boolean addUseIfAny(@Nullable FirstUse use, long useBlock) {
+    if (use != null) {
+      addUse(use, useBlock);
     }
-    addUse(use, eventBlock);
-    return false;
+    return use != null;
   }
 }

@@ -47,11 +47,6 @@ final class RisingIdSearch {
     this.spans = spans;
   }
 
-  /** Returns whether this is the search for {@code otherId} from {@code firstBlock} on. */
-  boolean canServe(int otherFirm, ClientOrderId otherId, long firstBlock) {
-    return otherFirm == firm && otherId.equals(id) && firstBlock == range.firstBlock();
-  }
-
   /** Searches the blocks in memory, and returns whether no other block can be the one. */
   boolean searchMemory() {
     LongArrayList blocks = new LongArrayList();

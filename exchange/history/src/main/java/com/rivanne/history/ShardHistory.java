@@ -180,6 +180,11 @@ public final class ShardHistory {
     }
   }
 
+  /** Starts to follow the rules of cluster version 4, which no snapshot records. Idempotent. */
+  public void enableVersion4() {
+    duplicates.enableSendDayCheck();
+  }
+
   public HistoryDays getDays() {
     return days;
   }
@@ -443,13 +448,19 @@ public final class ShardHistory {
 
   /**
    * Passes reports after {@code afterSequence} to {@code page}, on a worker or the loop but never
-   * concurrently, until it is full, a scan limit is reached or no report is left.
+   * concurrently, until it is full, a scan limit is reached, the next report is archived or none is
+   * left.
    *
    * @param callback gets the sequence through which the page is complete; the page has reached the
    *     head if that is at least {@link #getLastSequence} during the callback
    */
   public void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
-    reader.readReports(afterSequence, page, callback);
+    reader.readReports(afterSequence, page, days, callback);
+  }
+
+  /** Runs {@code task} in a later iteration of the loop, unless the history has stopped. */
+  public void runOnLoop(Runnable task) {
+    workers.runOnLoop(task);
   }
 
   /** Finds the latest result under a client order ID, or null if no unarchived day has one. */
@@ -488,7 +499,7 @@ public final class ShardHistory {
 
   /** Reads one page of two-sided fills. */
   public void readFills(FillsRequest request, Consumer<FillsPage> callback) {
-    reader.readFills(request, callback);
+    reader.readFills(request, days.getArchivedEpoch(), callback);
   }
 
   /** Finds the position before the first event of {@code epoch} or later. */

@@ -86,6 +86,10 @@ final class Workers {
     tasks.runOnLoop(this::resumeApply);
   }
 
+  void runOnLoop(Runnable task) {
+    tasks.runOnLoop(task);
+  }
+
   void stop() {
     tasks.stop();
   }

@@ -11,6 +11,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.Objects;
@@ -30,6 +31,8 @@ final class MatchingEngine implements FillListener {
   private final BulkCanceller bulkCanceller;
   private final SelfTradeGuard selfTradeGuard;
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
+  private final ScanLimiter scanLimiter = new ScanLimiter();
+  private boolean scanLimitEnabled;
   private long sessionId;
   // The worst price at which the current request may trade, and whether a price band applies to it.
   private long limitPrice;
@@ -41,10 +44,32 @@ final class MatchingEngine implements FillListener {
     this.history = history;
     this.epochs = epochs;
     this.queries = queries;
-    riskChecker = new RiskChecker();
+
     canceller = new OrderCanceller(markets, history, queries);
     bulkCanceller = new BulkCanceller(markets, history, canceller);
     selfTradeGuard = new SelfTradeGuard(orders, canceller);
+    riskChecker = new RiskChecker(markets, selfTradeGuard);
+  }
+
+  /** Starts to follow the rules of cluster version 4. Idempotent. */
+  void enableVersion4() {
+    riskChecker.enableFillValuation();
+    selfTradeGuard.removeDepthLimit();
+    scanLimitEnabled = true;
+  }
+
+  ScanLimiter getScanLimiter() {
+    return scanLimiter;
+  }
+
+  /** Returns whether a new order or replace may need a scan that its firm must wait for. */
+  boolean exceedsScanLimit(OrderRequest request) {
+    if (request.getSelfTradePrevention() == SelfTradePrevention.NONE
+        || !scanLimiter.isLimited(request.getFirm(), epochs.getOpenEpoch())) {
+      return false;
+    }
+    OrderBook book = markets.findBook(request.getInstrumentId());
+    return book != null && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
   }
 
   RiskChecker getRiskChecker() {
@@ -66,11 +91,23 @@ final class MatchingEngine implements FillListener {
    */
   boolean decideRequest(OrderRequest request, long senderSessionId, ResultListener results) {
     sessionId = senderSessionId;
-    Action action = request.getAction();
-    if (action == Action.MASS_CANCEL) {
+    if (request.getAction() == Action.MASS_CANCEL) {
       return cancelFirmOrders(request, results);
     }
     OrderBook book = markets.getBook(request.getInstrumentId());
+    long levelChangeCount = book.getLevelChangeCount();
+    boolean decided = decideOrderRequest(request, book, results);
+    if (selfTradeGuard.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
+        && decided
+        && scanLimitEnabled
+        && book.getLevelChangeCount() == levelChangeCount) {
+      scanLimiter.limitFirm(request.getFirm(), epochs.getOpenEpoch());
+    }
+    return decided;
+  }
+
+  private boolean decideOrderRequest(OrderRequest request, OrderBook book, ResultListener results) {
+    Action action = request.getAction();
     if (action != Action.CANCEL) {
       Reason reason = OrderValidator.validateTerms(request, book);
       if (reason == Reason.NONE) {

@@ -16,7 +16,9 @@ import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class OrderQueries {
   // Bounds the work for a chain of rejected requests that name each other.
   private static final int MAX_CHAIN_LOOKUPS = 16;
+  // Bounds the work of one query in a loop iteration, and its tasks in the worker's queue.
+  private static final int INSTRUMENTS_PER_BATCH = 64;
 
   private final Markets markets;
   private final OrderStore orders;
@@ -81,8 +85,8 @@ public final class OrderQueries {
     private final Callback callback;
     private final List<Match> matches = new ArrayList<>();
     private int ownerFirm;
-    // Includes one for startLookups, so that synchronous lookups cannot finish the search early.
-    private int pendingLookupCount = 1;
+    private int pendingLookupCount;
+    private PrimitiveIterator.OfInt remainingInstrumentIds = IntStream.empty().iterator();
 
     Search(Query query, Callback callback) {
       this.query = query;
@@ -94,14 +98,30 @@ public final class OrderQueries {
       if (query.orderId() > OrderIds.NONE) {
         pendingLookupCount++;
         lookUpOrder(query.orderId());
-      } else if (markets.hasFirm(query.firm()) && !query.clientOrderId().isEmpty()) {
-        for (InstrumentConfig instrument : markets.getConfig().instruments()) {
-          if (query.instrumentId() == Query.ANY_INSTRUMENT
-              || query.instrumentId() == instrument.id()) {
-            pendingLookupCount++;
-            lookUpRequest(instrument.id());
-          }
-        }
+        return;
+      }
+      if (markets.hasFirm(query.firm()) && !query.clientOrderId().isEmpty()) {
+        remainingInstrumentIds =
+            markets.getConfig().instruments().stream()
+                .mapToInt(InstrumentConfig::id)
+                .filter(this::isSelected)
+                .iterator();
+      }
+      startNextBatch();
+    }
+
+    private boolean isSelected(int instrumentId) {
+      return query.instrumentId() == Query.ANY_INSTRUMENT || query.instrumentId() == instrumentId;
+    }
+
+    private void startNextBatch() {
+      // Keeps synchronous lookups from finishing the batch early.
+      pendingLookupCount++;
+      for (int count = 0;
+          count < INSTRUMENTS_PER_BATCH && remainingInstrumentIds.hasNext();
+          count++) {
+        pendingLookupCount++;
+        lookUpRequest(remainingInstrumentIds.nextInt());
       }
       finishLookup();
     }
@@ -119,10 +139,12 @@ public final class OrderQueries {
           decided -> {
             if (decided == null) {
               finishLookup();
-            } else if (decided.reason() == Reason.NONE) {
+            } else if (decided.orderId() != OrderIds.NONE) {
               lookUpOrder(decided.orderId());
             } else {
-              if (query.detailSequence() != Query.NO_DETAILS) {
+              // An accepted request without an order is a mass cancel.
+              boolean rejected = decided.reason() != Reason.NONE;
+              if (rejected && query.detailSequence() != Query.NO_DETAILS) {
                 lookUpNamedOrder(instrumentId);
               }
               finishWithMatch(
@@ -130,7 +152,7 @@ public final class OrderQueries {
                   new Match(
                       instrumentId,
                       OrderIds.NONE,
-                      OrderStatus.REJECTED,
+                      rejected ? OrderStatus.REJECTED : OrderStatus.CANCELLED,
                       decided.reason(),
                       0,
                       decided.tradingDay()));
@@ -218,7 +240,8 @@ public final class OrderQueries {
     }
 
     private void finishWithMatch(int firm, Match match) {
-      if (query.firm() == firm || query.firm() == Query.ANY_FIRM) {
+      if ((query.firm() == firm || query.firm() == Query.ANY_FIRM)
+          && isSelected(match.instrumentId())) {
         ownerFirm = firm;
         addMatch(match);
       }
@@ -226,7 +249,7 @@ public final class OrderQueries {
     }
 
     private void addMatch(Match match) {
-      if (match.status() == OrderStatus.REJECTED) {
+      if (match.orderId() == OrderIds.NONE) {
         matches.add(match);
         return;
       }
@@ -265,7 +288,11 @@ public final class OrderQueries {
 
     private void finishLookup() {
       pendingLookupCount--;
-      if (pendingLookupCount == 0) {
+      if (pendingLookupCount == 0 && remainingInstrumentIds.hasNext()) {
+        history.runOnLoop(this::startNextBatch);
+      } else if (pendingLookupCount == 0) {
+        // A match whose day was archived during the query may lack its time or details.
+        matches.removeIf(match -> match.tradingDay() <= history.getDays().getArchivedDay());
         matches.sort(Comparator.comparingInt(Match::instrumentId));
         callback.onAnswer(ownerFirm, matches);
       }

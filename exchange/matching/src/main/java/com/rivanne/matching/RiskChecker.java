@@ -4,14 +4,18 @@ import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import java.util.BitSet;
 
 /** Checks new orders and replaces against the operator's controls. Owned by the shard's loop. */
 final class RiskChecker {
+  private final Markets markets;
+  private final SelfTradeGuard selfTradeGuard;
   private final BitSet haltedInstruments = new BitSet();
   private FirmValues blockedFirms = FirmValues.EMPTY;
   private FirmValues maxQuantities = FirmValues.EMPTY;
@@ -20,6 +24,17 @@ final class RiskChecker {
   private long lowestMaxQuantity;
   private long lowestMaxValue;
   private boolean active;
+  private boolean fillValuationEnabled;
+
+  RiskChecker(Markets markets, SelfTradeGuard selfTradeGuard) {
+    this.markets = markets;
+    this.selfTradeGuard = selfTradeGuard;
+  }
+
+  /** Starts to value every order by the fills that it would get. Cluster version 4. */
+  void enableFillValuation() {
+    fillValuationEnabled = true;
+  }
 
   void setControls(ShardControls controls) {
     haltedInstruments.clear();
@@ -57,6 +72,7 @@ final class RiskChecker {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
     if (request.getOrderType() == OrderType.LIMIT
+        && (request.getSide() == Side.BUY || !book.canTrade(Side.SELL, limitPrice))
         && request.getPrice() * request.getQuantity() <= lowestMaxValue) {
       return Reason.NONE;
     }
@@ -67,12 +83,47 @@ final class RiskChecker {
         : Reason.NONE;
   }
 
-  /** A market order is valued at the highest price at which it would trade. */
-  private static boolean exceedsPrice(
+  /** An order is valued at its limit or at the highest price at which it would trade. */
+  private boolean exceedsPrice(
       OrderRequest request, long limitPrice, OrderBook book, long maxPrice) {
-    if (request.getOrderType() == OrderType.LIMIT) {
+    if (request.getOrderType() == OrderType.LIMIT
+        && (request.getPrice() > maxPrice
+            || request.getSide() == Side.BUY
+            || !fillValuationEnabled)) {
       return request.getPrice() > maxPrice;
     }
+    if (fillValuationEnabled) {
+      long quantity = findTradableQuantity(request, limitPrice, book);
+      if (quantity <= 0) {
+        return false;
+      }
+      if (request.getSelfTradePrevention() != SelfTradePrevention.NONE) {
+        return selfTradeGuard.findHighestPrice(book, request, limitPrice, quantity) > maxPrice;
+      }
+    }
+    return reachesHigherPrice(request, limitPrice, book, maxPrice);
+  }
+
+  /** Returns the quantity with which {@code request} would be matched, or at most 0. */
+  private long findTradableQuantity(OrderRequest request, long limitPrice, OrderBook book) {
+    long quantity = request.getQuantity();
+    if (request.isPostOnly()
+        || (request.isFillOrKill() && !book.canFill(request.getSide(), limitPrice, quantity))) {
+      return 0;
+    }
+    if (!request.hasOriginalId()) {
+      return quantity;
+    }
+    OrderStore orders = markets.getOrders();
+    int order = markets.findOriginalOrder(request);
+    return order == OrderStore.NONE || orders.getSide(order) != request.getSide()
+        ? 0
+        : quantity - orders.getFilledQuantity(order);
+  }
+
+  /** Returns whether a sell or a market buy reaches any firm's order above {@code maxPrice}. */
+  private static boolean reachesHigherPrice(
+      OrderRequest request, long limitPrice, OrderBook book, long maxPrice) {
     if (request.getSide() == Side.SELL) {
       return maxPrice < Long.MAX_VALUE
           && book.canTrade(Side.SELL, Math.max(maxPrice + 1, limitPrice));

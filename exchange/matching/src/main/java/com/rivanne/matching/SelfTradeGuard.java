@@ -15,16 +15,43 @@ import org.agrona.collections.IntArrayList;
  * event loop.
  */
 final class SelfTradeGuard {
-  // A fill-or-kill order that is killed leaves the orders that were read, so it can be repeated.
-  private static final int MAX_FILL_OR_KILL_DEPTH = 1024;
+  // Before cluster version 4, a fill-or-kill order that needs more resting orders is killed.
+  private static final int VERSION_3_FILL_OR_KILL_DEPTH = 1024;
 
   private final OrderStore orders;
   private final OrderCanceller canceller;
   private final IntArrayList ownOrders = new IntArrayList();
+  private int maxFillOrKillDepth = VERSION_3_FILL_OR_KILL_DEPTH;
+  // Of the latest scan: the highest price of the other firms' orders, and the number of all orders.
+  private long highestPrice;
+  private int scanDepth;
 
   SelfTradeGuard(OrderStore orders, OrderCanceller canceller) {
     this.orders = orders;
     this.canceller = canceller;
+  }
+
+  void removeDepthLimit() {
+    maxFillOrKillDepth = Integer.MAX_VALUE;
+  }
+
+  /** Returns the number of orders that the latest scan read, and resets it. */
+  int takeScanDepth() {
+    int depth = scanDepth;
+    scanDepth = 0;
+    return depth;
+  }
+
+  /**
+   * Returns the highest price at which {@code quantity} of {@code incoming} would trade, or 0. Its
+   * mode must not be {@link SelfTradePrevention#NONE}.
+   */
+  long findHighestPrice(OrderBook book, OrderRequest incoming, long limitPrice, long quantity) {
+    if (!book.canTrade(incoming.getSide(), limitPrice)) {
+      return 0;
+    }
+    long unfilledQuantity = findOwnOrders(book, incoming, limitPrice, quantity);
+    return unfilledQuantity > 0 && incoming.isFillOrKill() ? 0 : highestPrice;
   }
 
   /**
@@ -56,19 +83,21 @@ final class SelfTradeGuard {
     boolean buying = incoming.getSide() == Side.BUY;
 
     int maxDepth =
-        incoming.getTimeInForce() == TimeInForce.FOK ? MAX_FILL_OR_KILL_DEPTH : Integer.MAX_VALUE;
+        incoming.getTimeInForce() == TimeInForce.FOK ? maxFillOrKillDepth : Integer.MAX_VALUE;
     long unfilledQuantity = quantity;
     ownOrders.clear();
+    highestPrice = 0;
     int order = book.findBestOrder(incoming.getSide().getOpposite());
-    for (int depth = 0;
-        depth < maxDepth && unfilledQuantity > 0 && order != OrderStore.NONE;
-        depth++) {
+    for (scanDepth = 0;
+        scanDepth < maxDepth && unfilledQuantity > 0 && order != OrderStore.NONE;
+        scanDepth++) {
       long price = orders.getPrice(order);
       if (buying ? price > limitPrice : price < limitPrice) {
         break;
       }
       if (orders.getFirm(order) != incoming.getFirm()) {
         unfilledQuantity -= Math.min(unfilledQuantity, orders.getRemainingQuantity(order));
+        highestPrice = Math.max(highestPrice, price);
       } else {
         ownOrders.addInt(order);
         if (incoming.getSelfTradePrevention() != SelfTradePrevention.CANCEL_RESTING) {

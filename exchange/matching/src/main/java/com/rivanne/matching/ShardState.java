@@ -13,6 +13,7 @@ import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -88,6 +89,11 @@ public final class ShardState {
       days.restoreState(snapshot);
       if (clusterVersion >= ClusterVersions.V2) {
         commands.getBands().restoreState(snapshot);
+      }
+      if (clusterVersion >= ClusterVersions.V4) {
+        enableVersion4();
+        days.getPrematureRequests().restoreState(snapshot);
+        engine.getScanLimiter().restoreState(snapshot);
       }
     }
     bookPreloader =
@@ -207,6 +213,8 @@ public final class ShardState {
     Consumer<ByteWriter> capturedCheckpoints = checkpoints.captureState();
     Consumer<ByteWriter> capturedDays = days.captureState();
     Consumer<ByteWriter> capturedBands = commands.getBands().captureState();
+    Consumer<ByteWriter> capturedPrematureRequests = days.getPrematureRequests().captureState();
+    Consumer<ByteWriter> capturedScanLimiter = engine.getScanLimiter().captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     return writer -> {
@@ -222,6 +230,10 @@ public final class ShardState {
       capturedDays.accept(writer);
       if (capturedClusterVersion >= ClusterVersions.V2) {
         capturedBands.accept(writer);
+      }
+      if (capturedClusterVersion >= ClusterVersions.V4) {
+        capturedPrematureRequests.accept(writer);
+        capturedScanLimiter.accept(writer);
       }
       return files;
     };
@@ -248,6 +260,14 @@ public final class ShardState {
     if (clusterVersion >= ClusterVersions.V2) {
       history.enableVersion2();
     }
+    if (clusterVersion >= ClusterVersions.V4) {
+      enableVersion4();
+    }
+  }
+
+  private void enableVersion4() {
+    history.enableVersion4();
+    engine.enableVersion4();
   }
 
   private boolean applyRequests(ByteReader entry, ResultListener results) {
@@ -290,20 +310,23 @@ public final class ShardState {
       return false;
     }
     Reason refusal = findRefusal(request, inOrder, diskFull);
-    Reason archiveError = days.checkArchivedDays(request, lookup);
-    if (archiveError != Reason.NONE) {
+    Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
+    int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
+    if (rejectionDay != PrematureRequests.NOT_REJECTED) {
+      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
+    } else if (archiveError != Reason.NONE) {
       results.onResult(archiveError, OrderIds.NONE, 0);
     } else if (referenceError != Reason.NONE) {
       results.onResult(referenceError, OrderIds.NONE, 0);
-    } else if (lookup == Lookup.FOUND) {
+    } else if (lookup == Lookup.FOUND
+        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
       results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
     } else if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
       return true;
     } else if (days.isFuture(request.getTradingDay())) {
-      history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
-      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, history.getDays().getOpenDay());
+      rejectFutureRequest(request, lookup, results);
     } else if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
     }
@@ -311,6 +334,22 @@ public final class ShardState {
       streams.advanceStream(record, markets.getConfig().limits().maxStreams());
     }
     return true;
+  }
+
+  private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
+    int openDay = history.getDays().getOpenDay();
+    if (lookup == Lookup.ABSENT) {
+      history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
+    }
+    if (isPremature(request)) {
+      days.getPrematureRequests().addRequest(request, openDay);
+    }
+    results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);
+  }
+
+  /** Returns whether the rejection of {@code request} belongs in {@link PrematureRequests}. */
+  private boolean isPremature(OrderRequest request) {
+    return days.isFuture(request.getTradingDay()) && clusterVersion >= ClusterVersions.V4;
   }
 
   private Reason validateReferences(OrderRequest request) {
@@ -329,6 +368,12 @@ public final class ShardState {
       if (diskFull) {
         return Reason.DISK_FULL;
       }
+      if (engine.exceedsScanLimit(request)) {
+        return Reason.RATE_LIMITED;
+      }
+    }
+    if (isPremature(request) && !days.getPrematureRequests().hasCapacity(request.getFirm())) {
+      return Reason.RATE_LIMITED;
     }
     return inOrder ? Reason.NONE : Reason.OUT_OF_ORDER;
   }

@@ -3,6 +3,8 @@ package com.rivanne.matching;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.HistoryDays;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.protocol.Action;
@@ -24,6 +26,7 @@ public final class TradingDays {
   private final ShardEpochs epochs;
   private final ShardHistory history;
   private final BulkCanceller canceller;
+  private final PrematureRequests prematureRequests = new PrematureRequests();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
   // Zero until a day is archived, because a client that does not know the day sends 0.
@@ -46,7 +49,7 @@ public final class TradingDays {
    *
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
-  Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+  Reason checkArchivedDays(OrderRequest request, Lookup lookup, int clusterVersion) {
     if (firstRetainedDay == 0) {
       return Reason.NONE;
     }
@@ -55,17 +58,36 @@ public final class TradingDays {
     if (undated && isFirstResult(lookup)) {
       return Reason.NONE;
     }
-    // Its own ID proves an order new. Any other request also acts on IDs that may be forgotten.
-    boolean decidedById = undated && request.getAction() == Action.NEW;
-    if (request.getTradingDay() < firstRetainedDay && !decidedById) {
-      // A use that was first sent on a later day belongs to another request.
-      boolean decidedLate =
-          lookup == Lookup.FOUND && history.getFoundSendDay() <= request.getTradingDay();
-      return decidedLate ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
+    boolean outdated = request.getTradingDay() < firstRetainedDay;
+    // A use that was first sent on a later day belongs to another request.
+    boolean repeated =
+        lookup == Lookup.FOUND
+            && (!outdated || history.getFoundSendDay() <= request.getTradingDay());
+    if (clusterVersion >= ClusterVersions.V4 && request.getDaySource() != DaySource.CALLER) {
+      if ((repeated && isFirstResult(lookup)) || !mightConcernArchivedId(request, outdated)) {
+        return Reason.NONE;
+      }
+      return outdated && !undated ? Reason.TRADING_DAY_ARCHIVED : Reason.TRADING_DAY_REQUIRED;
     }
-    return undated && history.getDays().mightHaveArchivedId(request)
+    if (outdated && !(undated && request.getAction() == Action.NEW)) {
+      return repeated ? Reason.NONE : Reason.TRADING_DAY_ARCHIVED;
+    }
+    return undated && mightConcernArchivedId(request, /* outdated= */ false)
         ? Reason.TRADING_DAY_REQUIRED
         : Reason.NONE;
+  }
+
+  /** A cancel or replace that carries an archived day may mean an order of that day. */
+  private boolean mightConcernArchivedId(OrderRequest request, boolean outdated) {
+    HistoryDays days = history.getDays();
+    return days.mightHaveArchivedId(request.getFirm(), request.getClientOrderId())
+        || (outdated
+            && request.hasOriginalId()
+            && days.mightHaveArchivedId(request.getFirm(), request.getOriginalClientOrderId()));
+  }
+
+  PrematureRequests getPrematureRequests() {
+    return prematureRequests;
   }
 
   private boolean isFirstResult(Lookup lookup) {
@@ -87,6 +109,9 @@ public final class TradingDays {
       return false;
     }
     if (schedule.archivedDay() > 0) {
+      if (schedule.archivedDay() >= firstRetainedDay) {
+        prematureRequests.removeArchivedRequests(schedule.archivedDay());
+      }
       firstRetainedDay = schedule.archivedDay() + 1;
       history.getDays().archiveThrough(schedule.archivedDay());
     }

@@ -28,6 +28,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cases of docs/matching.md and docs/controls.md that the comparison with a model omits. */
 class ControlsTest {
-  private final TestShard shard = new TestShard();
+  private TestShard shard = new TestShard();
 
   @ParameterizedTest
   @CsvSource(
@@ -66,18 +67,47 @@ class ControlsTest {
   }
 
   @Test
-  void shouldKillProtectedFillOrKillOrderBeyondItsDepth() {
+  void shouldFillProtectedFillOrKillOrderOfAnyDepth() {
     submitOrders(1025, index -> createSell("s" + index, 1, 100 + index).setFirm(2));
 
-    for (int quantity : new int[] {1025, 1024}) {
-      shard.submitRequest(
-          createBuy("fok" + quantity, quantity, 5000)
-              .setTimeInForce(TimeInForce.FOK)
-              .setSelfTradePrevention(SelfTradePrevention.CANCEL_INCOMING));
-    }
+    shard.submitRequest(createProtectedFillOrKill("fok", 1025));
 
-    assertThat(shard.queryOrder(1, 0, "fok1025").getFirst().filledQuantity()).isZero();
-    assertThat(shard.queryOrder(1, 0, "fok1024").getFirst().filledQuantity()).isEqualTo(1024);
+    assertThat(shard.queryOrder(1, 0, "fok").getFirst().filledQuantity()).isEqualTo(1025);
+  }
+
+  @Test
+  void shouldRefuseSecondLongScanOfAFirmUntilTheNextEpoch() {
+    submitOrders(1025, index -> createSell("s" + index, 1, 100).setFirm(2));
+    shard.submitRequest(createSell("own", 1, 100));
+    assertThat(getReason(createProtectedFillOrKill("killed", 1026))).isEqualTo(Reason.NONE);
+    shard.restartFromSnapshot();
+
+    assertThat(getReason(createProtectedFillOrKill("next", 1026))).isEqualTo(Reason.RATE_LIMITED);
+    assertThat(getReason(createProtectedFillOrKill("other", 1).setFirm(3))).isEqualTo(Reason.NONE);
+    shard.sealEpochs(1, 0);
+    assertThat(getReason(createProtectedFillOrKill("next", 1026))).isEqualTo(Reason.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, NONE, FIRM_VALUE_LIMIT, NONE", "4, FIRM_VALUE_LIMIT, NONE, FIRM_VALUE_LIMIT"})
+  void shouldValueOrderAtThePricesAtWhichItWouldTrade(
+      int clusterVersion, Reason marketBuyReason, Reason marketSellReason, Reason limitSellReason) {
+    shard = new TestShard(1, ShardLimits.DEFAULT, clusterVersion);
+    shard.submitRequests(
+        List.of(
+            createSell("own ask", 100, 1),
+            createSell("ask", 100, 5000).setFirm(2),
+            createBuy("own bid", 100, 5000).setInstrumentId(2),
+            createBuy("bid", 100, 5).setFirm(2).setInstrumentId(2)));
+    shard.applyCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_VALUE, 1000));
+    OrderRequest market =
+        createMarketBuy("market", 100).setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
+
+    assertThat(getReason(market)).isEqualTo(marketBuyReason);
+    assertThat(getReason(market.setSide(Side.SELL).setInstrumentId(2))).isEqualTo(marketSellReason);
+    shard.submitRequest(createBuy("high bid", 100, 6000).setFirm(2).setInstrumentId(2));
+    assertThat(getReason(createSell("limit", 100, 5).setInstrumentId(2)))
+        .isEqualTo(limitSellReason);
   }
 
   @Test
@@ -156,7 +186,8 @@ class ControlsTest {
     assertThat(shard.submitRequest(createMassCancel("again")).orderId()).isEqualTo(3000);
     submitOrders(count, index -> createBuy("last" + index, 1, 100));
     shard.submitRequest(createMassCancel("one instrument").setInstrumentId(0));
-    assertThat(shard.queryOrder(1, 0, "one instrument")).isEmpty();
+    assertThat(shard.queryOrder(1, 0, "one instrument"))
+        .containsExactly(new Match(0, OrderIds.NONE, OrderStatus.CANCELLED, Reason.NONE, 0, 1));
   }
 
   @Test
@@ -233,6 +264,12 @@ class ControlsTest {
     assertThat(getReason(createMarketBuy("sell", 1).setSide(Side.SELL))).isEqualTo(Reason.NONE);
     assertThat(getReason(createBuy("order", 1, 1).setInstrumentId(TestShard.ALL_INSTRUMENTS)))
         .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  private static OrderRequest createProtectedFillOrKill(String id, long quantity) {
+    return createBuy(id, quantity, 5000)
+        .setTimeInForce(TimeInForce.FOK)
+        .setSelfTradePrevention(SelfTradePrevention.CANCEL_INCOMING);
   }
 
   private List<Result> submitOrders(int count, IntFunction<OrderRequest> factory) {

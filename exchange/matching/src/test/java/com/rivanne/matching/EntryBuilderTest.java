@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.TestShard.Result;
 import com.rivanne.protocol.DaySource;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EntryBuilderTest {
   private static final int ORDER_COUNT = 400;
 
-  private final TestShard shard = new TestShard();
+  private TestShard shard = new TestShard();
 
   @ParameterizedTest
   @ValueSource(ints = {2, -2})
@@ -77,6 +78,8 @@ class EntryBuilderTest {
 
   @Test
   void shouldIgnoreVerdictsFromBeforeADayWasArchived() {
+    // Only until cluster version 3 does an archiving free an ID for a session.
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
     shard.submitRequest(createBuy("1", 1, 100).setTradingDay(1));
     shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
     byte[] repeat = shard.buildEntry(createBuy("1", 2, 100).setTradingDay(2, DaySource.SESSION));
@@ -100,6 +103,8 @@ class EntryBuilderTest {
 
   @Test
   void shouldHoldARetryUntilAnEntryWithOutdatedVerdictsIsApplied() {
+    // Only until cluster version 3 does an archiving free an ID for a session.
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
     shard.submitRequest(createBuy("1", 1, 100).setTradingDay(1));
     shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
     List<OrderRequest> reuse = List.of(createBuy("1", 2, 100).setTradingDay(2, DaySource.SESSION));

@@ -129,15 +129,8 @@ final class NaiveVenue {
     if (violation != Reason.NONE) {
       return new Decision(request.toString(), violation, null);
     }
-    Key originalKey =
-        new Key(key.firm(), key.instrumentId(), request.getOriginalClientOrderId().toString());
-    Order order =
-        request.getAction() == Action.NEW
-            ? new Order()
-            : restingOrders.stream()
-                .filter(resting -> resting.key.equals(originalKey))
-                .findAny()
-                .orElse(null);
+    Key originalKey = getOriginalKey(request);
+    Order order = request.getAction() == Action.NEW ? new Order() : findOriginalOrder(request);
     Reason reason = Reason.NONE;
     if (order == null) {
       reason = decisions.containsKey(originalKey) ? Reason.ORDER_NOT_LIVE : Reason.UNKNOWN_ORDER;
@@ -180,10 +173,8 @@ final class NaiveVenue {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
     long price = request.getPrice();
-    long unfilledQuantity = price == Prices.NONE ? request.getQuantity() : 0;
-    for (Order resting : findCounterpartiesInBand(request)) {
-      price = unfilledQuantity > 0 ? Math.max(price, resting.terms.getPrice()) : price;
-      unfilledQuantity -= resting.getRemainingQuantity();
+    for (Order resting : selectTradingOrders(request, findCounterpartiesInBand(request))) {
+      price = Math.max(price, resting.terms.getPrice());
     }
     if (maxValue != 0 && price * request.getQuantity() > maxValue) {
       return Reason.FIRM_VALUE_LIMIT;
@@ -193,6 +184,50 @@ final class NaiveVenue {
             && (isPricedThrough(request, bands.get(request.getInstrumentId()))
                 || !findCounterpartiesInBand(request).equals(findCounterparties(request)));
     return violatesBand ? Reason.PRICE_BAND : Reason.NONE;
+  }
+
+  /** Returns those of {@code crossed} with which {@code request} would trade. */
+  private List<Order> selectTradingOrders(OrderRequest request, List<Order> crossed) {
+    long unfilledQuantity = request.getQuantity();
+    if (request.getAction() == Action.REPLACE) {
+      Order original = findOriginalOrder(request);
+      boolean replaceable = original != null && original.terms.getSide() == request.getSide();
+      unfilledQuantity = replaceable ? unfilledQuantity - original.filledQuantity : 0;
+    }
+    List<Order> tradingOrders = new ArrayList<>();
+    for (Order resting : removeSelfTrades(request, crossed).toList()) {
+      if (unfilledQuantity > 0) {
+        tradingOrders.add(resting);
+      }
+      unfilledQuantity -= resting.getRemainingQuantity();
+    }
+    return request.isPostOnly() || isKilled(request, tradingOrders.stream())
+        ? List.of()
+        : tradingOrders;
+  }
+
+  private static Stream<Order> removeSelfTrades(OrderRequest terms, List<Order> crossed) {
+    Predicate<Order> isOfOtherFirm = resting -> resting.key.firm() != terms.getFirm();
+    return switch (terms.getSelfTradePrevention()) {
+      case NONE -> crossed.stream();
+      case CANCEL_RESTING -> crossed.stream().filter(isOfOtherFirm);
+      case CANCEL_INCOMING, CANCEL_BOTH -> crossed.stream().takeWhile(isOfOtherFirm);
+    };
+  }
+
+  private static Key getOriginalKey(OrderRequest request) {
+    return new Key(
+        request.getFirm(),
+        request.getInstrumentId(),
+        request.getOriginalClientOrderId().toString());
+  }
+
+  private Order findOriginalOrder(OrderRequest request) {
+    Key originalKey = getOriginalKey(request);
+    return restingOrders.stream()
+        .filter(resting -> resting.key.equals(originalKey))
+        .findAny()
+        .orElse(null);
   }
 
   private static boolean isOutside(long price, PriceBand band) {
@@ -269,11 +304,7 @@ final class NaiveVenue {
       cancelOrder(order, CancelCause.UNFILLED);
     } else if (isKilled(terms, counterparties.stream())) {
       cancelOrder(order, CancelCause.PRICE_BAND);
-    } else if (isKilled(
-        terms,
-        mode == SelfTradePrevention.CANCEL_RESTING
-            ? counterparties.stream().filter(mayTrade)
-            : counterparties.stream().takeWhile(mayTrade))) {
+    } else if (isKilled(terms, removeSelfTrades(terms, counterparties))) {
       cancelOrder(order, CancelCause.SELF_TRADE);
     }
     for (Order resting : counterparties) {

@@ -164,7 +164,10 @@ class ShardStatePropertiesTest {
     NaiveVenue.Order order = decision.order();
     List<Match> matches = shard.queryOrder(key.firm(), key.instrumentId(), key.clientOrderId());
     if (order == null && decision.reason() == Reason.NONE) {
-      assertThat(matches).as("a mass cancel is no order").isEmpty();
+      Match massCancel = new Match(key.instrumentId(), 0, OrderStatus.CANCELLED, Reason.NONE, 0, 1);
+      assertThat(matches)
+          .isEqualTo(
+              key.instrumentId() == TestShard.ALL_INSTRUMENTS ? List.of() : List.of(massCancel));
       return;
     }
     assertThat(matches)

@@ -98,6 +98,10 @@ final class TestShard implements ReportSink {
     return lastResultDay;
   }
 
+  int getQueryTaskCount() {
+    return replica.getTaskCount("history-query");
+  }
+
   int getSuspensionCount() {
     return suspensionCount;
   }
@@ -265,7 +269,7 @@ final class TestShard implements ReportSink {
     return builder.addRecords(batch, 1, prefetched) == 1;
   }
 
-  private List<Match> answerQuery(Query query) {
+  List<Match> answerQuery(Query query) {
     CompletableFuture<List<Match>> answer = new CompletableFuture<>();
     state.getQueries().answerQuery(query, (firm, matches) -> answer.complete(matches));
     return awaitResult(answer);

@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
 import static com.rivanne.matching.Requests.createMassCancel;
+import static com.rivanne.matching.Requests.createReplace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.day.DaySchedule;
@@ -11,6 +12,7 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,12 +66,113 @@ class TradingDaysTest {
   }
 
   @Test
-  void shouldPassLowerIdWithTheSessionsDayAfterArchive() {
-    submitUndated(createOrder("900"));
+  void shouldNotExecuteArchivedIdAgainWithTheSessionsDay() {
+    submitRequest(createOrder("900").setTradingDay(1, DaySource.SESSION));
     closeDay();
     archiveThrough(1);
 
+    assertThat(submitRequest(createOrder("900").setTradingDay(2, DaySource.SESSION)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertThat(submitRequest(createOrder("900").setTradingDay(1, DaySource.SESSION)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+    assertAccepted(submitRequest(createOrder("901").setTradingDay(2, DaySource.SESSION)), 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldNotRejectRequestThatAnArchivedDayExecuted(DaySource source) {
+    OrderRequest order = createOrder("1").setTradingDay(1, source);
+    assertAccepted(submitRequest(order), 1);
+    closeDay();
+    archiveThrough(1);
+
+    assertThat(submitRequest(order).reason().getStatus()).isEqualTo(ResultStatus.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepRejectionOfFutureDayUntilThatDayIsArchived(boolean idUsed) {
+    if (idUsed) {
+      submitNamed(createOrder("1").setQuantity(9), 1);
+    }
+    Answer rejection = new Answer(Reason.TRADING_DAY_NOT_OPEN, 0, 1);
+    assertThat(submitNamed(createOrder("1"), 3)).isEqualTo(rejection);
+
+    for (int day = 1; day <= 2; day++) {
+      closeDay();
+      assertThat(submitNamed(createOrder("1"), 3)).isEqualTo(rejection);
+      archiveThrough(day);
+      shard.restartFromSnapshot();
+      assertThat(submitNamed(createOrder("1"), 3)).isEqualTo(rejection);
+    }
+
+    assertAccepted(submitNamed(createOrder("1").setQuantity(2), 3), 3);
+    assertThat(submitNamed(createOrder("1"), 3)).isEqualTo(rejection);
+    closeDay();
+    archiveThrough(3);
+    assertThat(submitNamed(createOrder("1"), 3))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+  }
+
+  @Test
+  void shouldRefuseFutureRequestWhoseRejectionCannotBeKept() {
+    for (int id = 1; id <= 256; id++) {
+      assertThat(submitNamed(createOrder("" + id), 2).reason())
+          .isEqualTo(Reason.TRADING_DAY_NOT_OPEN);
+    }
+
+    assertThat(submitNamed(createOrder("257"), 2)).isEqualTo(createRefusal(Reason.RATE_LIMITED));
+    assertThat(submitNamed(createOrder("257").setFirm(2), 2).reason())
+        .isEqualTo(Reason.TRADING_DAY_NOT_OPEN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION", "UNKNOWN"})
+  void shouldExecuteNewIdsFromSessionThatMissedAnArchivedClose(DaySource source) {
+    submitUndated(createOrder("1"));
+    closeDay();
+    archiveThrough(1);
+    submitUndated(createOrder("2"));
+
+    for (OrderRequest request :
+        List.of(
+            createReplace("2", createOrder("3")),
+            createCancel("4", "3"),
+            createOrder("5"),
+            createMassCancel("6"))) {
+      Answer first = submitRequest(request.setTradingDay(1, source));
+      assertAccepted(first, 2);
+      assertThat(submitRequest(request)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void shouldNotChangeTodaysOrderIfYesterdaysOrderNeverArrived() {
+    closeDay();
+    submitNamed(createOrder("1"), 2);
+    long lateOrderId = submitNamed(createOrder("2"), 1).value();
+
+    assertThat(submitNamed(createReplace("1", createBuy("3", 900, 500)), 1).reason())
+        .isEqualTo(Reason.ORDER_NOT_LIVE);
+    assertThat(submitNamed(createCancel("4", "1"), 1).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
+    assertThat(submitNamed(createCancel("5", "2"), 1).value()).isEqualTo(lateOrderId);
+    assertAccepted(submitNamed(createCancel("6", "1"), 2), 2);
+  }
+
+  @Test
+  void shouldReplayEntriesOfVersionThreeWithTheirResults() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
+    assertThat(submitNamed(createOrder("9"), 2).reason()).isEqualTo(Reason.TRADING_DAY_NOT_OPEN);
+    closeDay();
+
+    assertAccepted(submitNamed(createOrder("9"), 2), 2);
+    submitNamed(createOrder("8"), 2);
+    assertAccepted(submitNamed(createCancel("10", "8"), 1), 2);
+    archiveThrough(1);
+    shard.restartFromSnapshot();
     assertAccepted(submitRequest(createOrder("5").setTradingDay(2, DaySource.SESSION)), 2);
+    assertThat(submitRequest(createOrder("11").setTradingDay(1, DaySource.SESSION)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
   }
 
   @ParameterizedTest
@@ -126,7 +229,7 @@ class TradingDaysTest {
   }
 
   @Test
-  void shouldRefuseUndatedCancelFromOutdatedSession() {
+  void shouldAskForTheDayIfOutdatedSessionCancelsAnArchivedId() {
     submitNamed(createOrder("1"), 1);
     submitNamed(createOrder("2"), 1);
     closeDay();
@@ -135,7 +238,7 @@ class TradingDaysTest {
 
     for (OrderRequest cancel : List.of(createCancel("3", "1"), createCancel("4", "2"))) {
       assertThat(submitRequest(cancel.setTradingDay(1, DaySource.UNKNOWN)))
-          .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
+          .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
     }
     assertThat(submitNamed(createOrder("1"), 1))
         .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
@@ -149,7 +252,8 @@ class TradingDaysTest {
     long otherId = submitNamed(createOrder("5"), 2).value();
 
     assertThat(submitNamed(createCancel("2", "1"), 1).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
-    assertThat(submitNamed(createCancel("6", "5"), 1).value()).isEqualTo(otherId);
+    assertThat(submitRequest(createCancel("6", "5").setTradingDay(1, DaySource.SESSION)).value())
+        .isEqualTo(otherId);
     assertThat(shard.queryOrder(1, 0, "1"))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
         .containsExactly(new Match(0, liveId, OrderStatus.LIVE, Reason.NONE, 0, 2));
@@ -171,7 +275,8 @@ class TradingDaysTest {
     assertThat(submitUndated(createOrder("1"))).isEqualTo(first);
     assertThat(shard.queryOrder(1, 0, "1"))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")
-        .containsExactly(new Match(0, first.value(), OrderStatus.CANCELLED, Reason.NONE, 0, 1));
+        .containsExactly(
+            new Match(0, 0, OrderStatus.REJECTED, Reason.CANCELLED_BEFORE_ARRIVAL, 0, 2));
   }
 
   @Test
@@ -222,11 +327,13 @@ class TradingDaysTest {
       Answer answer = submitRequest(createOrder(Integer.toString(id)).setTradingDay(day, source));
 
       boolean repeatsUse = selected != null && selected.sendDay() <= day;
-      if (source != DaySource.UNKNOWN && day <= archivedDay && !repeatsUse) {
+      boolean boundToDay =
+          source == DaySource.CALLER || (source == DaySource.SESSION && !provablyNew);
+      if (boundToDay && day <= archivedDay && !repeatsUse) {
         assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
       } else if (selected != null) {
         assertThat(answer).isEqualTo(selected.answer());
-      } else if (source == DaySource.UNKNOWN && !provablyNew) {
+      } else if (source != DaySource.CALLER && !provablyNew) {
         assertThat(answer).isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
       } else {
         assertAccepted(answer, openDay);

@@ -45,13 +45,14 @@ final class SimulatedOperator {
       BiPredicate<Request.Key, Long> scope,
       ShardCommand setter,
       ShardCommand lifter,
-      LongPredicate permitsPrice) {
+      LongPredicate permitsPrice,
+      long maxValue) {
     Control(
         Reason reason,
         BiPredicate<Request.Key, Long> scope,
         ShardCommand setter,
         ShardCommand lifter) {
-      this(reason, scope, setter, lifter, _ -> true);
+      this(reason, scope, setter, lifter, _ -> true, 0);
     }
   }
 
@@ -127,8 +128,7 @@ final class SimulatedOperator {
               firm,
               FirmControl.MAX_ORDER_QUANTITY,
               quantity -> quantity > 1);
-      case 3 ->
-          createFirmControl(Reason.FIRM_VALUE_LIMIT, firm, FirmControl.MAX_ORDER_VALUE, _ -> true);
+      case 3 -> drawValueLimit(firm);
       case 4 -> createBand(instrumentId);
       // A refusal is not final, so this forbids no particular request.
       default ->
@@ -145,7 +145,22 @@ final class SimulatedOperator {
         (key, _) -> key.instrumentId() == instrumentId,
         new SetBand(List.of(instrumentId), new PriceBand(reference, basisPoints, false)),
         new SetBand(List.of(instrumentId), null),
-        price -> Math.abs(price - reference) <= SimulatedCluster.TICK_SIZE);
+        price -> Math.abs(price - reference) <= SimulatedCluster.TICK_SIZE,
+        0);
+  }
+
+  /** The limit forbids every order, or those above some quantity at the middle price. */
+  private Control drawValueLimit(int firm) {
+    long midPrice = RequestGenerator.MID_PRICE_TICKS * SimulatedCluster.TICK_SIZE;
+    long maxValue = choices.drawPercent(30) ? 1 : midPrice * choices.drawInt(1, 20);
+    return new Control(
+        Reason.FIRM_VALUE_LIMIT,
+        // No price exceeds 1.5 times the middle one.
+        (key, quantity) -> key.firm() == firm && 3 * midPrice * quantity > 2 * maxValue,
+        new SetFirmControl(FirmSet.of(firm), FirmControl.MAX_ORDER_VALUE, maxValue),
+        new SetFirmControl(FirmSet.of(firm), FirmControl.MAX_ORDER_VALUE, 0),
+        _ -> true,
+        maxValue);
   }
 
   private static Control createFirmControl(
@@ -191,6 +206,7 @@ final class SimulatedOperator {
                       control.reason(),
                       control.scope(),
                       control.permitsPrice(),
+                      control.maxValue(),
                       possible,
                       certain));
           activeTaskCount--;

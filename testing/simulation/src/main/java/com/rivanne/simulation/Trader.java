@@ -55,14 +55,15 @@ final class Trader {
     long number = ++submissionCount;
     long startTimeNs = run.getTimeNs();
     long seenFillEpoch = client.getSeenFillEpoch();
-    int sessionDay = getCurrentDay();
+
     unansweredCount++;
     client.submitRequest(
         stampDay(request.toOrderRequest(), assignTradingDay(request), selectSource(request.key())),
         number,
         (reason, orderId, day) -> {
           unansweredCount--;
-          if (reason.getStatus().isFinal()) {
+          checkDayRefusal(request, reason);
+          if (reason.endsRetries()) {
             history.getTradingDays().addResult(request, reason, day, cluster.getHighestOpenEpoch());
           }
           run.coverage().countEvent("result " + reason.getStatus() + " " + reason);
@@ -74,7 +75,7 @@ final class Trader {
                   seenFillEpoch,
                   startTimeNs,
                   run.getTimeNs(),
-                  interpretReason(request, sessionDay, reason),
+                  reason,
                   orderId,
                   cluster.getSettledEpoch()));
         });
@@ -88,7 +89,8 @@ final class Trader {
       if (source == DaySource.CALLER && history.getTradingDays().reuseKey(key, getCurrentDay())) {
         run.coverage().countEvent("ID of an earlier day used again");
       }
-      int firstDay = assignTradingDay(key);
+      boolean premature = source == DaySource.CALLER && isMisdated(key);
+      int firstDay = history.getTradingDays().assignDay(key, getCurrentDay() + (premature ? 1 : 0));
       BulkCancel cancel =
           history.startBulkCancel(
               massCancel + " of day " + firstDay + " on shard " + shard,
@@ -106,6 +108,16 @@ final class Trader {
           ++submissionCount,
           (reason, cancelledCount, day) -> {
             unansweredCount--;
+            if (reason.getStatus().isFinal()) {
+              Reason firstReason =
+                  history.getTradingDays().recordFirstReason(key, firstDay, reason);
+              checkRule(
+                  reason == firstReason,
+                  "P1: a retry gets the first result",
+                  key,
+                  firstReason,
+                  reason);
+            }
             if (reason == Reason.NONE) {
               cancel.addCompletion(run.getTimeNs(), cancelledCount);
               history.getTradingDays().finishKey(key, firstDay, day);
@@ -136,37 +148,35 @@ final class Trader {
       assignTradingDay(
           new Request.Key(key.firm(), key.instrumentId(), request.originalClientOrderId()));
     }
-    return assignTradingDay(key);
+    // Some cancels and replaces of the previous day arrive after an order with their original ID.
+    boolean late =
+        request.action() != Action.NEW && selectSource(key) == DaySource.CALLER && isMisdated(key);
+    return history.getTradingDays().assignDay(key, Math.max(1, getCurrentDay() - (late ? 1 : 0)));
+  }
+
+  private static boolean isMisdated(Object key) {
+    return key.hashCode() % 4 == 0;
   }
 
   private int assignTradingDay(Object key) {
     return history.getTradingDays().assignDay(key, getCurrentDay());
   }
 
-  /** The refusal of an archived day leaves open whether an earlier attempt was applied. */
-  private Reason interpretReason(Request request, int sessionDay, Reason reason) {
+  private void checkDayRefusal(Request request, Reason reason) {
     Request.Key key = request.key();
+    RequestDays days = history.getTradingDays();
     checkRule(
         reason != Reason.TRADING_DAY_NOT_OPEN, "every shard has opened the day of a logon", key);
-    if (reason == Reason.TRADING_DAY_REQUIRED) {
-      checkRule(
-          selectSource(key) == DaySource.UNKNOWN && history.getTradingDays().mayHaveArchivedDay(1),
-          "only a request of an unknown day is asked for it, and only after an archiving",
-          key);
-      return Reason.TIMEOUT;
-    }
-    if (reason != Reason.TRADING_DAY_ARCHIVED) {
-      return reason;
-    }
-    // An undated cancel or replace has its session's day, which may precede another session's use.
-    boolean hasSessionDay =
-        selectSource(key) == DaySource.UNKNOWN && request.action() != Action.NEW;
     checkRule(
-        history.getTradingDays().mayBeArchived(key)
-            || (hasSessionDay && history.getTradingDays().mayHaveArchivedDay(sessionDay)),
+        reason != Reason.TRADING_DAY_REQUIRED
+            || (selectSource(key) != DaySource.CALLER && days.mayHaveArchivedDay(1)),
+        "only a request that names no day is asked for it, and only after an archiving",
+        key);
+    checkRule(
+        reason != Reason.TRADING_DAY_ARCHIVED
+            || (selectSource(key) != DaySource.UNKNOWN && days.mayBeArchived(key)),
         "only a request of an archived day is refused as such",
         request);
-    return Reason.TIMEOUT;
   }
 
   private ReferenceData getReferenceData() {

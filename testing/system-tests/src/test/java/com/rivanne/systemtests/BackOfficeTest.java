@@ -156,12 +156,18 @@ class BackOfficeTest extends UpFixture {
     Polling.waitUntil(
         "every retry is refused",
         () ->
-            readLines("replay --trading-day 1", orders).stream()
+            commands.runInProcess("replay --format=csv --trading-day 1", orders).getLines().stream()
                 .skip(1)
-                .allMatch(line -> line.endsWith(",rejected,trading_day_archived,")));
-    assertThat(readLines("replay", orders).stream().skip(1))
+                .allMatch(line -> line.endsWith(",unknown,trading_day_archived,")));
+    assertThat(
+            commands
+                .runInProcess("replay --format=csv", orders)
+                .assertExitCode(1)
+                .getLines()
+                .stream()
+                .skip(1))
         .hasSize(4)
-        .allMatch(line -> line.endsWith(",rejected,trading_day_required,"));
+        .allMatch(line -> line.endsWith(",unknown,trading_day_required,"));
     assertThat(commands.runInProcess("replay", orders).stderr()).contains("--trading-day 2");
     assertThat(commands.runInProcess("order query --firm 1 --client-order-id S-1").stderr())
         .contains("through 1 are archived");

@@ -56,9 +56,9 @@ class HttpArchiveTest {
         "the order is forgotten",
         () ->
             api.sendGet("/v1/orders?client_order_id=a").assertStatus(200).get("orders").isEmpty());
-    assertThat(api.sendPost("/v1/orders", order).assertStatus(422).get("reason").asText())
+    assertThat(api.sendPost("/v1/orders", order).assertStatus(409).get("reason").asText())
         .isEqualTo("trading_day_archived");
-    JsonNode undatedResult = api.sendPost("/v1/orders", undatedOrder).assertStatus(422);
+    JsonNode undatedResult = api.sendPost("/v1/orders", undatedOrder).assertStatus(409);
     assertThat(undatedResult.get("reason").asText()).isEqualTo("trading_day_required");
     assertThat(undatedResult.get("trading_day").isNull()).isTrue();
     assertThat(api.sendPost("/v1/orders", lateOrder).assertStatus(200)).isEqualTo(lateResult);

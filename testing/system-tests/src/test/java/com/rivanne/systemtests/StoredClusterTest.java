@@ -46,7 +46,11 @@ class StoredClusterTest extends UpFixture {
     assertThat(answers).isNotEmpty();
     for (MatchResult answer : answers) {
       String command = answer.group("command");
-      String expected = answer.group("stdout");
+      // Earlier releases called this result rejected, although the request had been executed.
+      String expected =
+          answer
+              .group("stdout")
+              .replace("rejected,trading_day_archived", "unknown,trading_day_archived");
       if (command.startsWith("fills") && !expected.contains(",time\n")) {
         // That release recorded no times, so the last column is empty.
         expected = expected.replace("\n", ",\n").replaceFirst("\n", "time\n");
@@ -79,9 +83,8 @@ class StoredClusterTest extends UpFixture {
         Stream.of(command.concat(" --format csv").split(" ", -1))
             .map(word -> word.replace("CLUSTER", commands.clusterDirectory().toString()))
             .toList();
-    return commands
-        .runInProcess(words.getFirst(), words.stream().skip(1).toArray())
-        .assertSuccess()
-        .stdout();
+    CommandOutput output =
+        commands.runInProcess(words.getFirst(), words.stream().skip(1).toArray());
+    return output.assertExitCode(output.stdout().contains(",unknown,") ? 1 : 0).stdout();
   }
 }

@@ -4,7 +4,6 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.transport.LoopStatistics;
 import java.util.ArrayList;
@@ -124,14 +123,14 @@ public final class Activity {
     return lagEpochsByShard[shard];
   }
 
-  /** Returns a count for the label of every reason that is not final. */
+  /** Returns a count for the label of every reason after which a retry can succeed. */
   public SortedMap<String, Long> getRefusalCounts() {
-    return selectCounts(reason -> !reason.getStatus().isFinal());
+    return selectCounts(reason -> !reason.endsRetries());
   }
 
-  /** Returns a count for the label of every reason for a rejection. */
+  /** Returns a count for the label of every reason for a rejection or an undecidable request. */
   public SortedMap<String, Long> getRejectionCounts() {
-    return selectCounts(reason -> reason.getStatus() == ResultStatus.REJECTED);
+    return selectCounts(reason -> reason.endsRetries() && reason != Reason.NONE);
   }
 
   private SortedMap<String, Long> selectCounts(Predicate<Reason> filter) {

@@ -106,7 +106,7 @@ final class PendingBatch {
     long sequence = senders[offset + 1];
     Reason sentReason = reason;
     if (reason != Reason.NONE) {
-      sentReason = possiblyApplied && !reason.getStatus().isFinal() ? Reason.TIMEOUT : reason;
+      sentReason = possiblyApplied && !reason.endsRetries() ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
     AnswerBuffers buffers = sessions.getBuffers();

@@ -4,9 +4,11 @@ import java.util.Arrays;
 
 /**
  * Sorts packed index entries, whose leading bits are uniform, without allocating. A stable counting
- * pass leaves about one entry in each bucket, and an insertion sort finishes the order.
+ * pass leaves about one entry in each bucket, and an insertion sort finishes the order. If the
+ * buckets are skewed, a comparison sort takes over.
  */
 final class EntrySorter {
+  private static final int MAX_MOVES_PER_ENTRY = 8;
   private static final ThreadLocal<EntrySorter> INSTANCES =
       ThreadLocal.withInitial(EntrySorter::new);
 
@@ -28,13 +30,18 @@ final class EntrySorter {
       sorted = new long[count + count / 4];
     }
     distributeEntries(entries, count, keyBits);
-    for (int index = 1; index < count; index++) {
+    long remainingMoveCount = (long) MAX_MOVES_PER_ENTRY * count;
+    for (int index = 1; index < count && remainingMoveCount >= 0; index++) {
       long entry = sorted[index];
       int target = index;
       for (; target > 0 && sorted[target - 1] > entry; target--) {
         sorted[target] = sorted[target - 1];
       }
       sorted[target] = entry;
+      remainingMoveCount -= index - target;
+    }
+    if (remainingMoveCount < 0) {
+      Arrays.sort(sorted, 0, count);
     }
     return sorted;
   }

@@ -59,9 +59,9 @@ final class MarketPages {
           confirmed -> finishTrades(page, confirmed ? getHeadSequence() : Subscribe.FROM_NOW));
     } else {
       pendingPageCount++;
-      state
-          .getHistory()
-          .readReports(query.afterSequence(), page, sequence -> finishTrades(page, sequence));
+      long afterSequence =
+          Math.max(query.afterSequence(), state.getHistory().getDays().getArchivedSequence());
+      state.getHistory().readReports(afterSequence, page, sequence -> finishTrades(page, sequence));
     }
   }
 

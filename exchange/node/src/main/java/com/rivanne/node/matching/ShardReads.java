@@ -38,9 +38,7 @@ final class ShardReads {
       refuseQuery(connection, request, Reason.SHARD_QUEUE_FULL);
       return;
     }
-    long orderId = request.query().orderId();
-    if (orderId != OrderIds.NONE
-        && state.getHistory().getDays().isArchived(OrderIds.getReportSequence(orderId))) {
+    if (isOrderArchived(request)) {
       refuseQuery(connection, request, Reason.TRADING_DAY_ARCHIVED);
       return;
     }
@@ -59,6 +57,11 @@ final class ShardReads {
   /** Pending reads may now finish on another event loop than the one that owns the connections. */
   void stop() {
     stopped = true;
+  }
+
+  private boolean isOrderArchived(QueryRequest request) {
+    long orderSequence = OrderIds.getReportSequence(request.query().orderId());
+    return state.getHistory().getDays().isArchived(orderSequence);
   }
 
   private void sendAnswer(Runnable sender) {
@@ -91,6 +94,10 @@ final class ShardReads {
             request.query(),
             (firm, matches) -> {
               pendingQueryCount--;
+              if (isOrderArchived(request)) {
+                sendAnswer(() -> refuseQuery(connection, request, Reason.TRADING_DAY_ARCHIVED));
+                return;
+              }
               // An order ID names its day, so only a search by client order ID can miss one.
               int archivedDay =
                   request.query().orderId() == OrderIds.NONE

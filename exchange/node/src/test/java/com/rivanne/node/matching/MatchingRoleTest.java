@@ -7,6 +7,7 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.PageRequest;
@@ -365,6 +366,21 @@ class MatchingRoleTest {
     assertThat(frames)
         .flatMap(Reports::clientOrderIds)
         .isEqualTo(LongStream.rangeClosed(1, orderCount).boxed().toList());
+  }
+
+  @Test
+  void shouldRefuseQueryForOrderThatIsArchivedBeforeTheReadIsConfirmed() {
+    sendBatch(gateway, 1, 1, 1, 10);
+    commitEntries();
+    var query = new Query(1, 1, 0, OrderIds.createOrderId(0, 1), new ClientOrderId());
+    runOnHost(gatewayHost, () -> new QueryRequest(0, query).send(gateway.connection));
+
+    byte[] archiving = ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 1));
+    replica.unappliedEntries.add(new ScriptedReplica.Entry(1, archiving));
+    commitEntries();
+    runOnHost(matchingHost, () -> replica.pendingReads.remove().onRead(true));
+
+    assertThat(gateway.queryResults.getFirst().reason()).isEqualTo(Reason.TRADING_DAY_ARCHIVED);
   }
 
   private static long getTenure(long term) {

@@ -1,6 +1,8 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.ControlsNotice;
+import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.Ping;
 import com.rivanne.cluster.shard.QueryResponse;
@@ -40,6 +42,8 @@ final class RecordingGateway implements ConnectionHandler {
       case FEED -> feedFrames.add(readReports(new ReportReader().wrapFeed(frame)));
       case PAGE -> pages.add(readReports(new ReportReader().wrapPage(frame)));
       case QUERY_RESPONSE -> queryResults.add(QueryResponse.readFrom(frame).result());
+      case DAY -> DayNotice.readFrom(frame);
+      case CONTROLS -> ControlsNotice.readFrom(frame);
       default -> throw new AssertionError("unexpected " + type);
     }
   }

@@ -156,7 +156,8 @@ final class OrderRoutes {
       case REJECTED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case BUSY -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
-      case UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+      case UNKNOWN ->
+          reason.isUndecidable() ? HttpResponseStatus.CONFLICT : HttpResponseStatus.GATEWAY_TIMEOUT;
     };
   }
 

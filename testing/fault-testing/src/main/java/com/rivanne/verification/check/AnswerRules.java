@@ -97,6 +97,10 @@ final class AnswerRules {
     if (reason == Reason.PRICE_BAND) {
       return controls.findBands(history, false).stream().anyMatch(rejects);
     }
+    long sellValue = book.computeLimitSellValue(history.getRequest());
+    if (controls.exceedsValueLimit(history, sellValue, /* certainly= */ history.isAccepted())) {
+      reasons.add(Reason.FIRM_VALUE_LIMIT);
+    }
     return history.isAccepted()
         ? reasons.isEmpty()
             && !controls.requiresRejection(history, endNs)

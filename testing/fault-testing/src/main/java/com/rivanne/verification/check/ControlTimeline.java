@@ -76,16 +76,32 @@ final class ControlTimeline {
    * Returns the bands that were in force for {@code history}, either possibly or {@code certainly}.
    */
   List<Restriction> findBands(RequestHistory history, boolean certainly) {
+    return streamRestrictions(history, streamPeriods(history), certainly)
+        .filter(restriction -> restriction.reason() == Reason.PRICE_BAND)
+        .toList();
+  }
+
+  /** As {@link #findBands}, for whether {@code value} exceeds a value limit of the firm. */
+  boolean exceedsValueLimit(RequestHistory history, long value, boolean certainly) {
+    return value > 0
+        && streamRestrictions(history, periods.stream(), certainly)
+            .anyMatch(
+                restriction ->
+                    restriction.reason() == Reason.FIRM_VALUE_LIMIT
+                        && restriction.firm() == history.getRequest().firm()
+                        && value > restriction.limit());
+  }
+
+  private static Stream<Restriction> streamRestrictions(
+      RequestHistory history, Stream<Period> candidates, boolean certainly) {
     long endNs = history.getDecision().timeNs();
-    return streamPeriods(history)
+    return candidates
         .filter(
             period ->
                 certainly
                     ? period.isCertain(history.getStartNs(), endNs)
                     : period.isPossible(history.getStartNs(), endNs))
-        .map(period -> period.set().restriction())
-        .filter(restriction -> restriction.reason() == Reason.PRICE_BAND)
-        .toList();
+        .map(period -> period.set().restriction());
   }
 
   /** Returns whether the rejection of {@code history} can be due to a restriction. */

@@ -6,6 +6,7 @@ import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
@@ -58,6 +59,23 @@ final class ModelBook {
 
   boolean wouldTrade(Request request) {
     return streamCrossedOrders(request).findFirst().isPresent();
+  }
+
+  /** Returns a limit sell's quantity times the price of its first fill, or 0 for any other case. */
+  long computeLimitSellValue(Request terms) {
+    if (terms.price() == null || terms.side() != Side.SELL || terms.postOnly()) {
+      return 0;
+    }
+    if (terms.action() == Action.REPLACE) {
+      ModelOrder original = findOrder(RequestKey.ofOriginal(terms));
+      if (original == null || terms.quantity() <= original.filledQuantity) {
+        return 0;
+      }
+    }
+    List<ModelOrder> reachable = selectReachable(terms, streamCrossedOrders(terms)).toList();
+    return reachable.isEmpty() || isKilled(terms, reachable.stream())
+        ? 0
+        : Prices.toUnits(reachable.getFirst().getPrice()) * terms.quantity();
   }
 
   boolean violatesBand(Request request, Restriction restriction) {

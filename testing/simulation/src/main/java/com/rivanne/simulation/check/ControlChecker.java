@@ -162,11 +162,10 @@ public final class ControlChecker {
       return;
     }
     for (Report order : index.getConfirmations().values()) {
-      // A market order that cannot trade has no value.
+
       boolean isExempt =
           restriction.reason() == Reason.FIRM_VALUE_LIMIT
-              && order.price() == 0
-              && index.getReports(order.orderId()).stream().noneMatch(Report::aggressor);
+              && findHighestPrice(order) * order.quantity() <= restriction.maxValue();
       checkRule(
           isExempt
               || !restriction.scope().test(order.getKey(), order.quantity())
@@ -176,6 +175,14 @@ public final class ControlChecker {
           restriction,
           order);
     }
+  }
+
+  /** Returns the highest of a request's limit and the prices of its fills as the aggressor. */
+  private long findHighestPrice(Report confirmation) {
+    return index.getReports(confirmation.orderId()).stream()
+        .filter(report -> report.aggressor() && report.getKey().equals(confirmation.getKey()))
+        .mapToLong(Report::price)
+        .reduce(confirmation.price(), Math::max);
   }
 
   private void checkRejection(Submission submission) {

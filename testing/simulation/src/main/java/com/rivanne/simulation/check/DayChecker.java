@@ -4,11 +4,13 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.Reason;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Net;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.RequestDays.DatedResult;
 import com.rivanne.simulation.history.Subscription;
 import java.math.BigDecimal;
@@ -60,6 +62,7 @@ public final class DayChecker {
     NavigableSet<Long> closes = new TreeSet<>(closeEpochs);
     Map<Request.Key, Report> confirmations = new ReportIndex(reports).getConfirmations();
     for (DatedResult result : results) {
+      checkOriginalDay(history.getTradingDays(), result);
       Report report = confirmations.get(result.request().key());
       if (report == null || !RequestChecker.confirmsRequest(report, result.request())) {
         continue;
@@ -80,6 +83,19 @@ public final class DayChecker {
         default -> {}
       }
     }
+  }
+
+  private static void checkOriginalDay(RequestDays days, DatedResult result) {
+    Request request = result.request();
+    Request.Key key = request.key();
+    var originalKey =
+        new Request.Key(key.firm(), key.instrumentId(), request.originalClientOrderId());
+    checkRule(
+        result.reason() != Reason.NONE
+            || RequestDays.selectSource(key) != DaySource.CALLER
+            || days.findSendDay(originalKey) <= days.findSendDay(key),
+        "a cancel or replace that names a day changes no order of a later day",
+        result);
   }
 
   private static boolean hasUnrefusedAttempt(History history, Request request) {

@@ -2,6 +2,8 @@ package com.rivanne.simulation.check;
 
 import static com.rivanne.simulation.check.Violations.checkRule;
 
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
@@ -10,6 +12,8 @@ import com.rivanne.protocol.wire.QueryResult.Match;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Lookup;
 import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.Submission;
 import java.util.List;
 
@@ -35,7 +39,7 @@ final class LookupChecker {
     for (Submission submission : history.getSubmissions(lookup.key())) {
       if (submission.isFinal() && submission.reason() != Reason.DUPLICATE_CLIENT_ORDER_ID) {
         checkRule(
-            matchesResult(lookup, submission),
+            matchesResult(lookup, submission) || matchesLaterCancel(lookup),
             "P5: a query agrees with the result",
             lookup,
             submission);
@@ -56,6 +60,30 @@ final class LookupChecker {
           lookup,
           reports);
     }
+  }
+
+  /** Returns whether the query found the ID used up by a cancel that named a later day. */
+  private boolean matchesLaterCancel(Lookup lookup) {
+    if (lookup.matches().size() != 1
+        || lookup.matches().getFirst().reason() != Reason.CANCELLED_BEFORE_ARRIVAL) {
+      return false;
+    }
+    Request.Key key = lookup.key();
+    RequestDays days = history.getTradingDays();
+    int resultDay =
+        days.getResults().stream()
+            .filter(result -> result.request().key().equals(key))
+            .mapToInt(RequestDays.DatedResult::day)
+            .max()
+            .orElseThrow();
+    return history.getKeys().stream()
+        .filter(other -> other.firm() == key.firm() && other.instrumentId() == key.instrumentId())
+        .filter(other -> RequestDays.selectSource(other) == DaySource.CALLER)
+        .flatMap(other -> history.getSubmissions(other).stream().map(Submission::request))
+        .filter(request -> request.action() == Action.CANCEL)
+        .filter(cancel -> cancel.originalClientOrderId().equals(key.clientOrderId()))
+        .mapToInt(cancel -> days.findSendDay(cancel.key()))
+        .anyMatch(day -> day > resultDay && day <= lookup.matches().getFirst().tradingDay());
   }
 
   private static boolean matchesResult(Lookup lookup, Submission submission) {

@@ -21,6 +21,7 @@ public final class RequestDays {
   private final Map<Object, Integer> firstDayByKey = new HashMap<>();
   private final Map<Object, Integer> resultDayByKey = new HashMap<>();
   private final List<DatedResult> results = new ArrayList<>();
+  private final Map<List<Object>, Reason> firstReasons = new HashMap<>();
   private int lastArchivableDay;
 
   /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
@@ -49,6 +50,16 @@ public final class RequestDays {
     if (assignDay(key, firstDay) == firstDay) {
       resultDayByKey.put(key, resultDay);
     }
+  }
+
+  /** Returns the first final reason of the request that {@code key} had on {@code firstDay}. */
+  public Reason recordFirstReason(Object key, int firstDay, Reason reason) {
+    return firstReasons.computeIfAbsent(List.of(key, firstDay), _ -> reason);
+  }
+
+  /** Returns the day that every attempt under {@code key} carries, or 0 if they can differ. */
+  public int findSendDay(Object key) {
+    return selectSource(key) == DaySource.UNKNOWN ? 0 : firstDayByKey.getOrDefault(key, 0);
   }
 
   public void addResult(Request request, Reason reason, int day, long highestOpenEpoch) {

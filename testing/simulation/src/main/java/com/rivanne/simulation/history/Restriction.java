@@ -7,9 +7,10 @@ import java.util.function.LongPredicate;
 /**
  * A control that the operator set and later lifted.
  *
- * @param scope whether it forbids a new order or a replace with a key and a quantity, or is a band
- *     of its instrument
+ * @param scope whether it can forbid a new order or a replace with a key and a quantity, or is a
+ *     band of its instrument
  * @param permitsPrice the prices at which an order in the scope may trade
+ * @param maxValue the highest value of an order in the scope of a value limit, or else 0
  * @param possible from the start of the first command to the success of the second
  * @param certain from the success of the first command to the start of the second
  */
@@ -17,6 +18,7 @@ public record Restriction(
     Reason reason,
     BiPredicate<Request.Key, Long> scope,
     LongPredicate permitsPrice,
+    long maxValue,
     Period possible,
     Period certain) {
   public record Period(long startTimeNs, long endTimeNs) {}

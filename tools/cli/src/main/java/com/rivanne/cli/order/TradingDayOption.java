@@ -41,6 +41,10 @@ final class TradingDayOption {
               + " --trading-day "
               + openDay
               + "; for a repeat, the day of its first attempt.");
+    } else if (reason == Reason.TRADING_DAY_ARCHIVED) {
+      notes.add(
+          "The day of a request is archived (trading_day_archived). It was not executed now, and"
+              + " only the archive shows whether an earlier attempt was.");
     } else if (reason.getStatus() == ResultStatus.UNKNOWN) {
       notes.add("A result is unknown. Repeating the command unchanged executes nothing twice.");
     } else if (day == null && resultDay > 0 && resultDay < openDay) {

@@ -1,0 +1,95 @@
+package com.rivanne.matching;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.OrderRequest;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * The requests that were rejected because their trading day had not begun. Duplicate detection for
+ * that day does not search the day that recorded them, which may be archived by then. Owned by the
+ * shard's event loop; changed only by log entries.
+ */
+final class PrematureRequests {
+  static final int NOT_REJECTED = 0;
+
+  private static final int MAX_COUNT_PER_FIRM = 256;
+  private static final int MAX_COUNT = 16_384;
+  private static final Comparator<Key> KEY_ORDER =
+      Comparator.comparingInt(Key::firm).thenComparingInt(Key::day).thenComparing(Key::content);
+
+  private final NavigableMap<Key, Integer> recordedDays = new TreeMap<>(KEY_ORDER);
+  private final Int2IntCounterMap countsByFirm = new Int2IntCounterMap(0);
+
+  private record Key(int firm, int day, String content) {}
+
+  /** Returns the day that rejected an equal request, or {@link #NOT_REJECTED}. */
+  int findRecordedDay(OrderRequest request) {
+    return recordedDays.isEmpty() || countsByFirm.get(request.getFirm()) == 0
+        ? NOT_REJECTED
+        : recordedDays.getOrDefault(createKey(request), NOT_REJECTED);
+  }
+
+  boolean hasCapacity(int firm) {
+    return recordedDays.size() < MAX_COUNT && countsByFirm.get(firm) < MAX_COUNT_PER_FIRM;
+  }
+
+  void addRequest(OrderRequest request, int recordedDay) {
+    addKey(createKey(request), recordedDay);
+  }
+
+  /** Removes the requests that carry a day through {@code archivedDay}. */
+  void removeArchivedRequests(int archivedDay) {
+    recordedDays.keySet().removeIf(key -> key.day() <= archivedDay);
+    countsByFirm.clear();
+    recordedDays.keySet().forEach(key -> countsByFirm.incrementAndGet(key.firm()));
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  Consumer<ByteWriter> captureState() {
+    NavigableMap<Key, Integer> captured = new TreeMap<>(recordedDays);
+    return writer -> {
+      writer.writeVarInt(captured.size());
+      captured.forEach(
+          (key, recordedDay) -> {
+            writer.writeVarInt(key.firm());
+            writer.writeVarInt(key.day());
+            writer.writeString(key.content());
+            writer.writeVarInt(recordedDay);
+          });
+    };
+  }
+
+  void restoreState(ByteReader reader) {
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      addKey(
+          new Key(reader.readVarInt(), reader.readVarInt(), reader.readString()),
+          reader.readVarInt());
+    }
+  }
+
+  private void addKey(Key key, int recordedDay) {
+    recordedDays.put(key, recordedDay);
+    countsByFirm.incrementAndGet(key.firm());
+  }
+
+  /** Snapshots hold the content. It omits a cancel's side, which only some interfaces state. */
+  private static Key createKey(OrderRequest request) {
+    StringBuilder content = new StringBuilder().append(request.getInstrumentId());
+    content.append('\n').append(request.getAction().ordinal());
+    content.append('\n').append(request.getClientOrderId());
+    if (request.hasOriginalId()) {
+      content.append('\n').append(request.getOriginalClientOrderId());
+    }
+    if (request.getAction() != Action.CANCEL) {
+      content.append('\n').append(request.getAttributes()).append(' ').append(request.getOptions());
+      content.append(' ').append(request.getPrice()).append(' ').append(request.getQuantity());
+    }
+    return new Key(request.getFirm(), request.getTradingDay(), content.toString());
+  }
+}
