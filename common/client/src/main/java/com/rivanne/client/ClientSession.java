@@ -13,6 +13,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.sbe.ResultDecoder;
+import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
@@ -386,8 +387,8 @@ public final class ClientSession {
     }
 
     private void onLogon(LogonAccepted accepted) {
-      historyAnnounced = accepted.historyId() == historyId;
-      if (logon != null && !historyAnnounced) {
+      historyAnnounced = HistoryIds.matchesHistory(historyId, accepted.historyId());
+      if (logon != null && accepted.historyId() != historyId) {
         onSessionError(SessionError.forChangedHistory(historyId, accepted.historyId()));
         return;
       }

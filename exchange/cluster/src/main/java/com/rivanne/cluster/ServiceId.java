@@ -59,5 +59,8 @@ public final class ServiceId {
   /** The operator's request for a graceful exit, on loop 0 of every node. */
   public static final int SHUTDOWN = 32;
 
+  /** The requests of restored machines to join a restore, on loop 0 of the first ledger node. */
+  public static final int RESTORE_JOIN = 41;
+
   private ServiceId() {}
 }

@@ -9,6 +9,7 @@ import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Checkpoint;
+import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.EventLoop;
@@ -139,7 +140,7 @@ final class VenueSession implements StateStore.Listener {
     // A session without a stored state may have begun in the abandoned history, even if it resets.
     if (state.resumePoints().getReportSequences().length == 0
         && options.reportStart() == SessionOptions.ReportStart.RESUME
-        && getHistoryId() != state.historyId()) {
+        && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
       reportFailure(SessionError.forChangedHistory(state.historyId(), getHistoryId()));
       return;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.SessionError;
 import org.junit.jupiter.api.Test;
 
 class CausalEpochTest {
@@ -39,6 +40,16 @@ class CausalEpochTest {
   }
 
   @Test
+  void shouldRefuseFillEpochThatNoRunningShardCanHaveOpened() {
+    fixture.runEpochs(3);
+    TestClient client = fixture.connectClient();
+    client.sendLogon("firm-1", 1, 1_000);
+    fixture.runEpochs(30);
+
+    assertThat(client.errorCode).isEqualTo(SessionError.Code.INVALID_CURSOR);
+  }
+
+  @Test
   void shouldNeverForwardUnconfirmedFillEpoch() {
     TestClient client = fixture.connectClient();
     client.sendLogon("firm-1", 1, 1_000);
@@ -46,6 +57,7 @@ class CausalEpochTest {
     fixture.logOn("firm-2").sendOrder(2, 1, 1);
     fixture.runForMs(10);
 
+    assertThat(client.errorCode).isEqualTo(SessionError.Code.UNAVAILABLE);
     assertThat(client.errorMessage).contains("highestFillEpoch 1000");
     assertThat(fixture.shards.get(1).appliedRequests).hasSize(1);
     assertThat(fixture.shards.get(1).lastBatchFillEpoch).isZero();

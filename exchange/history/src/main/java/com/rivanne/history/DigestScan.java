@@ -16,8 +16,9 @@ final class DigestScan {
   private final DigestRequest request;
   private long throughSequence;
   private long digest;
-  // A block's end is the start of the next, so only the last block of a page has to be decoded.
+  // A block ends before the next, so only the first and last block of a page have to be decoded.
   private byte @Nullable [] lastBlock;
+  private boolean isFirstBlockAdded;
 
   DigestScan(DigestRequest request) {
     this.request = request;
@@ -30,8 +31,12 @@ final class DigestScan {
     if (previousSequence >= request.throughSequence()) {
       return false;
     }
-    if (lastBlock != null) {
+    if (lastBlock != null && isFirstBlockAdded) {
       addBlock(lastBlock, previousSequence);
+    } else if (lastBlock != null) {
+      // The previous page may have counted it, and a restore gap may follow it.
+      addLastBlock(lastBlock);
+      isFirstBlockAdded = true;
     }
     lastBlock = payload;
     return true;

@@ -9,6 +9,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ final class EventRecorder {
   void advanceTime(long timeUs) {
     checkOrderInProgress(false);
     event.timeUs = Math.max(event.timeUs, timeUs);
+    if (gaps.restoreGapPending() && timeUs != Timestamps.NONE) {
+      skipRestoreGap(timeUs);
+    }
   }
 
   /** Records the day of each later request that was first sent before {@code day}. */
@@ -78,9 +82,12 @@ final class EventRecorder {
     return layout.getBlockNumber(gaps.toDenseSequence(sequence));
   }
 
-  void skipSequences(long gapCount) {
+  void skipSequences(long markedRound) {
     checkOrderInProgress(false);
-    while (gaps.firstSequences().size() < gapCount) {
+    if (RestoreRounds.isRestore(markedRound)) {
+      gaps = gaps.withPendingRestoreGap();
+    }
+    while (gaps.firstSequences().size() < RestoreRounds.getRound(markedRound)) {
       startEvent(EventType.GAP);
       event.clearResult();
       gaps = gaps.withGap(event.sequence);
@@ -88,14 +95,30 @@ final class EventRecorder {
     }
   }
 
+  /** The gap lies between two blocks, because only a block's header holds a sequence. */
+  private void skipRestoreGap(long timeUs) {
+    padOpenBlock();
+    gaps = gaps.withRestoreGap(lastSequence, timeUs);
+    lastSequence += gaps.restoreGaps().getLast().sequenceCount();
+    appendPadding();
+  }
+
+  private void padOpenBlock() {
+    while (getBlockNumber(lastSequence + 1) == log.getOpenBlockNumber()) {
+      appendPadding();
+    }
+  }
+
+  private void appendPadding() {
+    startEvent(EventType.PADDING);
+    event.clearResult();
+    publishEvent();
+  }
+
   /** Pads the open block to its end and opens the next. */
   void finishBlock() {
     checkOrderInProgress(false);
-    while (getBlockNumber(lastSequence + 1) == log.getOpenBlockNumber()) {
-      startEvent(EventType.PADDING);
-      event.clearResult();
-      publishEvent();
-    }
+    padOpenBlock();
     log.startNextBlock(lastSequence + 1, event.fillCount);
     duplicates.onBlockStart();
   }

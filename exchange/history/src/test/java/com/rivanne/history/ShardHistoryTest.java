@@ -3,8 +3,11 @@ package com.rivanne.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.cluster.history.BlocksPage;
+import com.rivanne.cluster.history.BlocksRequest;
 import com.rivanne.cluster.history.DigestPage;
 import com.rivanne.cluster.history.DigestRequest;
+import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
@@ -63,6 +66,43 @@ class ShardHistoryTest {
     }
 
     assertThat(replica.suspensionCount).isLessThanOrEqualTo(6 * 3);
+  }
+
+  @Test
+  void shouldSkipByTheTimeOfARestoreAndReadAcrossTheGap() {
+    long timeUs = 1_800_000_000_000_000L;
+    long previousOrderId = 0;
+    // Moves the gap through every position in a page of the digest.
+    for (int orderCount = 1; orderCount < 300; orderCount += 5) {
+      TestReplica restored = new TestReplica(HistoryConfig.SMALL, orderCount);
+      acceptOrders(restored, 1, orderCount);
+      restored.history.skipSequences(RestoreRounds.markAsRestore(1));
+      restored.saveSnapshot();
+      restored.losePower();
+      restored.history.advanceTime(timeUs + orderCount * 1_000_000L);
+      long orderId = acceptOrder(restored, createOrder(1000));
+      assertThat(orderId).isGreaterThan(previousOrderId);
+      acceptOrders(restored, 1001, 1100);
+      previousOrderId = acceptOrder(restored, createOrder(1101));
+      restored.saveSnapshot();
+      restored.losePower();
+
+      assertThat(restored.awaitLookup(() -> restored.history.findResult(createOrder(1000))))
+          .isEqualTo(Lookup.FOUND);
+      assertThat(restored.history.getFoundOrderId()).isEqualTo(orderId);
+      long lastSequence = restored.history.getLastSequence();
+      DigestScan singlePage = new DigestScan(new DigestRequest(TestReplica.SHARD, 0, lastSequence));
+      for (long after = 0; after < lastSequence; ) {
+        var request = new BlocksRequest(TestReplica.SHARD, after, lastSequence);
+        BlocksPage page =
+            (BlocksPage)
+                restored.<HistoryResponse>awaitCallback(
+                    callback -> restored.history.readBlocks(request, callback));
+        page.blocks().forEach(singlePage::visitBlock);
+        after = page.throughSequence();
+      }
+      assertThat(computeDigest(restored, lastSequence)).isEqualTo(singlePage.createPage().digest());
+    }
   }
 
   @Test

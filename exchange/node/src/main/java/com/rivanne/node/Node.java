@@ -10,6 +10,7 @@ import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.gateway.context.Authenticator;
 import com.rivanne.gateway.ledger.CredentialPoller;
+import com.rivanne.history.RestoreRounds;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.balancing.LoadBalancer;
 import com.rivanne.node.ledger.LedgerRole;
@@ -58,7 +59,7 @@ public final class Node {
     LongFunction<List<byte[]>> firstEntries =
         round ->
             cluster.getNode(nodeId).role() == Role.MATCHING
-                ? List.of(ShardEntries.encodeSkipSequences(round))
+                ? List.of(ShardEntries.encodeSkipSequences(RestoreRounds.markAsRestore(round)))
                 : List.of(
                     new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round))
                         .toPayload());

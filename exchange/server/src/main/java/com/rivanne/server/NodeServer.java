@@ -149,7 +149,7 @@ public final class NodeServer {
 
   /** Keeps the peers' incarnations current, and ends this process once it has been replaced. */
   private static void watchClusterFile(ClusterFileResolver resolver, NodeConfig node) {
-    int incarnation = resolver.getDeployment().getAddresses(node).incarnation();
+    long incarnation = resolver.getIncarnation(node.id());
     Runnable watcher =
         () -> {
           while (resolver.getIncarnation(node.id()) == incarnation) {
@@ -184,6 +184,7 @@ public final class NodeServer {
     if (gateway != null) {
       gateway.setListingConsumer(peers::addListing);
     }
+    new RestoreJoinService(directory, resolver).startService(host, node, peers);
     var topology = new TopologyReplicator(directory, resolver, peers);
     topology.startListening(host);
     topology.startPolling();

@@ -2,9 +2,11 @@ package com.rivanne.server;
 
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Replacement;
 import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.storage.StorageException;
@@ -16,7 +18,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Records the operator's {@link Replacement}s in this machine's {@code cluster.toml}. The response
- * is an error message, or an empty string once the edit is durable.
+ * is whether the file has a conflicting replacement, and then an error message, or an empty string
+ * once the edit is durable.
  */
 public final class ReplacementService {
 
@@ -31,9 +34,7 @@ public final class ReplacementService {
         _ -> {
           var handler =
               new WorkerConnection(
-                  loop,
-                  worker,
-                  (request, response) -> response.writeString(applyRequest(request, directory)));
+                  loop, worker, (request, response) -> applyRequest(request, response, directory));
           return (connection, frame) -> {
             OperatorAccess.requireOperator(connection, "a replacement");
             OperatorAccess.logAction(connection, "replace_node", "");
@@ -42,12 +43,18 @@ public final class ReplacementService {
         });
   }
 
-  private static String applyRequest(ByteReader request, ClusterDirectory directory) {
+  private static void applyRequest(
+      ByteReader request, ByteWriter response, ClusterDirectory directory) {
+    boolean hasConflict = false;
+    String error = "";
     try {
-      Replacement.readFrom(request).applyTo(directory);
-      return "";
+      Replacement replacement = Replacement.readFrom(request);
+      hasConflict = replacement.conflictsWith(ClusterFileReader.readDeployment(directory));
+      replacement.applyTo(directory);
     } catch (IOException | InputException | MalformedDataException | StorageException exception) {
-      return String.valueOf(exception.getMessage());
+      error = String.valueOf(exception.getMessage());
     }
+    response.writeBoolean(hasConflict);
+    response.writeString(error);
   }
 }

@@ -3,25 +3,41 @@ package com.rivanne.server;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.NodeAddresses;
 
 /**
  * A request or response of {@link ServiceId#TOPOLOGY}.
  *
  * @param revision the revision that the sender has
+ * @param incarnationHash a hash of the incarnations that the sender has
  * @param text the sender's {@code cluster.toml}, or empty if the receiver does not need it
  * @param error why the text of a request was not stored, or empty
  */
-record TopologyMessage(int revision, String text, String error) {
-  private static final int VERSION = 1;
+record TopologyMessage(int revision, int incarnationHash, String text, String error) {
+  private static final int VERSION = 2;
+
+  /**
+   * A request that every node answers with its text, because no {@code incarnationHash} is
+   * negative.
+   */
+  static final TopologyMessage TEXT_REQUEST = new TopologyMessage(0, -1, "", "");
+
+  static TopologyMessage fromDeployment(Deployment deployment, String text) {
+    int hash = deployment.addresses().stream().map(NodeAddresses::incarnation).toList().hashCode();
+    return new TopologyMessage(deployment.config().revision(), hash & Integer.MAX_VALUE, text, "");
+  }
 
   static TopologyMessage readFrom(ByteReader reader) {
     FormatVersions.checkVersion(reader, VERSION, "topology protocol");
-    return new TopologyMessage(reader.readVarInt(), reader.readString(), reader.readString());
+    return new TopologyMessage(
+        reader.readVarInt(), reader.readInt(), reader.readString(), reader.readString());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeByte(VERSION);
     writer.writeVarInt(revision);
+    writer.writeInt(incarnationHash);
     writer.writeString(text);
     writer.writeString(error);
   }

@@ -11,6 +11,7 @@ import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
 import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.Replacement;
 import com.rivanne.deployment.TopologyEditor;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.replicationapi.OperatorAccess;
@@ -37,9 +38,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Spreads revisions of {@code cluster.toml}. The operator sends a new one to every node, and a
- * machine that missed it gets it by polling the ledger nodes, which never change. Every method
- * blocks. Thread-safe.
+ * Spreads revisions of {@code cluster.toml}, and replacements of nodes. The operator sends a new
+ * one to every node, and a machine that missed it gets it by polling the ledger nodes, which never
+ * change. Every method blocks. Thread-safe.
  */
 public final class TopologyReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyReplicator.class);
@@ -52,6 +53,7 @@ public final class TopologyReplicator {
   private final OperatorSession session;
   private final List<NodeConfig> ledgerNodes;
   private volatile boolean stopped;
+  private volatile boolean isNode;
 
   public TopologyReplicator(
       ClusterDirectory directory, ClusterFileResolver resolver, OperatorSession session) {
@@ -63,6 +65,7 @@ public final class TopologyReplicator {
 
   /** Answers polls, and stores the revisions that the operator sends. */
   public void startListening(Host host) {
+    isNode = true;
     EventLoop loop = host.getEventLoops().getFirst();
     Executor worker = host.createWorker("topology", WorkerKind.DEDICATED);
     host.listen(
@@ -104,30 +107,72 @@ public final class TopologyReplicator {
   }
 
   /**
-   * Stores {@code deployment} here and on every node that answers, a majority of the ledger's
-   * included.
+   * Stores the latest revision and replacements of all nodes that answer within {@code timeout}.
+   */
+  public void fetchFromAllNodes(Duration timeout) throws IOException {
+    for (Deployment deployment : readDeployments(resolver.getConfig().nodes(), timeout).values()) {
+      storeChanges(deployment, /* includesLocalNodes= */ true);
+    }
+  }
+
+  /**
+   * Stores the ledger nodes' replacements and appended gateways. Throws if a ledger node has
+   * another topology under this directory's revision, unless a majority has this directory's. A
+   * change that is based on it would undo a confirmed one.
+   */
+  public void checkRevision(Duration timeout) throws IOException {
+    Map<NodeConfig, Deployment> deployments = readDeployments(ledgerNodes, timeout);
+    for (Deployment source : deployments.values()) {
+      storeChanges(source, /* includesLocalNodes= */ true);
+      TopologyEditor.storeAppendedGateways(directory, source);
+    }
+    resolver.reloadWithAppendedNodes();
+    Deployment local = resolver.getDeployment();
+    deployments.values().removeIf(other -> other.config().revision() != local.config().revision());
+    List<String> conflictingNames =
+        deployments.entrySet().stream()
+            .filter(
+                entry ->
+                    !listMatchingNames(entry.getValue()).equals(listMatchingNames(local))
+                        || !entry
+                            .getValue()
+                            .config()
+                            .shardReplicas()
+                            .equals(local.config().shardReplicas()))
+            .map(entry -> entry.getKey().name())
+            .toList();
+    if (!conflictingNames.isEmpty() && !isMajority(deployments.size() - conflictingNames.size())) {
+      throw new CommandException(
+          "revision %d of %s differs from that of %s, so nothing was changed; copy cluster.toml from there, and run the command again"
+              .formatted(
+                  local.config().revision(),
+                  directory.getConfigFile(),
+                  String.join(", ", conflictingNames)));
+    }
+  }
+
+  /**
+   * Stores {@code deployment} on every node that answers, and here only once a majority of the
+   * ledger nodes has it.
    */
   public void publishTopology(Deployment deployment) throws IOException {
-    storeTopology(deployment);
     var request =
-        new TopologyMessage(
-            deployment.config().revision(), Files.readString(directory.getConfigFile()), "");
-    Map<NodeConfig, CompletableFuture<TopologyMessage>> responses = new LinkedHashMap<>();
-    deployment
-        .config()
-        .nodes()
-        .forEach(node -> responses.put(node, sendRequest(node, request, STORE_TIMEOUT)));
-    responses
-        .values()
-        .removeIf(response -> response.handle((_, failure) -> failure != null).join());
+        TopologyMessage.fromDeployment(
+            deployment, TopologyEditor.formatRevision(directory, deployment));
+    // An added node has no known address yet, and starts from a file that has the revision.
+    List<NodeConfig> nodes =
+        deployment.config().nodes().stream()
+            .filter(node -> resolver.getConfig().findNode(node.id()).isPresent())
+            .toList();
+    Map<NodeConfig, TopologyMessage> responses = collectResponses(nodes, request, STORE_TIMEOUT);
     responses.forEach(
         (node, response) -> {
-          if (!response.join().error().isEmpty()) {
-            throw new CommandException(node.name() + ": " + response.join().error());
+          if (!response.error().isEmpty()) {
+            throw new CommandException(node.name() + ": " + response.error());
           }
         });
     long storedCount = ledgerNodes.stream().filter(responses::containsKey).count();
-    if (2 * storedCount <= ledgerNodes.size()) {
+    if (!isMajority(storedCount)) {
       throw new CommandException(
           "no majority of the ledger nodes ("
               + storedCount
@@ -135,11 +180,47 @@ public final class TopologyReplicator {
               + ledgerNodes.size()
               + ") has stored the change, which may still take effect; run the command again");
     }
+    storeTopology(deployment);
+  }
+
+  private static List<String> listMatchingNames(Deployment deployment) {
+    return deployment.config().getNodes(Role.MATCHING).stream().map(NodeConfig::name).toList();
+  }
+
+  private boolean isMajority(long ledgerNodeCount) {
+    return 2 * ledgerNodeCount > ledgerNodes.size();
+  }
+
+  private Map<NodeConfig, Deployment> readDeployments(List<NodeConfig> nodes, Duration timeout)
+      throws IOException {
+    Map<NodeConfig, Deployment> deployments = new LinkedHashMap<>();
+    for (var response : collectResponses(nodes, TopologyMessage.TEXT_REQUEST, timeout).entrySet()) {
+      String text = response.getValue().text();
+      if (!text.isEmpty()) {
+        deployments.put(response.getKey(), ClusterFileReader.parseDeployment(text, directory));
+      }
+    }
+    return deployments;
+  }
+
+  /** Omits the nodes that do not answer within {@code timeout}. */
+  private Map<NodeConfig, TopologyMessage> collectResponses(
+      List<NodeConfig> nodes, TopologyMessage request, Duration timeout) {
+    Map<NodeConfig, CompletableFuture<TopologyMessage>> futures = new LinkedHashMap<>();
+    nodes.forEach(node -> futures.put(node, sendRequest(node, request, timeout)));
+    Map<NodeConfig, TopologyMessage> responses = new LinkedHashMap<>();
+    futures.forEach(
+        (node, future) -> {
+          if (future.handle((_, failure) -> failure == null).join()) {
+            responses.put(node, future.join());
+          }
+        });
+    return responses;
   }
 
   private boolean fetchTopology(List<NodeConfig> sources, Duration timeout) {
     resolver.reloadIfEdited();
-    var request = new TopologyMessage(resolver.getConfig().revision(), "", "");
+    var request = TopologyMessage.fromDeployment(resolver.getDeployment(), "");
     BlockingQueue<Optional<TopologyMessage>> responses = new LinkedBlockingQueue<>();
     for (NodeConfig source : sources) {
       var _ =
@@ -151,7 +232,12 @@ public final class TopologyReplicator {
       for (int remaining = sources.size(); remaining > 0 && missingCount > 0; remaining--) {
         Optional<TopologyMessage> response = responses.take();
         if (response.isPresent()) {
-          storeText(response.get().text());
+          if (!response.get().text().isEmpty()) {
+            // Otherwise "up" on a replaced machine would start a second process as its successor.
+            storeChanges(
+                ClusterFileReader.parseDeployment(response.get().text(), directory),
+                /* includesLocalNodes= */ isNode);
+          }
           missingCount--;
         }
       }
@@ -183,20 +269,36 @@ public final class TopologyReplicator {
       if (!request.text().isEmpty() && !isOperator) {
         throw new InputException("a change of the topology needs the operator's certificate");
       }
-      storeText(request.text());
-      int revision = resolver.getConfig().revision();
-      return new TopologyMessage(
-          revision,
-          revision > request.revision() ? Files.readString(directory.getConfigFile()) : "",
-          "");
+      if (!request.text().isEmpty()) {
+        storeTopology(ClusterFileReader.parseDeployment(request.text(), directory));
+      }
+      Deployment current = resolver.getDeployment();
+      var summary = TopologyMessage.fromDeployment(current, "");
+      return summary.revision() > request.revision()
+              || summary.incarnationHash() != request.incarnationHash()
+          ? TopologyMessage.fromDeployment(current, Files.readString(directory.getConfigFile()))
+          : summary;
     } catch (IOException | InputException | MalformedDataException | StorageException exception) {
-      return new TopologyMessage(0, "", String.valueOf(exception.getMessage()));
+      return new TopologyMessage(0, 0, "", String.valueOf(exception.getMessage()));
     }
   }
 
-  private void storeText(String text) throws IOException {
-    if (!text.isEmpty()) {
-      storeTopology(ClusterFileReader.parseDeployment(text, directory));
+  /**
+   * Stores the revision and the replacements of {@code source} that are later than this
+   * directory's.
+   */
+  private void storeChanges(Deployment source, boolean includesLocalNodes) throws IOException {
+    if (source.config().revision() > resolver.getConfig().revision()) {
+      storeTopology(source);
+    }
+    for (NodeConfig node : resolver.getConfig().nodes()) {
+      if (source.config().findNode(node.id()).isPresent()
+          && source.getAddresses(node).incarnation()
+              > resolver.getDeployment().getAddresses(node).incarnation()
+          && (includesLocalNodes || !source.getAddresses(node).isLocal())) {
+        Replacement.fromAddresses(node.id(), source.getAddresses(node)).applyTo(directory);
+        resolver.reloadIfEdited();
+      }
     }
   }
 

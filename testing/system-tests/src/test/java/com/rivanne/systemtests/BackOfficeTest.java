@@ -35,6 +35,7 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("replay", orders).assertSuccess();
     String fillCursor =
         connectApi().sendGet("/v1/fills?firm=7").assertStatus(200).get("next_cursor").asText();
+    String historyId = readHistoryId();
     Path backup = directory.resolve("backup");
     changeCredentialsFromBundle(backup);
     commands.runInProcess("credential leaked --firms 7").assertSuccess();
@@ -51,7 +52,7 @@ class BackOfficeTest extends UpFixture {
     commands.runInProcess("down").assertSuccess();
     readArchiveOffline(archives);
     restoreBackup(backup, orders);
-    checkCursorsAfterRestore(fillCursor);
+    checkCursorsAfterRestore(fillCursor, historyId);
   }
 
   private void changeCredentialsFromBundle(Path backup) throws IOException {
@@ -227,13 +228,17 @@ class BackOfficeTest extends UpFixture {
         .contains("does not continue the backup");
   }
 
-  private void checkCursorsAfterRestore(String oldCursor) throws IOException {
+  private void checkCursorsAfterRestore(String oldCursor, String oldHistoryId) throws IOException {
     ApiClient api = connectApi();
-    String historyId = api.sendGet("/v1/history").assertStatus(200).get("history_id").asText();
+
     assertThat(api.sendGet("/v1/fills?firm=7&cursor=" + oldCursor).assertError(409))
-        .contains("from ID 0 to " + historyId);
+        .contains("from ID " + oldHistoryId + " to " + readHistoryId());
     String cursor = api.sendGet("/v1/fills?firm=7").assertStatus(200).get("next_cursor").asText();
     api.sendGet("/v1/fills?firm=7&cursor=" + cursor).assertStatus(200);
+  }
+
+  private String readHistoryId() throws IOException {
+    return connectApi().sendGet("/v1/history").assertStatus(200).get("history_id").asText();
   }
 
   private ApiClient connectApi() throws IOException {

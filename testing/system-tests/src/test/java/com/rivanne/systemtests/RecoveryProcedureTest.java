@@ -70,6 +70,55 @@ class RecoveryProcedureTest extends UpFixture {
   }
 
   @Test
+  void shouldNotStartSecondProcessFromDirectoryThatMissedAReplacement() throws Exception {
+    Commands outdated = copyClusterDirectory("outdated");
+    PortAllocator ports = new PortAllocator();
+    String command = "replace matching-1 --address";
+    wipeNodes("matching-1");
+    commands.runInProcess(command, ports.allocatePort().listen()).assertSuccess();
+    waitUntilHealthy();
+    try {
+      assertThat(
+              outdated
+                  .runInProcess(command, ports.allocatePort().listen())
+                  .assertExitCode(1)
+                  .stderr())
+          .contains("still running");
+
+      assertThat(outdated.clusterDirectory().resolve("nodes")).doesNotExist();
+      assertThat(outdated.clusterDirectory().resolve("cluster.toml"))
+          .hasSameTextualContentAs(getCluster().getConfigFile());
+    } finally {
+      outdated.runInProcess("down");
+    }
+  }
+
+  @Test
+  void shouldRefuseProcessOfAnotherReplacementWithTheSameIncarnation() throws Exception {
+    Commands isolated = copyClusterDirectory("isolated");
+    PortAllocator ports = new PortAllocator();
+    String command = "replace matching-1 --address";
+    commands.runInProcess("down").assertSuccess();
+    try {
+      isolated.runInProcess(command, ports.allocatePort().listen()).assertExitCode(1);
+      assertThat(commands.runInProcess(command, ports.allocatePort().listen()).stderr())
+          .contains("is now incarnation 1");
+      commands.runInProcess("up matching-2").assertSuccess();
+
+      Polling.waitUntil(
+          "a peer refuses the other process",
+          () ->
+              Assertions.contentOf(getCluster().getLogFile("matching-2").toFile())
+                  .contains("was replaced"));
+      assertThat(isolated.runInProcess("replace matching-1").assertExitCode(1).stderr())
+          .contains("another replacement")
+          .doesNotContain("Listening");
+    } finally {
+      isolated.runInProcess("down");
+    }
+  }
+
+  @Test
   void shouldRecoverLostMajoritiesOnlyAfterConfirmation() throws Exception {
     // The survivor is the leader, which cannot be behind.
     for (String group : List.of("/ledger", "/shards/0")) {

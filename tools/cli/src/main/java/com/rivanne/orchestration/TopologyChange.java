@@ -29,7 +29,7 @@ public final class TopologyChange {
   private final StatusCollector collector;
 
   /** Fetches the latest revision, on which the change is based. */
-  public TopologyChange(OperatorConnection connection, PrintWriter progress) {
+  public TopologyChange(OperatorConnection connection, PrintWriter progress) throws IOException {
     this.connection = connection;
     this.progress = progress;
     collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
@@ -37,6 +37,7 @@ public final class TopologyChange {
       throw new CommandException(
           "this change needs a running majority of the ledger nodes; see 'rivanne status'");
     }
+    connection.getTopology().checkRevision(REQUEST_TIMEOUT);
   }
 
   public Deployment getDeployment() {

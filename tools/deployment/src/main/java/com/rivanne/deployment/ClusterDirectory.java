@@ -1,6 +1,7 @@
 package com.rivanne.deployment;
 
 import com.rivanne.console.InputException;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.Closeable;
 import java.io.IOException;
@@ -78,17 +79,25 @@ public record ClusterDirectory(Path root) {
     return getNodeDirectory(nodeName).resolve("node.pid");
   }
 
+  /** Exists only in a restored cluster; see {@link RestoreRecord}. */
+  public Path getRestoreFile() {
+    return root.resolve("restore.toml");
+  }
+
   public Path getLayoutFile() {
     return root.resolve(".layout");
   }
 
   /** Returns the names of the nodes that have a directory here. */
   public List<String> listNodeNames() throws IOException {
-    if (Files.notExists(getNodesDirectory())) {
+    if (!FileStatus.exists(getNodesDirectory())) {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(getNodesDirectory())) {
-      return entries.filter(Files::isDirectory).map(path -> path.getFileName().toString()).toList();
+      return entries
+          .filter(FileStatus::isDirectory)
+          .map(path -> path.getFileName().toString())
+          .toList();
     }
   }
 
@@ -98,11 +107,11 @@ public record ClusterDirectory(Path root) {
 
   /** Returns whether the cluster is new and this machine's data directories are yet to be made. */
   public boolean isUnformatted() {
-    return Files.exists(getUnformattedMarkerFile());
+    return FileStatus.exists(getUnformattedMarkerFile());
   }
 
   public boolean hasCluster() {
-    return Files.exists(getConfigFile());
+    return FileStatus.exists(getConfigFile());
   }
 
   /** Returns this directory, or throws {@link InputException} if it holds no cluster. */

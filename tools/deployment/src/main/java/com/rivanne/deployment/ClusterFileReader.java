@@ -92,6 +92,7 @@ public final class ClusterFileReader {
         "address",
         "listen_address",
         "incarnation",
+        "replacement_id",
         "client_address",
         "client_listen_address",
         "metrics_address",
@@ -120,6 +121,9 @@ public final class ClusterFileReader {
             role == Role.GATEWAY ? readPort(table, "client_") : null,
             readListeners(table, role),
             table.hasKey("incarnation") ? table.getInt("incarnation", 0, Integer.MAX_VALUE) : 0,
+            table.hasKey("replacement_id")
+                ? table.getInt("replacement_id", 0, Integer.MAX_VALUE)
+                : 0,
             table.hasKey("zone") ? table.parseString("zone", FailureDomains::parseZone) : null));
   }
 

@@ -3,6 +3,7 @@ package com.rivanne.deployment;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
 import com.rivanne.console.InputException;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.NodeResolver;
@@ -22,12 +23,14 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
 
   private final ClusterDirectory directory;
   private volatile Deployment deployment;
+  private volatile long restoreId;
   private FileTime modificationTime;
 
   public ClusterFileResolver(ClusterDirectory directory) throws IOException {
     this.directory = directory.requireCluster();
     modificationTime = readModificationTime();
     deployment = ClusterFileReader.readDeployment(directory);
+    restoreId = RestoreRecord.readRestoreId(directory);
   }
 
   /** Returns the file's content at the time of construction, with the latest topology. */
@@ -50,8 +53,18 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
   }
 
   @Override
-  public int getIncarnation(int nodeId) {
-    return deployment.addresses().get(nodeId).incarnation();
+  public long getIncarnation(int nodeId) {
+    return deployment.addresses().get(nodeId).getUniqueIncarnation();
+  }
+
+  @Override
+  public long getRestoreId() {
+    return restoreId;
+  }
+
+  @Override
+  public boolean acceptsOtherRestores(Endpoint.Service service) {
+    return service.serviceId() == ServiceId.RESTORE_JOIN;
   }
 
   @Override
@@ -74,10 +87,30 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
 
   /** Reads the file again if it has changed. Blocks. */
   public synchronized void reloadIfEdited() {
+    if (RestoreRecord.isProvisional(restoreId)) {
+      reloadRestoreId();
+    }
     FileTime currentTime = readModificationTime();
     if (!currentTime.equals(modificationTime)) {
       modificationTime = currentTime;
       reloadAddresses();
+    }
+  }
+
+  /** Also adopts the nodes that were appended to the file without a new revision. Blocks. */
+  public synchronized void reloadWithAppendedNodes() throws IOException {
+    reloadIfEdited();
+    Deployment edited = ClusterFileReader.readDeployment(directory);
+    if (edited.addresses().size() > deployment.addresses().size()) {
+      deployment = TopologyEditor.mergeTopology(deployment, edited);
+    }
+  }
+
+  private void reloadRestoreId() {
+    try {
+      RestoreRecord.readFile(directory).ifPresent(record -> restoreId = record.restoreId());
+    } catch (InputException | IOException exception) {
+      LOGGER.warn("Keeping the previous restore ID: {}", exception.getMessage());
     }
   }
 
@@ -92,7 +125,7 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
       for (NodeConfig node : current.config().nodes()) {
         NodeAddresses listed = edited.getAddresses(edited.getNode(node.name()));
         // An outdated copy of the file must not readmit a replaced process.
-        if (listed.incarnation() >= current.getAddresses(node).incarnation()) {
+        if (!Replacement.fromAddresses(node.id(), listed).conflictsWith(current)) {
           merged.set(node.id(), listed);
         }
       }

@@ -94,6 +94,9 @@ public final class ClusterFileWriter {
       if (addresses.incarnation() > 0) {
         text.append("incarnation = ").append(addresses.incarnation()).append('\n');
       }
+      if (addresses.replacementId() > 0) {
+        text.append("replacement_id = ").append(addresses.replacementId()).append('\n');
+      }
       if (addresses.clientPort() != null) {
         appendPort(text, "client_", addresses.clientPort());
       }

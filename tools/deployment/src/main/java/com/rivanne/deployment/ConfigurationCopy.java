@@ -1,39 +1,52 @@
 package com.rivanne.deployment;
 
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Copies what a cluster directory holds besides its nodes' data. */
 public final class ConfigurationCopy {
   private ConfigurationCopy() {}
 
-  /**
-   * Replaces the credentials of {@code target}, and then writes {@code deployment} as its
-   * configuration.
-   */
-  public static void copyFiles(
-      ClusterDirectory source, ClusterDirectory target, Deployment deployment) throws IOException {
-    List<Path> files = listCredentialFiles(source);
+  /** Returns the configuration and credential files by relative path. Follows symbolic links. */
+  public static Map<String, byte[]> readFiles(ClusterDirectory source) throws IOException {
+    List<Path> files = new ArrayList<>(List.of(source.getConfigFile(), source.getInstrumentFile()));
+    try (Stream<Path> paths =
+        Files.walk(source.getCredentialDirectory(), FileVisitOption.FOLLOW_LINKS)) {
+      paths.filter(FileStatus::isRegularFile).forEach(files::add);
+    } catch (UncheckedIOException exception) {
+      throw new IOException(
+          "cannot list " + source.getCredentialDirectory() + ": " + exception.getMessage(),
+          exception);
+    }
+    Map<String, byte[]> contents = new TreeMap<>();
     for (Path file : files) {
-      DurableFiles.writePrivateFile(
-          target.root().resolve(file), Files.readString(source.root().resolve(file)));
+      contents.put(source.root().relativize(file).toString(), Files.readAllBytes(file));
     }
-    Set<Path> revokedFiles = new HashSet<>(listCredentialFiles(target));
-    files.forEach(revokedFiles::remove);
-    for (Path file : revokedFiles) {
-      DurableFiles.deleteFile(target.root().resolve(file));
-    }
-    ClusterFileWriter.writeDeployment(target, deployment);
+    return contents;
   }
 
-  private static List<Path> listCredentialFiles(ClusterDirectory directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory.getCredentialDirectory())) {
-      return paths.filter(Files::isRegularFile).map(directory.root()::relativize).toList();
+  /**
+   * Writes the credentials among {@code contents}, and then {@code deployment} as the
+   * configuration.
+   */
+  public static void writeFiles(
+      Map<String, byte[]> contents, ClusterDirectory target, Deployment deployment)
+      throws IOException {
+    for (var content : contents.entrySet()) {
+      Path file = target.root().resolve(content.getKey());
+      if (file.startsWith(target.getCredentialDirectory())) {
+        DurableFiles.writePrivateFile(file, content.getValue());
+      }
     }
+    ClusterFileWriter.writeDeployment(target, deployment);
   }
 }

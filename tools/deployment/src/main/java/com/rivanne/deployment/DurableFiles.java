@@ -32,18 +32,27 @@ public final class DurableFiles {
 
   public static void writeFile(Path file, String content, FileAttribute<?>... attributes)
       throws IOException {
+    writeFile(file, content.getBytes(StandardCharsets.UTF_8), attributes);
+  }
+
+  private static void writeFile(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporary);
     try (OutputStream output =
         Channels.newOutputStream(
             Files.newByteChannel(temporary, Set.of(CREATE_NEW, WRITE, SYNC), attributes))) {
-      output.write(content.getBytes(StandardCharsets.UTF_8));
+      output.write(content);
     }
     moveFile(temporary, file);
   }
 
   /** Writes a file that only its owner can read, and creates its directory likewise. */
   public static void writePrivateFile(Path file, String content) throws IOException {
+    writePrivateFile(file, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static void writePrivateFile(Path file, byte[] content) throws IOException {
     createPrivateDirectories(getParent(file));
     writeFile(file, content, parsePermissions("rw-------"));
   }

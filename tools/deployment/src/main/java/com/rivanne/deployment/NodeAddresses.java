@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientPort null unless the node is a gateway
  * @param incarnation how often the node has been replaced
+ * @param replacementId a random number that distinguishes replacements with equal incarnations, or
+ *     0
  * @param zone the failure domain, such as a rack; null if the node is one by itself
  */
 public record NodeAddresses(
@@ -18,6 +20,7 @@ public record NodeAddresses(
     @Nullable Port clientPort,
     Map<Listener, Port> listeners,
     int incarnation,
+    int replacementId,
     @Nullable String zone) {
   private static final Address UNRESOLVABLE = new Address("removed.invalid", 1);
 
@@ -30,6 +33,15 @@ public record NodeAddresses(
     listeners = Map.copyOf(listeners);
   }
 
+  public NodeAddresses(
+      Port nodePort,
+      @Nullable Port clientPort,
+      Map<Listener, Port> listeners,
+      int incarnation,
+      @Nullable String zone) {
+    this(nodePort, clientPort, listeners, incarnation, 0, zone);
+  }
+
   /** The address that peers dial, and the one that the node binds, which differ behind a proxy. */
   public record Port(Address advertised, Address listen) {
     /** Without {@code listen}, the node binds the advertised address. */
@@ -40,7 +52,12 @@ public record NodeAddresses(
   }
 
   public NodeAddresses withNodePort(Port port) {
-    return new NodeAddresses(port, clientPort, listeners, incarnation, zone);
+    return new NodeAddresses(port, clientPort, listeners, incarnation, replacementId, zone);
+  }
+
+  /** Returns {@code incarnation} and {@code replacementId} as the one number that peers compare. */
+  public long getUniqueIncarnation() {
+    return ((long) incarnation << Integer.SIZE) | replacementId;
   }
 
   /** Returns the node port, the client port and the listeners' ports. */

@@ -14,13 +14,24 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The new address of a node, under an incarnation that supersedes its earlier processes. */
-public record Replacement(int nodeId, int incarnation, NodeAddresses.Port port) {
-  private static final int VERSION = 1;
+public record Replacement(int nodeId, int incarnation, int replacementId, NodeAddresses.Port port) {
+  private static final int VERSION = 2;
+
+  public Replacement(int nodeId, int incarnation, NodeAddresses.Port port) {
+    this(nodeId, incarnation, 0, port);
+  }
+
+  /** Returns the last replacement that {@code addresses} record. */
+  public static Replacement fromAddresses(int nodeId, NodeAddresses addresses) {
+    return new Replacement(
+        nodeId, addresses.incarnation(), addresses.replacementId(), addresses.nodePort());
+  }
 
   public static Replacement readFrom(ByteReader reader) {
     FormatVersions.checkVersion(reader, VERSION, "replacement protocol");
     try {
       return new Replacement(
+          reader.readVarInt(),
           reader.readVarInt(),
           reader.readVarInt(),
           new NodeAddresses.Port(
@@ -34,8 +45,19 @@ public record Replacement(int nodeId, int incarnation, NodeAddresses.Port port) 
     writer.writeByte(VERSION);
     writer.writeVarInt(nodeId);
     writer.writeVarInt(incarnation);
+    writer.writeVarInt(replacementId);
     writer.writeString(port.advertised().toString());
     writer.writeString(port.listen().toString());
+  }
+
+  /**
+   * Returns whether {@code deployment} has a later replacement of the node, or a different one with
+   * this incarnation.
+   */
+  public boolean conflictsWith(Deployment deployment) {
+    NodeAddresses current = getCurrentAddresses(deployment.addresses());
+    return current.incarnation() > incarnation
+        || (current.incarnation() == incarnation && current.replacementId() != replacementId);
   }
 
   /** Durably edits {@code cluster.toml}, unless it has this replacement. Other lines are kept. */
@@ -43,15 +65,17 @@ public record Replacement(int nodeId, int incarnation, NodeAddresses.Port port) 
     try (var _ = directory.lockFiles()) {
       Deployment stored = ClusterFileReader.readDeployment(directory);
       List<NodeAddresses> nodes = new ArrayList<>(stored.addresses());
-      if (nodeId < 0 || nodeId >= nodes.size()) {
-        throw new InputException("cluster.toml has no node with ID " + nodeId);
-      }
-      NodeAddresses current = nodes.get(nodeId);
-      if (current.incarnation() != incarnation || !current.nodePort().equals(port)) {
+      NodeAddresses current = getCurrentAddresses(nodes);
+      if (!equals(fromAddresses(nodeId, current))) {
         checkAgainst(nodes);
         var replaced =
             new NodeAddresses(
-                port, current.clientPort(), moveMetricsPort(nodes), incarnation, current.zone());
+                port,
+                current.clientPort(),
+                moveMetricsPort(nodes),
+                incarnation,
+                replacementId,
+                current.zone());
         nodes.set(nodeId, replaced);
         ClusterFileEdits.writeVerifiedText(
             directory,
@@ -62,7 +86,15 @@ public record Replacement(int nodeId, int incarnation, NodeAddresses.Port port) 
     }
   }
 
-  private void checkAgainst(List<NodeAddresses> nodes) {
+  private NodeAddresses getCurrentAddresses(List<NodeAddresses> nodes) {
+    if (nodeId < 0 || nodeId >= nodes.size()) {
+      throw new InputException("cluster.toml has no node with ID " + nodeId);
+    }
+    return nodes.get(nodeId);
+  }
+
+  /** Throws {@link InputException} if the incarnation is outdated or the address is in use. */
+  public void checkAgainst(List<NodeAddresses> nodes) {
     NodeAddresses current = nodes.get(nodeId);
     if (current.incarnation() >= incarnation) {
       throw new InputException(
@@ -108,6 +140,11 @@ public record Replacement(int nodeId, int incarnation, NodeAddresses.Port port) 
     String section = sections[nodeId + 1];
     section = ClusterFileEdits.removeKey(section, "listen_address");
     section = ClusterFileEdits.removeKey(section, "incarnation");
+    section = ClusterFileEdits.removeKey(section, "replacement_id");
+    if (replacementId > 0) {
+      section =
+          ClusterFileEdits.insertLineAfter(section, "address", "replacement_id = " + replacementId);
+    }
     section = ClusterFileEdits.replaceValue(section, "address", quoteAddress(port.advertised()));
     section = ClusterFileEdits.insertLineAfter(section, "address", "incarnation = " + incarnation);
     if (!port.listen().equals(port.advertised())) {

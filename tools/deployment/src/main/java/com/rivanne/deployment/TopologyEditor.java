@@ -2,6 +2,7 @@ package com.rivanne.deployment;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Brings one machine's {@code cluster.toml} to a later revision. It changes the revision, the
@@ -42,12 +44,41 @@ public final class TopologyEditor {
             "cluster.toml has another revision %d; run one command at a time"
                 .formatted(stored.config().revision()));
       }
-      String text =
-          editText(
-              Files.readString(directory.getConfigFile()), stored, mergeTopology(stored, source));
-      var _ = ClusterFileReader.parseDeployment(text, directory);
-      DurableFiles.writeFile(directory.getConfigFile(), text);
+      DurableFiles.writeFile(directory.getConfigFile(), formatRevision(directory, source));
     }
+  }
+
+  /**
+   * Durably appends the gateways that follow the file's last node in {@code source}. They raise no
+   * revision.
+   */
+  public static void storeAppendedGateways(ClusterDirectory directory, Deployment source)
+      throws IOException {
+    try (var _ = directory.lockFiles()) {
+      Deployment stored = ClusterFileReader.readDeployment(directory);
+      List<NodeConfig> appendedNodes = listAppendedNodes(source, stored);
+      if (!appendedNodes.isEmpty()
+          && source.config().revision() == stored.config().revision()
+          && appendedNodes.stream().allMatch(node -> node.role() == Role.GATEWAY)) {
+        String text =
+            Files.readString(directory.getConfigFile())
+                + appendedNodes.stream()
+                    .map(node -> "\n" + ClusterFileWriter.formatNode(source, node.id()))
+                    .collect(Collectors.joining());
+        var _ = ClusterFileReader.parseDeployment(text, directory);
+        DurableFiles.writeFile(directory.getConfigFile(), text);
+      }
+    }
+  }
+
+  /** Returns the validated text of {@code cluster.toml} with the topology of {@code source}. */
+  public static String formatRevision(ClusterDirectory directory, Deployment source)
+      throws IOException {
+    String storedText = Files.readString(directory.getConfigFile());
+    Deployment stored = ClusterFileReader.parseDeployment(storedText, directory);
+    String text = editText(storedText, stored, mergeTopology(stored, source));
+    var _ = ClusterFileReader.parseDeployment(text, directory);
+    return text;
   }
 
   /** Returns {@code local} with the revision, the shards and the set of nodes of {@code source}. */
@@ -65,11 +96,24 @@ public final class TopologyEditor {
       nodes.add(origin.config().getNode(node.id()));
       addresses.set(node.id(), origin.getAddresses(node));
     }
+    // A removed node keeps its table, so source has never known these.
+    for (NodeConfig node : listAppendedNodes(local, source)) {
+      if (node.role() == Role.GATEWAY) {
+        nodes.add(node);
+        addresses.set(node.id(), local.getAddresses(node));
+      }
+    }
     ClusterConfig config =
         local
             .config()
             .withTopology(source.config().revision(), nodes, source.config().shardReplicas());
     return new Deployment(config, addresses, local.storage());
+  }
+
+  private static List<NodeConfig> listAppendedNodes(Deployment longer, Deployment shorter) {
+    return longer.config().nodes().stream()
+        .filter(node -> node.id() >= shorter.addresses().size())
+        .toList();
   }
 
   private static boolean hasTopology(Deployment stored, Deployment source) {

@@ -4,6 +4,13 @@ package com.rivanne.protocol.wire;
 public record SessionError(Code code, String message) {
   /** Describes the refusal of a position that belongs to the history {@code clientHistoryId}. */
   public static SessionError forChangedHistory(long clientHistoryId, long historyId) {
+    if (HistoryIds.isDerived(historyId)
+        || (historyId == 0 && HistoryIds.isDerived(clientHistoryId))) {
+      return new SessionError(
+          Code.INVALID_CURSOR,
+          "the cursor belongs to another cluster: its history ID is %d, and this cluster's is %d"
+              .formatted(clientHistoryId, historyId));
+    }
     return new SessionError(
         Code.HISTORY_CHANGED,
         "the history changed from ID %d to %d in a restore or recovery, so acknowledged orders and fills may be lost; discard the cursor and reconcile"

@@ -23,7 +23,7 @@ final class Dialer implements AutoCloseable {
 
   private volatile SslContext tlsContext;
   private final int ownNodeId;
-  private final int ownIncarnation;
+  private final long ownIncarnation;
   private final @Nullable NodeResolver resolver;
   private final PeerChannels peerChannels = new PeerChannels();
   private final PathStatistics pathStatistics = new PathStatistics();
@@ -144,9 +144,15 @@ final class Dialer implements AutoCloseable {
       if (endpoint instanceof Endpoint.Service service) {
         new Handshake(1, reply -> checkReply(reply[0]), connection::closeWithReason)
             .start(channel, tlsContext);
-        int incarnation = peerChannels.addChannel(channel, service.nodeId(), getResolver());
+        long incarnation = peerChannels.addChannel(channel, service.nodeId(), getResolver());
         Preamble preamble =
-            new Preamble(Preamble.VERSION, ownNodeId, service, ownIncarnation, incarnation);
+            new Preamble(
+                Preamble.VERSION,
+                ownNodeId,
+                service,
+                ownIncarnation,
+                incarnation,
+                getResolver().getRestoreId());
         channel
             .writeAndFlush(Unpooled.wrappedBuffer(preamble.toBytes()))
             .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   private static final long TIMEOUT_SECONDS = 10;
 
   private final byte[] message;
+  private final ToIntFunction<byte[]> lengthReader;
   private final Consumer<byte[]> onSuccess;
   private final Consumer<String> onFailure;
   private @Nullable Future<?> timeout;
@@ -28,7 +30,17 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
   /** With {@code messageBytes} 0, the handshake ends with TLS. */
   Handshake(int messageBytes, Consumer<byte[]> onSuccess, Consumer<String> onFailure) {
-    message = new byte[messageBytes];
+    this(messageBytes, bytes -> messageBytes, onSuccess, onFailure);
+  }
+
+  /** {@code lengthReader} gives the length of a message from the bytes that have arrived. */
+  Handshake(
+      int maxMessageBytes,
+      ToIntFunction<byte[]> lengthReader,
+      Consumer<byte[]> onSuccess,
+      Consumer<String> onFailure) {
+    message = new byte[maxMessageBytes];
+    this.lengthReader = lengthReader;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
   }
@@ -91,7 +103,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   }
 
   private void completeIfReceived(ChannelHandlerContext context) {
-    if (!finished && receivedBytes == message.length) {
+    if (!finished && receivedBytes >= lengthReader.applyAsInt(message)) {
       finished = true;
       onSuccess.accept(message);
       context.pipeline().remove(this);

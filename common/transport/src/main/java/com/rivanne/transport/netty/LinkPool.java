@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** A node's outbound shared links: one for each peer and service. Thread-safe. */
 final class LinkPool {
-  private record Key(int nodeId, int incarnation, int serviceId) {}
+  private record Key(int nodeId, long incarnation, int serviceId) {}
 
   private final NettyEventLoop linkLoop;
   private final NodeResolver resolver;

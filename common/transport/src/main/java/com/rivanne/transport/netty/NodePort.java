@@ -28,7 +28,7 @@ final class NodePort {
   private volatile SslContext tlsContext;
   private final PeerChannels peerChannels;
   private final NettyEventLoop linkLoop;
-  private final int ownIncarnation;
+  private final long ownIncarnation;
   private final Map<Endpoint.Service, LoopAcceptor> acceptors = new ConcurrentHashMap<>();
   private long nextWarningNs = System.nanoTime();
 
@@ -56,6 +56,7 @@ final class NodePort {
   void acceptChannel(Channel channel) {
     new Handshake(
             Preamble.BYTES,
+            Preamble::getLength,
             message -> routeChannel(channel, Preamble.fromBytes(message)),
             reason -> logRefusal(channel, reason))
         .start(channel, tlsContext);
@@ -103,6 +104,10 @@ final class NodePort {
             channel, preamble.sourceNodeId(), settings.resolver().getNodeNames())) {
       return new Route(Reply.WRONG_IDENTITY, null);
     }
+    if (preamble.restoreId() != settings.resolver().getRestoreId()
+        && !settings.resolver().acceptsOtherRestores(preamble.target())) {
+      return new Route(Reply.WRONG_RESTORE, null);
+    }
     if (!admitIncarnations(channel, preamble)) {
       return new Route(Reply.WRONG_INCARNATION, null);
     }
@@ -111,7 +116,7 @@ final class NodePort {
 
   private boolean admitIncarnations(Channel channel, Preamble preamble) {
     int peerNodeId = preamble.sourceNodeId();
-    int peerIncarnation =
+    long peerIncarnation =
         peerNodeId == Connection.NO_NODE
             ? 0
             : peerChannels.addChannel(channel, peerNodeId, settings.resolver());

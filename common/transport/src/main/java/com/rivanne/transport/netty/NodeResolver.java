@@ -11,11 +11,24 @@ public interface NodeResolver {
   List<String> getNodeNames();
 
   /**
-   * Returns how often a node has been replaced. Two processes connect only if they agree on the
-   * incarnations of both. Must not block, and must never fall.
+   * Returns a number that is unique to the last replacement of a node. Two processes connect only
+   * if they agree on the incarnations of both. Must not block, and must never fall.
    */
-  default int getIncarnation(int nodeId) {
+  default long getIncarnation(int nodeId) {
     return 0;
+  }
+
+  /**
+   * Returns the ID of the restore that created the cluster, or 0. Two processes connect only if
+   * they agree on it. Must not block.
+   */
+  default long getRestoreId() {
+    return 0;
+  }
+
+  /** Returns whether {@code service} is exempt from the comparison of restore IDs. */
+  default boolean acceptsOtherRestores(Endpoint.Service service) {
+    return false;
   }
 
   /**

@@ -12,15 +12,15 @@ import java.util.Map;
  * incarnation: the first channel of its successor closes them. Thread-safe.
  */
 final class PeerChannels {
-  private record Peer(int incarnation, ChannelGroup channels) {}
+  private record Peer(long incarnation, ChannelGroup channels) {}
 
   private final Map<Integer, Peer> peerByNodeId = new HashMap<>();
 
   /**
    * Tracks {@code channel} until it closes, and returns the incarnation that its peer must have.
    */
-  synchronized int addChannel(Channel channel, int nodeId, NodeResolver resolver) {
-    int incarnation = resolver.getIncarnation(nodeId);
+  synchronized long addChannel(Channel channel, int nodeId, NodeResolver resolver) {
+    long incarnation = resolver.getIncarnation(nodeId);
     Peer peer = peerByNodeId.get(nodeId);
     if (peer == null || peer.incarnation() < incarnation) {
       if (peer != null) {

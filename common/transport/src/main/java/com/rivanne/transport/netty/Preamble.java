@@ -14,22 +14,32 @@ import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * The dialer's first message on the node port, inside TLS: seven little-endian 32-bit integers. The
- * listener answers with one {@link Reply} byte, and frames follow if it accepted.
+ * The dialer's first message on the node port, inside TLS: five 32-bit and three 64-bit
+ * little-endian integers. The listener answers with one {@link Reply} byte, and frames follow if it
+ * accepted.
  */
 record Preamble(
     int version,
     int sourceNodeId,
     Endpoint.Service target,
-    int sourceIncarnation,
-    int targetIncarnation) {
+    long sourceIncarnation,
+    long targetIncarnation,
+    long restoreId) {
   // Release 0.1.0 has 2, and 0.2.0 has 4. Raise it only for a release that cannot run beside its
   // predecessor.
   static final int VERSION = 5;
-  static final int BYTES = 7 * Integer.BYTES;
+  static final int BYTES = 5 * Integer.BYTES + 3 * Long.BYTES;
 
   /** The loop index in {@code target} that asks for a {@link SharedLink}. */
   static final int ALL_LOOPS = -1;
+
+  /**
+   * Returns the length that the version in {@code bytes} implies, so that a shorter preamble of
+   * another release is answered too.
+   */
+  static int getLength(byte[] bytes) {
+    return new ByteReader(bytes).readInt() == VERSION ? BYTES : 7 * Integer.BYTES;
+  }
 
   static Preamble fromBytes(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -37,8 +47,9 @@ record Preamble(
         reader.readInt(),
         reader.readInt(),
         new Endpoint.Service(reader.readInt(), reader.readInt(), reader.readInt()),
-        reader.readInt(),
-        reader.readInt());
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong());
   }
 
   byte[] toBytes() {
@@ -48,8 +59,9 @@ record Preamble(
     writer.writeInt(target.nodeId());
     writer.writeInt(target.loopIndex());
     writer.writeInt(target.serviceId());
-    writer.writeInt(sourceIncarnation);
-    writer.writeInt(targetIncarnation);
+    writer.writeLong(sourceIncarnation);
+    writer.writeLong(targetIncarnation);
+    writer.writeLong(restoreId);
     return writer.toByteArray();
   }
 
@@ -77,7 +89,8 @@ record Preamble(
     UNSUPPORTED_VERSION(Connection.INCOMPATIBLE_RELEASE),
     WRONG_IDENTITY("the node IDs do not match the certificates; the node lists may differ"),
     NO_SERVICE("the service is not listening"),
-    WRONG_INCARNATION("one of the nodes was replaced, and their copies of cluster.toml differ");
+    WRONG_INCARNATION("one of the nodes was replaced, and their copies of cluster.toml differ"),
+    WRONG_RESTORE("their cluster directories come from different restores or backups");
 
     private final String description;
 

@@ -55,7 +55,7 @@ abstract class HostFixture implements NodeResolver {
   }
 
   @Override
-  public int getIncarnation(int nodeId) {
+  public long getIncarnation(int nodeId) {
     if (nodeId == 1) {
       admission.join();
     }

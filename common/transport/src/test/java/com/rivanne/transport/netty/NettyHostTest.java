@@ -65,7 +65,9 @@ class NettyHostTest extends HostFixture {
         SslContextBuilder.forClient().keyManager(credential.privateKey(), credential.certificate());
 
     try (Socket socket = openTlsSocket(server.getNodeAddress(), builder)) {
-      socket.getOutputStream().write(new Preamble(2, 1, ECHO_SERVICE, 0, 0).toBytes());
+      socket
+          .getOutputStream()
+          .write(new Preamble(2, 1, ECHO_SERVICE, 0, 0, 0).toBytes(), 0, 7 * Integer.BYTES);
 
       assertThat(socket.getInputStream().read())
           .isEqualTo(Preamble.Reply.UNSUPPORTED_VERSION.ordinal());

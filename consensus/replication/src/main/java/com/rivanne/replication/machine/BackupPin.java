@@ -13,6 +13,8 @@ import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.transport.WorkerKind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -21,21 +23,34 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot that one replica keeps for a backup. Owned by the replica's event loop.
+ * The snapshots that one replica keeps for backups. Owned by the replica's event loop.
  *
- * <p>It is not the stored snapshot, and holds its files open, so later snapshots may delete them. A
- * later backup replaces it, and it expires if the operator stops sending requests.
+ * <p>Each holds its files open, so later snapshots may delete them, and expires if its backup stops
+ * sending requests.
  */
 public final class BackupPin {
   private static final long LEASE_NS = TimeUnit.SECONDS.toNanos(60);
 
+  private static final int MAX_LEASE_COUNT = 4;
+  // With MAX_LEASE_COUNT leases, a further backup waits unless one has been unused for this long.
+  private static final long EVICTION_AGE_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final LoopBinding binding;
   private final SnapshotStore store;
   private final Executor worker;
-  private @Nullable BackupRequest pinRequest;
-  private boolean capturePending;
-  private @Nullable Pinned pinned;
-  private long lastRequestTimeNs;
+  private final List<Lease> leases = new ArrayList<>();
+
+  private static final class Lease {
+    final BackupRequest pinRequest;
+    boolean capturePending = true;
+    @Nullable Pinned pinned;
+    long lastRequestTimeNs;
+
+    Lease(BackupRequest pinRequest, long nowNs) {
+      this.pinRequest = pinRequest;
+      lastRequestTimeNs = nowNs;
+    }
+  }
 
   private record Pinned(byte[] position, byte[] snapshot, Map<String, StorageFile> files) {}
 
@@ -48,16 +63,21 @@ public final class BackupPin {
   /** Answers {@code request}. {@code responder} may be called on any thread. */
   public void serveRequest(
       BackupRequest request, boolean caughtUp, Consumer<BackupResponse> responder) {
-    boolean known = pinRequest != null && pinRequest.backupId() == request.backupId();
-    Pinned current = known ? pinned : null;
-    lastRequestTimeNs = binding.getContext().loop().getTimeNs();
+    Lease lease =
+        leases.stream()
+            .filter(other -> other.pinRequest.backupId() == request.backupId())
+            .findFirst()
+            .orElse(null);
+    Pinned current = lease == null ? null : lease.pinned;
+    long nowNs = binding.getContext().loop().getTimeNs();
+    if (lease != null) {
+      lease.lastRequestTimeNs = nowNs;
+    }
     switch (request.step()) {
       case PROBE -> responder.accept(caughtUp ? BackupResponse.DONE : BackupResponse.FAILED);
       case PIN -> {
-        if (!known) {
-          releasePin();
-          pinRequest = request;
-          capturePending = true;
+        if (lease == null) {
+          addLease(new Lease(request, nowNs));
         }
         responder.accept(current == null ? BackupResponse.PENDING : describePin(current));
       }
@@ -67,8 +87,8 @@ public final class BackupPin {
                   responder.accept(
                       current == null ? BackupResponse.FAILED : readRange(current, request)));
       case RELEASE -> {
-        if (known) {
-          releasePin();
+        if (lease != null) {
+          releaseLease(lease);
         }
         responder.accept(BackupResponse.DONE);
       }
@@ -77,13 +97,13 @@ public final class BackupPin {
 
   /** Captures the state, if the entry at ({@code index}, {@code term}) has reached the cut. */
   void onEntryApplied(StateMachine machine, ReplicaHandle replica, long index, long term) {
-    BackupRequest request = pinRequest;
-    if (request == null || !capturePending) {
-      return;
-    }
-    if (machine.getCutNumber() >= request.position()) {
+    for (int leaseIndex = 0; leaseIndex < leases.size(); leaseIndex++) {
+      Lease lease = leases.get(leaseIndex);
+      if (!lease.capturePending || machine.getCutNumber() < lease.pinRequest.position()) {
+        continue;
+      }
       byte[] position = machine.encodePosition();
-      capturePending = false;
+      lease.capturePending = false;
       CapturedSnapshot captured = machine.captureSnapshot();
       replica
           .getWriter()
@@ -93,16 +113,33 @@ public final class BackupPin {
                     openFiles(
                         position,
                         replica.getSnapshotWriter().encodeSnapshot(index, term, captured));
-                binding.execute(() -> onPinned(request, written));
+                binding.execute(() -> onPinned(lease, written));
               });
     }
   }
 
   /** Called periodically. */
   public void checkLease() {
-    if (pinRequest != null
-        && binding.getContext().loop().getTimeNs() - lastRequestTimeNs > LEASE_NS) {
-      releasePin();
+    releaseIdleLease(LEASE_NS);
+  }
+
+  private void addLease(Lease lease) {
+    if (leases.size() == MAX_LEASE_COUNT) {
+      releaseIdleLease(EVICTION_AGE_NS);
+    }
+    if (leases.size() < MAX_LEASE_COUNT) {
+      leases.add(lease);
+    }
+  }
+
+  /** Releases the first lease that has had no request for {@code maxIdleNs}. */
+  private void releaseIdleLease(long maxIdleNs) {
+    for (int index = 0; index < leases.size(); index++) {
+      Lease lease = leases.get(index);
+      if (binding.getContext().loop().getTimeNs() - lease.lastRequestTimeNs > maxIdleNs) {
+        releaseLease(lease);
+        return;
+      }
     }
   }
 
@@ -114,9 +151,9 @@ public final class BackupPin {
     return new Pinned(position, snapshot.toByteArray(), files);
   }
 
-  private void onPinned(BackupRequest request, Pinned written) {
-    if (request.equals(pinRequest) && pinned == null) {
-      pinned = written;
+  private void onPinned(Lease lease, Pinned written) {
+    if (leases.contains(lease)) {
+      lease.pinned = written;
     } else {
       closeFiles(written);
     }
@@ -124,11 +161,14 @@ public final class BackupPin {
 
   /** Closes the pinned files, including those of a capture that is still in progress. */
   void releasePin() {
-    if (pinned != null) {
-      closeFiles(pinned);
+    List.copyOf(leases).forEach(this::releaseLease);
+  }
+
+  private void releaseLease(Lease lease) {
+    leases.remove(lease);
+    if (lease.pinned != null) {
+      closeFiles(lease.pinned);
     }
-    pinned = null;
-    pinRequest = null;
   }
 
   private void closeFiles(Pinned released) {

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -14,11 +15,13 @@ import org.slf4j.LoggerFactory;
  * is freed. Only for operations that repeat their whole effect. A sync does not: the kernel may
  * have dropped the pages that it failed to write.
  */
-final class SpaceRetry {
+public final class SpaceRetry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRetry.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
   // More than the largest single write and its metadata.
   private static final long MIN_USABLE_BYTES = 8 << 20;
+
+  private static final ScopedValue<Long> TIMEOUT_NS = ScopedValue.newInstance();
 
   /** An idempotent operation that may allocate disk blocks. */
   @FunctionalInterface
@@ -28,17 +31,31 @@ final class SpaceRetry {
 
   private SpaceRetry() {}
 
+  /**
+   * Runs {@code task}, in which each file operation fails once it has lacked space for {@code
+   * timeout}.
+   */
+  public static void runWithTimeout(Duration timeout, Runnable task) {
+    ScopedValue.where(TIMEOUT_NS, timeout.toNanos()).run(task);
+  }
+
   /** Runs {@code operation} on {@code file}, and blocks for as long as it lacks space. */
   static <T> T runOperation(Path file, Operation<T> operation) throws IOException {
-    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+    return runOperation(file, file.resolveSibling(".").toFile(), operation);
+  }
+
+  /** As above, and measures the space of {@code directory}. */
+  static <T> T runOperation(Path file, File directory, Operation<T> operation) throws IOException {
+    for (long waitedNs = 0; ; waitedNs += RETRY_DELAY_NS) {
       try {
         return operation.run();
       } catch (IOException e) {
-        if (!isOutOfSpace(e, file.resolveSibling(".").toFile())
+        if (!isOutOfSpace(e, directory)
+            || waitedNs >= TIMEOUT_NS.orElse(Long.MAX_VALUE)
             || Thread.currentThread().isInterrupted()) {
           throw e;
         }
-        if (isFirstAttempt) {
+        if (waitedNs == 0) {
           LOGGER.warn("Waiting for disk space to write {}", file);
         }
         LockSupport.parkNanos(RETRY_DELAY_NS);

@@ -1,10 +1,14 @@
 package com.rivanne.storage.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SpaceRetryTest {
@@ -26,6 +30,30 @@ class SpaceRetryTest {
         .isFalse();
     assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(0, 0))).isFalse();
     assertThat(SpaceRetry.isOutOfSpace(missingFile, createDirectory(TOTAL_BYTES, 0))).isFalse();
+  }
+
+  @Test
+  void shouldFailOnceTheTimeoutHasElapsedOnAFullDisk() {
+    var failure = new IOException("No space left on device");
+    AtomicInteger attemptCount = new AtomicInteger();
+    SpaceRetry.Operation<Integer> write =
+        () -> {
+          if (attemptCount.incrementAndGet() < 5) {
+            throw failure;
+          }
+          return 0;
+        };
+
+    SpaceRetry.runWithTimeout(
+        Duration.ofMillis(200),
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        SpaceRetry.runOperation(
+                            Path.of("data/file"), createDirectory(TOTAL_BYTES, 0), write))
+                .isSameAs(failure));
+
+    assertThat(attemptCount).hasValue(2);
   }
 
   private static File createDirectory(long totalBytes, long usableBytes) {

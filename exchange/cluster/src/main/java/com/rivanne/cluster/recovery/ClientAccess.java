@@ -2,6 +2,8 @@ package com.rivanne.cluster.recovery;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.wire.HistoryIds;
+import java.util.UUID;
 
 /**
  * Whether gateways serve clients, and which history they serve. The ledger stores it. A restore or
@@ -9,7 +11,8 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param revision rises with each change, so that a delayed duplicate has no effect
  * @param shardRoundSum the sum of the shards' recovery rounds at the last reopening
- * @param historyId 0 at first, and a new random number after any shard may have lost entries
+ * @param historyId one of the {@link HistoryIds}, which changes after any shard may have lost
+ *     entries
  */
 public record ClientAccess(long revision, boolean closed, long shardRoundSum, long historyId) {
   public static final ClientAccess INITIAL = new ClientAccess(0, false, 0, 0);
@@ -24,6 +27,11 @@ public record ClientAccess(long revision, boolean closed, long shardRoundSum, lo
    */
   public static ClientAccess createForcedClosure(long ledgerRound) {
     return new ClientAccess(ledgerRound << REVISION_BITS_PER_ROUND, true, 0, 0);
+  }
+
+  /** Returns the change that gives a new cluster its first history ID. */
+  public static ClientAccess createInitialization(UUID clusterId) {
+    return new ClientAccess(0, false, 0, HistoryIds.deriveInitialId(clusterId));
   }
 
   public ClientAccess createClosure() {
@@ -41,6 +49,9 @@ public record ClientAccess(long revision, boolean closed, long shardRoundSum, lo
 
   /** A reopening applies only to the closure that the operator has examined. */
   public boolean isApplicable(ClientAccess change) {
+    if (change.revision == 0) {
+      return equals(INITIAL) && HistoryIds.isDerived(change.historyId);
+    }
     return change.closed ? change.revision > revision : closed && change.revision == revision + 1;
   }
 

@@ -21,6 +21,10 @@ public final class EpochTracker {
     return lowestOpenEpoch.get();
   }
 
+  public long getHighestOpenEpoch() {
+    return highestOpenEpoch.get();
+  }
+
   public void recordFillEpoch(long epoch) {
     if (epoch > highestFillEpoch.get()) {
       highestFillEpoch.accumulateAndGet(epoch, Math::max);

@@ -12,10 +12,12 @@ import com.rivanne.gateway.session.SessionRegistry;
 import com.rivanne.gateway.session.SessionTransfer;
 import com.rivanne.gateway.session.Subscription;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
@@ -38,6 +40,7 @@ public final class SessionProtocol {
 
   private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FILL_EPOCH_POLLS = 150;
+  private static final int EPOCHS_PER_LOGON_TIMEOUT = 15;
   private static final int MAX_HEARTBEATS_BEFORE_LOGON = 32;
   // Instruments times sessions. The remaining sessions log on again, at their limited rate.
   private static final int MAX_ANNOUNCED_INSTRUMENTS = 2_000_000;
@@ -195,7 +198,7 @@ public final class SessionProtocol {
         session.closeWithError(
             SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
       } else if (!logon.hasHistory() || !closeIfHistoryChanged(logon)) {
-        completeLogon(logon, credential, 0);
+        completeLogon(logon, credential, context.epochs().getHighestOpenEpoch(), 0);
       }
     }
 
@@ -205,7 +208,7 @@ public final class SessionProtocol {
      */
     private boolean closeIfHistoryChanged(Logon logon) {
       long historyId = context.authenticator().getAccess().historyId();
-      if (logon.historyId() == historyId) {
+      if (HistoryIds.matchesHistory(logon.historyId(), historyId)) {
         return false;
       }
       SessionError error = SessionError.forChangedHistory(logon.historyId(), historyId);
@@ -219,7 +222,8 @@ public final class SessionProtocol {
     /**
      * Accepts the logon as soon as shards have confirmed the listing and the client's fill epoch.
      */
-    private void completeLogon(Logon logon, Credential credential, int pollCount) {
+    private void completeLogon(
+        Logon logon, Credential credential, long firstOpenEpoch, int pollCount) {
       if (session.isClosed() || registry.closeIfImpaired(session)) {
         return;
       }
@@ -231,7 +235,14 @@ public final class SessionProtocol {
       } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
         context
             .loop()
-            .schedule(FILL_EPOCH_POLL_NS, () -> completeLogon(logon, credential, pollCount + 1));
+            .schedule(
+                FILL_EPOCH_POLL_NS,
+                () -> completeLogon(logon, credential, firstOpenEpoch, pollCount + 1));
+      } else if (listingConfirmed && isForeignEpoch(logon.highestFillEpoch(), firstOpenEpoch)) {
+        session.closeWithError(
+            SessionError.Code.INVALID_CURSOR,
+            "the cursor belongs to another cluster: highestFillEpoch %d is ahead of the open epoch %d"
+                .formatted(logon.highestFillEpoch(), context.epochs().getHighestOpenEpoch()));
       } else {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE,
@@ -239,6 +250,18 @@ public final class SessionProtocol {
                 ? "no reachable shard has opened highestFillEpoch " + logon.highestFillEpoch()
                 : "the gateway has reached no shard leader since it started");
       }
+    }
+
+    /**
+     * Returns whether no shard can have opened {@code fillEpoch}. That is known only if epochs have
+     * advanced from {@code firstOpenEpoch} at their normal rate, so that the gateway is neither cut
+     * off nor catching up.
+     */
+    private boolean isForeignEpoch(long fillEpoch, long firstOpenEpoch) {
+      long openEpoch = context.epochs().getHighestOpenEpoch();
+      return Math.abs(openEpoch - firstOpenEpoch - EPOCHS_PER_LOGON_TIMEOUT)
+              <= EPOCHS_PER_LOGON_TIMEOUT / 3
+          && fillEpoch - openEpoch > 2 * Limits.MAX_LAG_EPOCHS;
     }
 
     private void applyTransfer(SessionTransfer transfer) {

@@ -11,6 +11,7 @@ import com.rivanne.replication.Replica;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.LedgerEntry;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Answers {@link CredentialsRequest}s from a ledger replica. Owned by the ledger's event loop. */
@@ -19,12 +20,18 @@ final class CredentialService {
   private final Ledger ledger;
   private final CredentialTable table;
   private final List<CredentialChange> initialChanges;
+  private final ClientAccess initialAccess;
   private long minAccessRevision;
 
-  /** The first request to a new cluster's leader puts {@code initialCredentials} into the log. */
-  CredentialService(Replica replica, Ledger ledger, List<Credential> initialCredentials) {
+  /**
+   * The first request to a new cluster's leader puts {@code initialCredentials} and the first
+   * history ID into the log.
+   */
+  CredentialService(
+      Replica replica, Ledger ledger, List<Credential> initialCredentials, UUID clusterId) {
     this.replica = replica;
     this.ledger = ledger;
+    initialAccess = ClientAccess.createInitialization(clusterId);
     table = ledger.getCredentials();
     initialChanges =
         initialCredentials.stream()
@@ -45,6 +52,7 @@ final class CredentialService {
   void handleRequest(CredentialsRequest request, Consumer<LedgerMessage> callback) {
     if (replica.isLeader()) {
       if (!isInitialized()) {
+        replica.proposeEntry(new LedgerEntry.ChangeAccess(initialAccess).toPayload());
         proposeChanges(initialChanges);
       } else if (request.change() != null && table.isApplicable(request.change())) {
         proposeChanges(List.of(request.change()));

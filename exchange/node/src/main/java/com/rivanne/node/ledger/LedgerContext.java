@@ -4,6 +4,7 @@ import com.rivanne.cluster.credential.Credential;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 
 /**
@@ -17,4 +18,5 @@ record LedgerContext(
     SettlementLinks links,
     GatewayProber gateways,
     LedgerConfig config,
-    List<Credential> initialCredentials) {}
+    List<Credential> initialCredentials,
+    UUID clusterId) {}

@@ -44,7 +44,8 @@ public final class LedgerRole implements StateMachineFactory {
             new SettlementLinks(loop, config),
             new GatewayProber(loop),
             ledgerConfig,
-            initialCredentials);
+            initialCredentials,
+            config.getConfig().clusterId());
     netsService = new NetsService(loop);
     host.listen(loopIndex, ServiceId.LEDGER, netsService);
     host.listen(loopIndex, ServiceId.GATEWAY_PROBE, context.gateways());

@@ -58,7 +58,8 @@ final class LedgerStateMachine implements StateMachine {
       ledger = Ledger.readFrom(state, this::storeEpoch);
       store.restoreSnapshot(state);
     }
-    credentials = new CredentialService(replica, ledger, context.initialCredentials());
+    credentials =
+        new CredentialService(replica, ledger, context.initialCredentials(), context.clusterId());
   }
 
   CredentialService getCredentials() {

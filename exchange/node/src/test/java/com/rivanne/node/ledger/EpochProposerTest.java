@@ -15,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class EpochProposerTest {
@@ -27,7 +28,8 @@ class EpochProposerTest {
     Simulator simulator = new Simulator(1);
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
     var context =
-        new LedgerContext(loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of());
+        new LedgerContext(
+            loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1));
     EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
 
     proposer.closeThrough(1, List.of(), netFills(300_000));

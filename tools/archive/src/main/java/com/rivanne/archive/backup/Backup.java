@@ -1,6 +1,7 @@
 package com.rivanne.archive.backup;
 
 import com.rivanne.cluster.GroupNames;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.CorruptDataException;
@@ -9,9 +10,11 @@ import com.rivanne.storage.Extent;
 import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
+import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,20 +26,72 @@ import org.jspecify.annotations.Nullable;
  * extents. The earlier backup stays complete until one rename replaces the manifest.
  *
  * @param settledEpoch the last epoch that the ledger's snapshot has settled
+ * @param roundsByGroupId each group's round of recovery; empty before release 0.3.0
+ * @param configurationDigests the SHA-256 of each configuration and credential file, by its
+ *     relative path; empty before release 0.3.0
  */
-public record Backup(Directory root, UUID clusterId, long backupId, long settledEpoch) {
+public record Backup(
+    Directory root,
+    BackupOrigin origin,
+    long backupId,
+    long settledEpoch,
+    Map<Integer, Long> roundsByGroupId,
+    Map<String, String> configurationDigests) {
   private static final String MANIFEST_NAME = "manifest";
-  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 1);
+  // Identifies the history if the manifest is damaged, so that the next backup can repair it.
+  private static final String MANIFEST_COPY_NAME = "manifest.copy";
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 2);
+  private static final FileFormat MANIFEST_FORMAT_V1 = new FileFormat("RVBM", 1);
   private static final FileFormat SNAPSHOT_FORMAT = new FileFormat("RVBS", 1);
 
   /** Returns the last backup that was completed in {@code root}, or null. */
   public static @Nullable Backup findBackup(Directory root) {
-    if (!root.hasFile(MANIFEST_NAME)) {
-      return null;
+    return root.hasFile(MANIFEST_NAME) ? readManifest(root, MANIFEST_NAME) : null;
+  }
+
+  /** As {@link #findBackup}, but uses the copy of a manifest that is corrupt or missing. */
+  static @Nullable Backup findRepairableBackup(Directory root) {
+    if (!root.hasFile(MANIFEST_COPY_NAME)) {
+      return findBackup(root);
     }
-    ByteReader manifest = MANIFEST_FORMAT.readFile(root, MANIFEST_NAME);
-    return new Backup(
-        root, UUID.fromString(manifest.readString()), manifest.readLong(), manifest.readVarLong());
+    try {
+      return readManifest(root, MANIFEST_NAME);
+    } catch (CorruptDataException _) {
+      try {
+        return readManifest(root, MANIFEST_COPY_NAME);
+      } catch (CorruptDataException exception) {
+        throw new StorageException(
+            "both manifests in "
+                + root
+                + " are corrupt, so its history is unknown; use a new directory",
+            exception);
+      }
+    }
+  }
+
+  private static Backup readManifest(Directory root, String fileName) {
+    boolean isV1;
+    try (StorageFile file = root.openFile(fileName)) {
+      isV1 = MANIFEST_FORMAT.readVersion(file) == MANIFEST_FORMAT_V1.version();
+    }
+    ByteReader manifest = (isV1 ? MANIFEST_FORMAT_V1 : MANIFEST_FORMAT).readFile(root, fileName);
+    BackupOrigin origin =
+        isV1
+            ? new BackupOrigin(UUID.fromString(manifest.readString()), 0, 0, ClientAccess.INITIAL)
+            : BackupOrigin.readFrom(manifest);
+    long backupId = manifest.readLong();
+    long settledEpoch = manifest.readVarLong();
+    Map<Integer, Long> rounds = new TreeMap<>();
+    Map<String, String> digests = new TreeMap<>();
+    if (!isV1) {
+      for (int remaining = manifest.readCount(); remaining > 0; remaining--) {
+        rounds.put(manifest.readInt(), manifest.readVarLong());
+      }
+      for (int remaining = manifest.readCount(); remaining > 0; remaining--) {
+        digests.put(manifest.readString(), manifest.readString());
+      }
+    }
+    return new Backup(root, origin, backupId, settledEpoch, rounds, digests);
   }
 
   /** Copies one group's snapshot and files to {@code target}, verifying every extent. */
@@ -62,7 +117,13 @@ public record Backup(Directory root, UUID clusterId, long backupId, long settled
   }
 
   Snapshot readSnapshot(int groupId) {
-    return Snapshot.readFrom(SNAPSHOT_FORMAT.readFile(openGroup(groupId), getSnapshotName()));
+    try {
+      return Snapshot.readFrom(SNAPSHOT_FORMAT.readFile(openGroup(groupId), getSnapshotName()));
+    } catch (CorruptDataException exception) {
+      throw new CorruptDataException(
+          GroupNames.getDirectoryName(groupId) + "/" + getSnapshotName(),
+          String.valueOf(exception.getMessage()));
+    }
   }
 
   /** Stores a snapshot whose extents are all synced. */
@@ -72,16 +133,42 @@ public record Backup(Directory root, UUID clusterId, long backupId, long settled
     openGroup(groupId).sync();
   }
 
-  /** Makes this the directory's backup, and deletes what only earlier ones needed. */
-  void commitManifest(List<Integer> groupIds) {
+  StorageException createDivergenceException() {
+    return new StorageException(
+        "the cluster's history does not continue the backup in " + root + "; use a new directory");
+  }
+
+  Backup withContents(Map<Integer, Long> rounds, Map<String, String> digests) {
+    return new Backup(root, origin, backupId, settledEpoch, rounds, digests);
+  }
+
+  private void writeManifest(String fileName) {
     ByteWriter manifest = new ByteWriter();
-    manifest.writeString(clusterId.toString());
+    origin.writeTo(manifest);
     manifest.writeLong(backupId);
     manifest.writeVarLong(settledEpoch);
-    MANIFEST_FORMAT.writeFile(root, MANIFEST_NAME + ".tmp", manifest);
-    root.renameFile(MANIFEST_NAME + ".tmp", MANIFEST_NAME);
+    manifest.writeVarInt(roundsByGroupId.size());
+    roundsByGroupId.forEach(
+        (groupId, round) -> {
+          manifest.writeInt(groupId);
+          manifest.writeVarLong(round);
+        });
+    manifest.writeVarInt(configurationDigests.size());
+    configurationDigests.forEach(
+        (path, digest) -> {
+          manifest.writeString(path);
+          manifest.writeString(digest);
+        });
+    MANIFEST_FORMAT.writeFile(root, fileName + ".tmp", manifest);
+    root.renameFile(fileName + ".tmp", fileName);
     root.sync();
-    for (int groupId : groupIds) {
+  }
+
+  /** Makes this the directory's backup, and deletes what only earlier ones needed. */
+  void commitManifest() {
+    writeManifest(MANIFEST_NAME);
+    writeManifest(MANIFEST_COPY_NAME);
+    for (int groupId : roundsByGroupId.keySet()) {
       Directory group = openGroup(groupId);
       group.listFiles().stream()
           .filter(name -> !name.equals(getSnapshotName()))

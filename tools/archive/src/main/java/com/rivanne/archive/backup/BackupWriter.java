@@ -1,10 +1,12 @@
 package com.rivanne.archive.backup;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
+import com.rivanne.operator.recovery.AccessClient;
 import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.RateLimiter;
@@ -13,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,29 +58,61 @@ public final class BackupWriter {
             (double) maxBytesPerSecond, /* burstNs= */ 0, session.getEventLoop().getTimeNs());
   }
 
-  /** Completes once the backup is durable. Blocks while it reads the previous manifest. */
+  /** As below, for a cluster that has neither a restore ID nor configuration files. */
   public CompletableFuture<Backup> writeBackup() {
-    Backup previous = Backup.findBackup(root);
-    if (previous != null && !previous.clusterId().equals(session.getConfig().clusterId())) {
-      throw new OperatorException(root + " holds the backup of another cluster");
-    }
-    return runAttempts(previous, 1);
+    return writeBackup(0, _ -> Map.of());
   }
 
-  private CompletableFuture<Backup> runAttempts(@Nullable Backup previous, int attemptNumber) {
+  /**
+   * Completes once the backup is durable. Blocks while it reads the previous manifest.
+   *
+   * @param configurationWriter durably stores the configuration for a backup ID, and returns its
+   *     {@link Backup#configurationDigests}
+   */
+  public CompletableFuture<Backup> writeBackup(
+      long restoreId, LongFunction<Map<String, String>> configurationWriter) {
+    Backup previous = Backup.findRepairableBackup(root);
+    return runAttempts(previous, restoreId, 1)
+        .thenApplyAsync(
+            copy -> {
+              Backup backup =
+                  copy.withContents(
+                      copy.roundsByGroupId(), configurationWriter.apply(copy.backupId()));
+              backup.commitManifest();
+              return backup;
+            },
+            executor);
+  }
+
+  private CompletableFuture<Backup> runAttempts(
+      @Nullable Backup previous, long restoreId, int attemptNumber) {
     EventLoop loop = session.getEventLoop();
-    return CompletableFuture.supplyAsync(() -> loop.getRandom().nextLong(), loop)
-        .thenCompose(
-            backupId -> runAttempt(previous, backupId, attemptNumber * LEAD_EPOCHS_PER_ATTEMPT))
+    return new AccessClient(session, timeout)
+        .readAccess()
+        .thenComposeAsync(
+            access -> {
+              var origin =
+                  new BackupOrigin(
+                      session.getConfig().clusterId(), ClusterVersions.LATEST, restoreId, access);
+              if (previous != null) {
+                origin.checkContinues(previous);
+              }
+              return runAttempt(
+                  previous,
+                  origin,
+                  loop.getRandom().nextLong(),
+                  attemptNumber * LEAD_EPOCHS_PER_ATTEMPT);
+            },
+            loop)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof OperatorException && attemptNumber < MAX_ATTEMPT_COUNT
-                    ? runAttempts(previous, attemptNumber + 1)
+                    ? runAttempts(previous, restoreId, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Backup> runAttempt(
-      @Nullable Backup previous, long backupId, int leadEpochs) {
+      @Nullable Backup previous, BackupOrigin origin, long backupId, int leadEpochs) {
     var selections =
         listGroupIds().stream().map(groupId -> selectReplica(groupId, backupId)).toList();
     return AsyncLoop.collectAll(selections)
@@ -97,10 +133,7 @@ public final class BackupWriter {
                           pins ->
                               copyGroups(
                                   new Backup(
-                                      root,
-                                      session.getConfig().clusterId(),
-                                      backupId,
-                                      verifyCut(pins)),
+                                      root, origin, backupId, verifyCut(pins), Map.of(), Map.of()),
                                   previous,
                                   pins));
               return backup
@@ -112,6 +145,9 @@ public final class BackupWriter {
 
   private CompletableFuture<Backup> copyGroups(
       Backup backup, @Nullable Backup previous, List<ReplicaSource.Pin> pins) {
+    if (previous != null && previous.settledEpoch() > backup.settledEpoch()) {
+      throw backup.createDivergenceException();
+    }
     var copies =
         pins.stream()
             .map(
@@ -120,8 +156,14 @@ public final class BackupWriter {
                         .copyGroup())
             .toList();
     return AsyncLoop.collectAll(copies)
-        .thenRunAsync(() -> backup.commitManifest(listGroupIds()), executor)
-        .thenApply(_ -> backup);
+        .thenApply(
+            rounds -> {
+              Map<Integer, Long> roundsByGroupId = new TreeMap<>();
+              for (int index = 0; index < pins.size(); index++) {
+                roundsByGroupId.put(pins.get(index).source().groupId(), rounds.get(index));
+              }
+              return backup.withContents(roundsByGroupId, Map.of());
+            });
   }
 
   /** Returns the ledger's settled epoch, whose pin is the last. */

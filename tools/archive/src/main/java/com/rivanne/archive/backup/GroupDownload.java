@@ -5,13 +5,14 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.replicationapi.BackupRequest;
 import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
-import com.rivanne.storage.StorageException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +29,8 @@ final class GroupDownload {
   private final IntFunction<CompletableFuture<Void>> throttle;
   private final ByteWriter encodedSnapshot = new ByteWriter();
   private final Map<Location, Extent> previousExtents = new HashMap<>();
+
+  private long round;
 
   private record Location(String fileName, long position) {
     Location(Extent extent) {
@@ -50,10 +53,12 @@ final class GroupDownload {
     this.throttle = throttle;
   }
 
-  CompletableFuture<Void> copyGroup() {
+  /** Completes with the round of recovery of the snapshot. */
+  CompletableFuture<Long> copyGroup() {
     return AsyncLoop.repeatStep(executor, this::readSnapshotChunk)
         .thenComposeAsync(_ -> copyFiles(), executor)
-        .thenRunAsync(() -> backup.writeSnapshot(groupId, encodedSnapshot), executor);
+        .thenRunAsync(() -> backup.writeSnapshot(groupId, encodedSnapshot), executor)
+        .thenApply(_ -> round);
   }
 
   private CompletableFuture<Boolean> readSnapshotChunk() {
@@ -71,14 +76,13 @@ final class GroupDownload {
 
   private CompletableFuture<Void> copyFiles() {
     Snapshot snapshot = Snapshot.readFrom(new ByteReader(encodedSnapshot.toByteArray()));
+    round = RecoveryRequest.getRound(snapshot.term());
     if (previous != null) {
-      Snapshot replaced = previous.readSnapshot(groupId);
       // A restore or a forced recovery starts a new round.
-      if (RecoveryRequest.computeNextRound(replaced.term())
-          != RecoveryRequest.computeNextRound(snapshot.term())) {
-        throw createDivergenceException();
+      if (previous.roundsByGroupId().getOrDefault(groupId, -1L) != round) {
+        throw backup.createDivergenceException();
       }
-      replaced.listExtents().forEach(extent -> previousExtents.put(new Location(extent), extent));
+      listExtents(previous).forEach(extent -> previousExtents.put(new Location(extent), extent));
     }
     SnapshotStore store = backup.openStore(groupId);
     // An interrupted or failed backup may have left extents that are readable but not durable.
@@ -92,11 +96,13 @@ final class GroupDownload {
                 : CompletableFuture.completedFuture(false));
   }
 
-  private StorageException createDivergenceException() {
-    return new StorageException(
-        "the cluster's history does not continue the backup in "
-            + backup.root()
-            + "; use a new directory");
+  /** A corrupt snapshot cannot be restored, so none of its extents needs to be preserved. */
+  private List<Extent> listExtents(Backup replaced) {
+    try {
+      return replaced.readSnapshot(groupId).listExtents();
+    } catch (CorruptDataException _) {
+      return List.of();
+    }
   }
 
   private CompletableFuture<?> copyExtent(SnapshotStore store, Extent extent) {
@@ -114,7 +120,7 @@ final class GroupDownload {
                   replaced == null
                       || replaced.matchesBytes(Arrays.copyOf(bytes, replaced.length()));
               if (!keepsPrevious || !store.writeExtent(extent, new ByteReader(bytes))) {
-                throw createDivergenceException();
+                throw backup.createDivergenceException();
               }
             },
             executor);

@@ -95,7 +95,7 @@ record ReplicaSource(
                 throw createFailure(
                     step == Step.PROBE
                         ? "has not caught up"
-                        : "has restarted, or another backup is running");
+                        : "has restarted, or has released the snapshot");
               }
               return response;
             });

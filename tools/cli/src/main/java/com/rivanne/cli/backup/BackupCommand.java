@@ -8,15 +8,18 @@ import com.rivanne.cli.history.AuditRunner;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.ConfigurationCopy;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.deployment.RestoreRecord;
 import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.storage.local.SpaceRetry;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
@@ -32,8 +35,8 @@ import picocli.CommandLine.Parameters;
       "Repeating it with the same directory copies only what is new."
     })
 public final class BackupCommand extends ClusterCommand {
-  /** The subdirectory of a backup that holds the configuration and the credentials. */
-  static final String CONFIGURATION_NAME = "cluster";
+  // Its lock excludes a second backup, and it identifies a backup that has no manifest yet.
+  private static final String LOCK_FILE_NAME = ".rivanne-backup";
 
   @Parameters(
       paramLabel = "DIRECTORY",
@@ -58,29 +61,35 @@ public final class BackupCommand extends ClusterCommand {
               + " has no ca.key, so restored nodes could not start;"
               + " pass the directory that created the cluster as --cluster, not a bundle");
     }
-    if (Files.exists(path)
-        && !PathUtils.isEmptyDirectory(path)
-        && Files.notExists(path.resolve(CONFIGURATION_NAME + "/.lock"))) {
+    BackupConfiguration.validateFiles(cluster);
+    Path root = path.toAbsolutePath().normalize();
+    Path lockFile = root.resolve(LOCK_FILE_NAME);
+    if (FileStatus.exists(root)
+        && !PathUtils.isEmptyDirectory(root)
+        && !FileStatus.exists(lockFile)
+        && Backup.findBackup(LocalDirectory.openForReading(root)) == null) {
       throw new InputException(path + " is neither empty nor a backup");
     }
-    DurableFiles.createPrivateDirectories(path.toAbsolutePath());
-    ClusterDirectory configuration = new ClusterDirectory(path.resolve(CONFIGURATION_NAME));
-    try (var _ = configuration.lockFiles();
+    DurableFiles.createPrivateDirectories(root);
+    var configuration = new BackupConfiguration(root);
+    Duration timeout = timeoutOption.getTimeout();
+    try (FileChannel lockChannel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = lockChannel.lock();
         OperatorConnection connection = OperatorConnection.open(cluster);
         ExecutorService pool = AuditRunner.createPool()) {
       Backup backup =
           new BackupWriter(
                   connection.getSession(),
-                  LocalDirectory.open(path),
-                  pool,
-                  timeoutOption.getTimeout(),
+                  LocalDirectory.open(root),
+                  task -> pool.execute(() -> SpaceRetry.runWithTimeout(timeout, task)),
+                  timeout,
                   (long) maxMibPerSecond << 20)
-              .writeBackup()
+              .writeBackup(
+                  RestoreRecord.readRestoreId(cluster),
+                  backupId -> configuration.stageFiles(cluster, backupId))
               .join();
-      try (var _ = cluster.lockFiles()) {
-        ConfigurationCopy.copyFiles(
-            cluster, configuration, ClusterFileReader.readDeployment(cluster));
-      }
+      configuration.promoteFiles(backup);
       getErr()
           .println(
               "Backed up everything through settled epoch "

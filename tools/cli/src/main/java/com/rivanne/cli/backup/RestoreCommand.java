@@ -2,6 +2,8 @@ package com.rivanne.cli.backup;
 
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.cli.common.ClusterCommand;
+import com.rivanne.cli.common.ReadTimeoutOption;
+import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.ExitCode;
@@ -10,17 +12,22 @@ import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ConfigurationCopy;
 import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.DurableFiles;
 import com.rivanne.deployment.NodeAddresses;
+import com.rivanne.deployment.RestoreRecord;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.deployment.security.CredentialFiles;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.storage.local.SpaceRetry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +41,8 @@ import picocli.CommandLine.Parameters;
       "Everything after the backup is lost. Never overwrites a cluster."
     })
 public final class RestoreCommand extends ClusterCommand {
-  // Exceeds the replacements since any backup, so no node of the lost cluster can join this one.
+  // Exceeds the replacements since any backup, so the lost cluster's cluster.toml never looks
+  // newer.
   private static final int INCARNATION_STEP = 1000;
 
   @Parameters(index = "0", paramLabel = "BACKUP", description = "The directory of a backup.")
@@ -52,18 +60,28 @@ public final class RestoreCommand extends ClusterCommand {
           "Put all nodes on free loopback ports, to test a backup while the cluster runs.")
   boolean usesLoopback;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = SecondsConverter.class,
+      description = "How long to wait for space on a full disk (default: 15).")
+  Duration timeout = ReadTimeoutOption.DEFAULT;
+
   @Override
   public Integer call() throws IOException {
-    ClusterDirectory source = new ClusterDirectory(path.resolve(BackupCommand.CONFIGURATION_NAME));
     Backup backup =
-        source.hasCluster() ? Backup.findBackup(LocalDirectory.openForReading(path)) : null;
+        FileStatus.isDirectory(path)
+            ? Backup.findBackup(LocalDirectory.openForReading(path))
+            : null;
     if (backup == null) {
       throw new InputException(path + " holds no complete backup");
     }
     ClusterDirectory target = getClusterDirectory();
-    if (Files.exists(target.root()) && !PathUtils.isEmptyDirectory(target.root())) {
+    if (FileStatus.exists(target.root()) && !PathUtils.isEmptyDirectory(target.root())) {
       throw new InputException(target.root() + " is not empty; pass a new directory as --cluster");
     }
+    ClusterDirectory source = new BackupConfiguration(path).getDirectory(backup);
+    Map<String, byte[]> configuration = readConfiguration(source, backup);
     Deployment deployment = assignAddresses(ClusterFileReader.readDeployment(source));
     List<NodeConfig> nodes =
         nodeNames.isEmpty()
@@ -76,16 +94,21 @@ public final class RestoreCommand extends ClusterCommand {
     for (NodeConfig node : nodes) {
       if (node.role() != Role.GATEWAY) {
         getErr().println("Restoring " + node.name());
-        Node.restoreDataDirectory(
-            LocalDirectory.open(target.getDataDirectory(node.name())),
-            deployment.config(),
-            node.id(),
-            NodeSettings.DEFAULT,
-            backup::restoreGroup);
+        SpaceRetry.runWithTimeout(
+            timeout,
+            () ->
+                Node.restoreDataDirectory(
+                    LocalDirectory.open(target.getDataDirectory(node.name())),
+                    deployment.config(),
+                    node.id(),
+                    NodeSettings.DEFAULT,
+                    backup::restoreGroup));
       }
     }
+    DurableFiles.createDirectories(target.root());
+    RestoreRecord.createForNodes(backup.backupId(), deployment.config(), nodes).writeFile(target);
     // cluster.toml comes last, so an interrupted restore cannot be started.
-    ConfigurationCopy.copyFiles(source, target, deployment);
+    ConfigurationCopy.writeFiles(configuration, target, deployment);
     if (usesLoopback) {
       // With the backup's gateway addresses, a test order would reach the original cluster.
       new CredentialFiles(target, deployment).refreshAllFiles();
@@ -98,6 +121,18 @@ public final class RestoreCommand extends ClusterCommand {
                 + target.root()
                 + ". Run 'rivanne up', and then 'rivanne reopen' to admit clients.");
     return ExitCode.SUCCESS;
+  }
+
+  private Map<String, byte[]> readConfiguration(ClusterDirectory source, Backup backup)
+      throws IOException {
+    if (!backup.configurationDigests().isEmpty()) {
+      return BackupConfiguration.readVerifiedFiles(source, backup.configurationDigests());
+    }
+    BackupConfiguration.validateFiles(source);
+    getErr()
+        .println(
+            "warning: the release that wrote this backup stored no checksums of cluster.toml and cluster-instruments.csv");
+    return ConfigurationCopy.readFiles(source);
   }
 
   private Deployment assignAddresses(Deployment original) {

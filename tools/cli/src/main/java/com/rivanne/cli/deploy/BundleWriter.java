@@ -9,6 +9,7 @@ import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.deployment.security.InitialCredentials;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +63,9 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
     ClusterDirectory bundle = getBundle(name);
     copyFile(source.getConfigFile(), bundle);
     copyFile(source.getInstrumentFile(), bundle);
+    if (FileStatus.exists(source.getRestoreFile())) {
+      copyFile(source.getRestoreFile(), bundle);
+    }
     copyCredential(ClusterDirectory.AUTHORITY_NAME + ".crt", bundle);
     copyCredential(name + ".key", bundle);
     copyCredential(name + ".crt", bundle);

@@ -5,7 +5,6 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.StatusRequest;
-import com.rivanne.codec.ByteReader;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
@@ -19,6 +18,7 @@ import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.transport.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +53,22 @@ public final class ReplaceNodeCommand extends ClusterCommand {
       description = "The address to bind, if it differs from --address.")
   @Nullable String listenAddress;
 
+  /** {@code error} is empty if the node has recorded the replacement. */
+  private record Response(boolean hasConflict, String error) {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = getClusterDirectory();
-    Replacement replacement = createReplacement();
+    Replacement replacement;
+    List<String> failures;
+    try (OperatorConnection connection = OperatorConnection.open(directory)) {
+      connection.getTopology().fetchFromAllNodes(REQUEST_TIMEOUT);
+      replacement = createReplacement(connection);
+      failures = announceReplacement(connection, replacement);
+    }
     replacement.applyTo(directory);
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
       NodeConfig node = connection.getDeployment().getNode(nodeName);
-      List<String> failures = announceReplacement(connection, replacement);
       getErr()
           .printf(
               "%s is now incarnation %d at %s%n",
@@ -84,43 +92,60 @@ public final class ReplaceNodeCommand extends ClusterCommand {
     return ExitCode.SUCCESS;
   }
 
-  private Replacement createReplacement() throws IOException {
-    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      NodeConfig node = connection.getDeployment().getNode(nodeName);
-      NodeAddresses current = connection.getDeployment().getAddresses(node);
-      if (node.role() == Role.GATEWAY) {
-        throw new InputException(
-            nodeName
-                + " is a gateway, and a gateway has no state; edit its addresses in cluster.toml and start it");
-      }
-      if (address == null) {
-        if (current.incarnation() == 0 || listenAddress != null) {
-          throw new InputException("--address is required for a new replacement");
-        }
-        return new Replacement(node.id(), current.incarnation(), current.nodePort());
-      }
-      var port = NodeAddresses.Port.parse(address, listenAddress);
-      var collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
-      NodeReport report =
-          collector.sendRequests(List.of(node), StatusRequest.GET_STATUS).join().getFirst();
-      if (report.getState() != NodeReport.State.DOWN) {
-        throw new CommandException(nodeName + " is still running; stop it first");
-      }
-      return new Replacement(node.id(), current.incarnation() + 1, port);
+  private Replacement createReplacement(OperatorConnection connection) {
+    NodeConfig node = connection.getDeployment().getNode(nodeName);
+    NodeAddresses current = connection.getDeployment().getAddresses(node);
+    if (node.role() == Role.GATEWAY) {
+      throw new InputException(
+          nodeName
+              + " is a gateway, and a gateway has no state; edit its addresses in cluster.toml and start it");
     }
+    if (address == null) {
+      if (current.incarnation() == 0 || listenAddress != null) {
+        throw new InputException("--address is required for a new replacement");
+      }
+      return Replacement.fromAddresses(node.id(), current);
+    }
+    var port = NodeAddresses.Port.parse(address, listenAddress);
+    var collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
+    NodeReport report =
+        collector.sendRequests(List.of(node), StatusRequest.GET_STATUS).join().getFirst();
+    if (report.getState() != NodeReport.State.DOWN) {
+      throw new CommandException(
+          nodeName + " is still running at " + current.nodePort().advertised() + "; stop it first");
+    }
+    var replacement =
+        new Replacement(
+            node.id(),
+            current.incarnation() + 1,
+            new SecureRandom().nextInt(1, Integer.MAX_VALUE),
+            port);
+    replacement.checkAgainst(connection.getDeployment().addresses());
+    return replacement;
   }
 
-  /** Returns one line for each node that has not recorded {@code replacement}. */
+  /**
+   * Returns one line for each node that has not recorded {@code replacement}, or throws if any has
+   * recorded a conflicting one.
+   */
   private List<String> announceReplacement(OperatorConnection connection, Replacement replacement) {
-    List<CompletableFuture<String>> errors =
+    List<CompletableFuture<Response>> requests =
         connection.getDeployment().config().nodes().stream()
             .filter(node -> node.id() != replacement.nodeId())
             .map(node -> sendReplacement(connection, node, replacement))
             .toList();
-    return errors.stream().map(CompletableFuture::join).filter(error -> !error.isEmpty()).toList();
+    List<Response> responses = requests.stream().map(CompletableFuture::join).toList();
+    List<String> conflicts =
+        responses.stream().filter(Response::hasConflict).map(Response::error).toList();
+    if (!conflicts.isEmpty()) {
+      throw new CommandException(
+          "the cluster has recorded another replacement of %s, so nothing was started; copy cluster.toml from one of these nodes, or supersede it with a new 'rivanne replace %s --address':\n  %s"
+              .formatted(nodeName, nodeName, String.join("\n  ", conflicts)));
+    }
+    return responses.stream().map(Response::error).filter(error -> !error.isEmpty()).toList();
   }
 
-  private CompletableFuture<String> sendReplacement(
+  private CompletableFuture<Response> sendReplacement(
       OperatorConnection connection, NodeConfig node, Replacement replacement) {
     var endpoint = new Endpoint.Service(node.id(), 0, ServiceId.REPLACEMENT);
     // Such a node reads the file that was just edited when it starts again.
@@ -129,13 +154,19 @@ public final class ReplaceNodeCommand extends ClusterCommand {
             && Files.exists(getClusterDirectory().getPidFile(node.name()));
     return connection
         .getSession()
-        .sendRequest(endpoint, replacement::writeTo, ByteReader::readString, REQUEST_TIMEOUT)
+        .sendRequest(
+            endpoint,
+            replacement::writeTo,
+            reader -> new Response(reader.readBoolean(), reader.readString()),
+            REQUEST_TIMEOUT)
         .handle(
-            (error, failure) -> {
+            (response, failure) -> {
               if (failure != null) {
-                return sharesFile ? "" : String.valueOf(failure.getMessage());
+                return new Response(false, sharesFile ? "" : String.valueOf(failure.getMessage()));
               }
-              return error.isEmpty() ? "" : node.name() + ": " + error;
+              return response.error().isEmpty()
+                  ? response
+                  : new Response(response.hasConflict(), node.name() + ": " + response.error());
             });
   }
 }

@@ -74,7 +74,7 @@ class ReplacementTest {
     Files.setLastModifiedTime(directory.getConfigFile(), FileTime.fromMillis(1));
 
     assertThat(resolver.findAddress(1)).isEqualTo(NEW_ADDRESS.toSocketAddress());
-    assertThat(resolver.getIncarnation(1)).isOne();
+    assertThat(resolver.getIncarnation(1)).isEqualTo(1L << Integer.SIZE);
   }
 
   @Test

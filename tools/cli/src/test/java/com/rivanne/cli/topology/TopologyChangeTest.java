@@ -104,6 +104,28 @@ class TopologyChangeTest {
     assertThat(ClusterFileReader.readDeployment(directory)).isEqualTo(deployment);
   }
 
+  @Test
+  void shouldKeepAnAppendedGatewayThatARevisionLacks() throws IOException {
+    ClusterDirectory directory = writeDirectory();
+    String table =
+        """
+ [[nodes]]
+ name = "appended"
+ role = "gateway"
+ event_loops = 1
+ address = "127.0.0.1:9000"
+ client_address = "127.0.0.1:9001"
+ """;
+    Files.writeString(directory.getConfigFile(), table, StandardOpenOption.APPEND);
+    ClusterConfig config = deployment.config();
+
+    TopologyEditor.storeTopology(
+        directory,
+        deployment.withConfig(config.withTopology(1, config.nodes(), config.shardReplicas())));
+
+    assertThat(ClusterFileReader.readDeployment(directory).getNodeNames()).contains("appended");
+  }
+
   private ClusterDirectory writeDirectory() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     ClusterFileWriter.writeDeployment(directory, deployment);

@@ -3,6 +3,7 @@ package com.rivanne.deployment.security;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -34,12 +36,31 @@ public final class CertificateFiles {
         readCertificate(ClusterDirectory.AUTHORITY_NAME), readCertificate(name), readKey(name));
   }
 
-  boolean hasCertificate(String name) {
-    return Files.exists(getCertificateFile(name));
+  /**
+   * Throws unless the authority has signed the certificate of {@code name}, and the key matches it.
+   */
+  public void verifyCredential(String name) throws IOException {
+    X509Certificate certificate = readCertificate(name);
+    try {
+      certificate.verify(readCertificate(ClusterDirectory.AUTHORITY_NAME).getPublicKey());
+      var signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+      signature.initSign(readKey(name));
+      byte[] signatureBytes = signature.sign();
+      signature.initVerify(certificate.getPublicKey());
+      if (!signature.verify(signatureBytes)) {
+        throw new InputException(getKeyFile(name) + " is not the key of " + name + ".crt");
+      }
+    } catch (GeneralSecurityException exception) {
+      throw new InputException(getCertificateFile(name) + " is not signed by ca.crt", exception);
+    }
+  }
+
+  public boolean hasCertificate(String name) {
+    return FileStatus.exists(getCertificateFile(name));
   }
 
   public boolean hasKey(String name) {
-    return Files.exists(getKeyFile(name));
+    return FileStatus.exists(getKeyFile(name));
   }
 
   public X509Certificate readCertificate(String name) throws IOException {

@@ -25,6 +25,17 @@ class OutputFormatTest {
   }
 
   @Test
+  void shouldQuoteAnOrderIdThatADoubleWouldRoundInJson() {
+    StringWriter text = new StringWriter();
+    try (RowWriter rows = OutputFormat.JSON.openRowWriter(new PrintWriter(text), "order_id")) {
+      rows.writeRow(1024L);
+      rows.writeRow((1L << 53) + 1);
+    }
+
+    assertThat(text.toString()).contains(" 1024", "\"9007199254740993\"");
+  }
+
+  @Test
   void shouldEscapeOnlyFormulasInCsv() {
     assertThat(formatRows(OutputFormat.CSV))
         .isEqualTo("id,change\n007,1000\n'=1+1,-0.25\n\"a,\"\"b\"\"\",\n");

@@ -8,6 +8,7 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
@@ -44,15 +45,16 @@ public final class AccessClient {
   }
 
   /**
-   * Ends the closure {@code examined}, and returns the new state. The history ID is drawn only now,
-   * because the machines of a restore share nothing that differs between two restores.
+   * Ends the closure {@code examined}, and returns the new state. It has a new history ID if a
+   * shard was restored or recovered.
    */
   public CompletableFuture<ClientAccess> reopenVenue(ClientAccess examined) {
     return CompletableFuture.supplyAsync(() -> loop.getTimeNs() + timeout.toNanos(), loop)
         .thenCompose(this::readShardRoundSum)
         .thenApplyAsync(
             roundSum ->
-                examined.createReopening(roundSum, loop.getRandom().nextLong(1, Long.MAX_VALUE)),
+                examined.createReopening(
+                    roundSum, loop.getRandom().nextLong(1, HistoryIds.MIN_DERIVED_ID)),
             loop)
         .thenCompose(this::submitChange);
   }

@@ -1,0 +1,142 @@
+package com.rivanne.server;
+
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.console.InputException;
+import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.ClusterFileResolver;
+import com.rivanne.deployment.RestoreRecord;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.storage.StorageException;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
+import com.rivanne.transport.WorkerKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the machines of one restore a common restore ID, as {@link RestoreRecord} describes. The
+ * response to a request is the restore ID, and an error message or an empty string.
+ */
+final class RestoreJoinService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RestoreJoinService.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ClusterDirectory directory;
+  private final ClusterFileResolver resolver;
+  private final NodeConfig coordinator;
+
+  private record Response(long restoreId, String error) {
+    static Response readFrom(ByteReader reader) {
+      return new Response(reader.readLong(), reader.readString());
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeLong(restoreId);
+      writer.writeString(error);
+    }
+  }
+
+  RestoreJoinService(ClusterDirectory directory, ClusterFileResolver resolver) {
+    this.directory = directory;
+    this.resolver = resolver;
+    coordinator = RestoreRecord.getCoordinator(resolver.getConfig());
+  }
+
+  /**
+   * Answers requests on the coordinator. Another node sends them until its directory has joined.
+   */
+  void startService(Host host, NodeConfig node, OperatorSession session) {
+    if (node.equals(coordinator)) {
+      EventLoop loop = host.getEventLoops().getFirst();
+      Executor worker = host.createWorker("restore-join", WorkerKind.FOREGROUND);
+      host.listen(
+          0,
+          ServiceId.RESTORE_JOIN,
+          _ ->
+              new WorkerConnection(
+                  loop, worker, (request, response) -> answerRequest(request).writeTo(response)));
+    } else if (RestoreRecord.isProvisional(resolver.getRestoreId())) {
+      Thread.ofPlatform().daemon().name("restore-join").start(() -> joinRestore(session));
+    }
+  }
+
+  private Response answerRequest(ByteReader request) {
+    try (var _ = directory.lockFiles()) {
+      long backupId = request.readLong();
+      long directoryId = request.readLong();
+      List<String> nodeNames =
+          ListCodec.readList(request, reader -> ClusterDirectory.checkName(reader.readString()));
+      RestoreRecord record = RestoreRecord.readFile(directory).orElse(null);
+      if (record == null || !record.members().containsKey(coordinator.name())) {
+        return new Response(0, "it was not restored; restore all machines from one backup");
+      }
+      if (record.backupId() != backupId) {
+        return new Response(
+            0, "it was restored from another backup; restore all machines from one backup");
+      }
+      record.withMembers(nodeNames, directoryId).writeFile(directory);
+      return new Response(record.restoreId(), "");
+    } catch (IOException | InputException | MalformedDataException | StorageException exception) {
+      return new Response(0, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void joinRestore(OperatorSession session) {
+    String loggedError = "";
+    while (RestoreRecord.isProvisional(resolver.getRestoreId())) {
+      String error = requestAdmission(session);
+      if (!error.isEmpty() && !error.equals(loggedError)) {
+        LOGGER.warn("Cannot join the restore of {}: {}", coordinator.name(), error);
+        loggedError = error;
+      }
+      resolver.reloadIfEdited();
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns an error message, or an empty string once the directory has joined. */
+  private String requestAdmission(OperatorSession session) {
+    try {
+      RestoreRecord record =
+          RestoreRecord.readFile(directory)
+              .orElseThrow(() -> new IOException(directory.getRestoreFile() + " is missing"));
+      if (!RestoreRecord.isProvisional(record.restoreId())) {
+        return "";
+      }
+      Response response =
+          session
+              .sendRequest(
+                  new Endpoint.Service(coordinator.id(), 0, ServiceId.RESTORE_JOIN),
+                  request -> {
+                    request.writeLong(record.backupId());
+                    request.writeLong(-record.restoreId());
+                    ListCodec.writeList(
+                        request, record.nodeNames(), (name, writer) -> writer.writeString(name));
+                  },
+                  Response::readFrom,
+                  REQUEST_TIMEOUT)
+              .join();
+      if (response.error().isEmpty()) {
+        try (var _ = directory.lockFiles()) {
+          record.withRestoreId(response.restoreId()).writeFile(directory);
+        }
+      }
+      return response.error();
+    } catch (IOException | InputException | CompletionException | StorageException exception) {
+      return String.valueOf(exception.getMessage());
+    }
+  }
+}

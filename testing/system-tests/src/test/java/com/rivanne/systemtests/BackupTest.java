@@ -1,0 +1,126 @@
+package com.rivanne.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** A backup that exits with 0 restores, and any other leaves its directory restorable. */
+class BackupTest extends UpFixture {
+  private static final byte[] BINARY_CONTENT = {0x30, (byte) 0x82, (byte) 0xff, 0};
+
+  private int restoreCount;
+
+  /** The cases share one cluster. */
+  @TestFactory
+  List<DynamicTest> listCases() {
+    commands.runInProcess("up --shards 2 --gateways 1 --firms 10").assertSuccess();
+    return List.of(
+        DynamicTest.dynamicTest("another cluster", this::checkOtherClusterIsKept),
+        DynamicTest.dynamicTest("instruments", () -> checkRepair("cluster", "cluster-instruments")),
+        DynamicTest.dynamicTest("key", () -> checkRepair("cluster/credentials", "ledger-1.key")),
+        DynamicTest.dynamicTest("snapshot", () -> checkRepair("shard-0", "snapshot-")),
+        DynamicTest.dynamicTest("manifest", () -> checkRepair("", "manifest")),
+        DynamicTest.dynamicTest("invalid source key", this::checkInvalidSourceKey),
+        DynamicTest.dynamicTest("binary credential", this::checkBinaryCredential),
+        DynamicTest.dynamicTest("linked credentials", this::checkLinkedCredentials));
+  }
+
+  private void checkOtherClusterIsKept() throws IOException {
+    Path site = directory.resolve("site");
+    new Commands(site.resolve("cluster")).runInProcess("init --shards 1").assertSuccess();
+    Path keyFile = site.resolve("cluster/credentials/ca.key");
+    byte[] key = Files.readAllBytes(keyFile);
+
+    assertThat(commands.runInProcess("backup", site).assertExitCode(2).stderr())
+        .contains("neither empty nor a backup");
+    assertThat(keyFile).hasBinaryContent(key);
+  }
+
+  private void checkRepair(String subdirectory, String filePrefix) throws IOException {
+    Path backup = takeBackup(filePrefix);
+    Path file;
+    try (Stream<Path> files = Files.list(backup.resolve(subdirectory))) {
+      file =
+          files
+              .filter(path -> path.getFileName().toString().startsWith(filePrefix))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    // The instrument file stays valid if the bit is in a symbol.
+    int symbolIndex = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("RV0001");
+    bytes[symbolIndex < 0 ? bytes.length / 2 : symbolIndex] ^= 1;
+    Files.write(file, bytes);
+
+    assertThat(restoreBackup(backup).assertExitCode(1).stderr()).contains(filePrefix, "corrupt");
+    restoreBackup(takeBackup(filePrefix)).assertSuccess();
+  }
+
+  private void checkInvalidSourceKey() throws IOException {
+    Path backup = takeBackup("invalid-key");
+    Path keyFile = commands.clusterDirectory().resolve("credentials/ca.key");
+    byte[] key = Files.readAllBytes(keyFile);
+    try {
+      for (String invalidKey :
+          List.of("", Files.readString(keyFile.resolveSibling("ledger-1.key")))) {
+        Files.writeString(keyFile, invalidKey);
+        assertThat(commands.runInProcess("backup", backup).assertExitCode(2).stderr())
+            .contains("ca.key");
+      }
+    } finally {
+      Files.write(keyFile, key);
+    }
+
+    restoreBackup(backup).assertSuccess();
+    assertThat(getRestoredDirectory().resolve("credentials/ca.key")).hasBinaryContent(key);
+  }
+
+  private void checkBinaryCredential() throws IOException {
+    Path file =
+        Files.write(commands.clusterDirectory().resolve("credentials/trust.p12"), BINARY_CONTENT);
+    try {
+      restoreBackup(takeBackup("binary")).assertSuccess();
+    } finally {
+      Files.delete(file);
+    }
+
+    assertThat(getRestoredDirectory().resolve("credentials/trust.p12"))
+        .hasBinaryContent(BINARY_CONTENT);
+    assertThat(takeBackup("binary").resolve("cluster/credentials/trust.p12")).doesNotExist();
+  }
+
+  private void checkLinkedCredentials() throws IOException {
+    takeBackup("linked");
+    Path credentials = commands.clusterDirectory().resolve("credentials");
+    Files.createSymbolicLink(credentials, Files.move(credentials, directory.resolve("secrets")));
+
+    restoreBackup(takeBackup("linked")).assertSuccess();
+
+    assertThat(getRestoredDirectory().resolve("credentials/ca.key"))
+        .hasSameBinaryContentAs(credentials.resolve("ca.key"));
+  }
+
+  private Path takeBackup(String name) {
+    Path backup = directory.resolve("backup-" + name);
+    commands.runInProcess("backup", backup).assertSuccess();
+    return backup;
+  }
+
+  private CommandOutput restoreBackup(Path backup) {
+    restoreCount++;
+    return new Commands(getRestoredDirectory())
+        .runInProcess("restore", backup, "matching-1", "ledger-1");
+  }
+
+  private Path getRestoredDirectory() {
+    return directory.resolve("restored-" + restoreCount);
+  }
+}

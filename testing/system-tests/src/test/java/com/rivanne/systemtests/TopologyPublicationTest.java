@@ -1,0 +1,80 @@
+package com.rivanne.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.ClusterFileReader;
+import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.TopologyEditor;
+import com.rivanne.deployment.planning.PortAllocator;
+import com.rivanne.orchestration.NodeProcesses;
+import com.rivanne.orchestration.OperatorConnection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+/** A revision that the cluster never stored must not become the base of a later one. */
+class TopologyPublicationTest extends UpFixture {
+  @Test
+  void shouldNotUndoAConfirmedChangeAfterAFailedPublication() throws IOException {
+    commands.runInProcess("init --shards 1 --gateways 1 --firms 10").assertSuccess();
+    ClusterDirectory failed = copyClusterDirectory("failed");
+    ClusterDirectory conflicting = copyClusterDirectory("conflicting");
+    Deployment original = ClusterFileReader.readDeployment(failed);
+    ClusterConfig config = original.config();
+    Deployment unpublished =
+        original.withConfig(config.withTopology(1, config.nodes(), config.shardReplicas()));
+    try (OperatorConnection connection = OperatorConnection.open(failed)) {
+      assertThatThrownBy(() -> connection.getTopology().publishTopology(unpublished))
+          .hasMessageContaining("no majority");
+    }
+    assertThat(ClusterFileReader.readDeployment(failed).config().revision()).isZero();
+    TopologyEditor.storeTopology(conflicting, unpublished);
+
+    commands.runInProcess("up").assertSuccess();
+    commands.runInProcess("add-node matching-4").assertSuccess();
+
+    assertThat(
+            new Commands(conflicting.root()).runInProcess("rebalance").assertExitCode(1).stderr())
+        .contains("differs from that of ledger-");
+    new Commands(failed.root()).runInProcess("rebalance").assertSuccess();
+    assertThat(commands.clusterDirectory().resolve("cluster.toml"))
+        .content()
+        .contains("matching-4");
+  }
+
+  @Test
+  void shouldKeepAGatewayAndAReplacementThatTheDirectoryHasMissed() throws Exception {
+    commands.runInProcess("init --shards 1 --gateways 2 --firms 10").assertSuccess();
+    ClusterDirectory outdated = copyClusterDirectory("outdated");
+    String text = Files.readString(outdated.getConfigFile());
+    Files.writeString(outdated.getConfigFile(), text.substring(0, text.lastIndexOf("\n[[nodes]]")));
+    ClusterDirectory current = new ClusterDirectory(commands.clusterDirectory());
+    commands.runInProcess("up").assertSuccess();
+    new NodeProcesses(current).stopNodes(List.of("matching-2"));
+    commands
+        .runInProcess("replace matching-2 --address", new PortAllocator().allocatePort().listen())
+        .assertSuccess();
+
+    new Commands(outdated.root()).runInProcess("add-node matching-4").assertSuccess();
+
+    assertThat(current.getConfigFile())
+        .hasSameTextualContentAs(outdated.getConfigFile())
+        .content()
+        .contains("gateway-2", "matching-4", "incarnation = 1");
+  }
+
+  private ClusterDirectory copyClusterDirectory(String name) throws IOException {
+    Path copy = directory.resolve(name);
+    FileUtils.copyDirectory(
+        commands.clusterDirectory().toFile(),
+        copy.toFile(),
+        file -> !file.getName().equals("nodes"));
+    return new ClusterDirectory(copy);
+  }
+}
