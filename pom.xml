@@ -104,6 +104,11 @@
         <version>2.21.0</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-compress</artifactId>
+        <version>1.28.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.quickfixj</groupId>
         <artifactId>quickfixj-core</artifactId>
         <version>2.3.1</version>

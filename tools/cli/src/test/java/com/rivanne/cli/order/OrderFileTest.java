@@ -10,12 +10,15 @@ import com.rivanne.console.InputException;
 import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Side;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -169,14 +172,14 @@ class OrderFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"0", "-5", "1.5", "1000000000001", "99999999999999999999999"})
   void shouldLeaveAQuantityOutsideTheLimitsForTheVenueToReject(String quantity) throws IOException {
-    List<Request> requests = readText(HEADER + "1,1,new,AAA,buy,limit,day,1," + quantity);
+    List<Request> requests = readText(HEADER + "1,1,new,AAA,buy,limit,day,1," + quantity + "\n");
 
     assertThat(Limits.isValidQuantity(requests.getFirst().quantity())).isFalse();
   }
 
   @Test
   void shouldKeepAQuotedIdExactly() throws IOException {
-    List<Request> requests = readText(HEADER + "1,\" =a,\"\"b \",new,AAA,buy,limit,day,1,1");
+    List<Request> requests = readText(HEADER + "1,\" =a,\"\"b \",new,AAA,buy,limit,day,1,1\n");
 
     assertThat(requests.getFirst().clientOrderId()).isEqualTo(" =a,\"b ");
   }
@@ -185,15 +188,50 @@ class OrderFileTest {
   void shouldReadMassCancelsAndRefuseAPriceFilter() throws IOException {
     Path file =
         Files.writeString(
-            directory.resolve("cancels.csv"), HEADER + "1,a,mass_cancel\n1,b,Mass Cancel,AAA,SELL");
+            directory.resolve("cancels.csv"),
+            HEADER + "1,a,mass_cancel\n1,b,Mass Cancel,AAA,SELL\n");
     List<MassCancel> cancels = new ArrayList<>();
 
     OrderFile.open(file, IgnoredColumns.NONE).readRequests(_ -> {}, cancels::add);
 
     assertThat(cancels)
         .containsExactly(MassCancel.forFirm(1, "a"), new MassCancel(1, "b", "AAA", Side.SELL));
-    assertThatThrownBy(() -> readText(HEADER + "1,a,mass_cancel,AAA,buy,,,9.5"))
+    assertThatThrownBy(() -> readText(HEADER + "1,a,mass_cancel,AAA,buy,,,9.5\n"))
         .hasMessageContaining("is not allowed in a mass cancel");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,1,new,AAA,sell,limit,day,1.250,1.000,,\n",
+        "1,1,new,AAA,sell,market,ioc,,\"1,000\",,\n1,2,new,AAA,sell,limit,day,\"1,250\",5,,\n"
+      })
+  void shouldNotTakeAnAmbiguousNumberAsEvidenceOfTheNotation(String rows) {
+    assertThatThrownBy(() -> readText(HEADER + rows)).hasMessageContaining("is ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,a,new,AAA,buy,limit,day,9.5,10", "2,M,mass_cancel,"})
+  void shouldRefuseATruncatedLastRow(String row) {
+    assertThatThrownBy(() -> readText(CLEAN_TEXT + row))
+        .hasMessageContaining("line 6")
+        .hasMessageContaining("may be truncated");
+  }
+
+  @Test
+  void shouldRefuseAGzipFileWithADamagedSecondMember() throws IOException {
+    var member = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(member)) {
+      output.write(CLEAN_TEXT.getBytes(StandardCharsets.UTF_8));
+    }
+    byte[] bytes = member.toByteArray();
+    Path file = Files.write(directory.resolve("members.csv.gz"), bytes);
+    Files.write(file, bytes, StandardOpenOption.APPEND);
+    assertThat(readFile(file)).hasSize(2 * EXPECTED_REQUESTS.size());
+
+    bytes[0] ^= 1;
+    Files.write(file, bytes, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> readFile(file)).hasMessageContaining("cannot be read");
   }
 
   private List<Request> readText(String text, String... ignoredColumns) throws IOException {

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -89,7 +89,7 @@ public final class CsvReader implements AutoCloseable {
     InputStream input = Files.newInputStream(file);
     try {
       boolean compressed = sourceName.toLowerCase(Locale.ROOT).endsWith(".gz");
-      Reader reader = decodeText(compressed ? new GZIPInputStream(input) : input);
+      Reader reader = decodeText(compressed ? decompressGzip(input) : input);
       return new CsvReader(sourceName, reader, requiredColumns, optionalColumns, ignoredColumns);
     } catch (IOException exception) {
       input.close();
@@ -109,6 +109,11 @@ public final class CsvReader implements AutoCloseable {
         if (!cells.get(index).isBlank()) {
           throw createError(index, "'" + cells.get(index) + "' is beyond the header's last column");
         }
+      }
+      if (cells.size() < header.cells().size() && records.isUnterminated()) {
+        throw createError(
+            cells.size() - 1,
+            "the file ends inside this row, so it may be truncated; if the row is complete, add a line ending");
       }
       // Concatenated files repeat their header.
       if (!cells.equals(header.cells())) {
@@ -186,6 +191,14 @@ public final class CsvReader implements AutoCloseable {
   @Override
   public void close() throws IOException {
     reader.close();
+  }
+
+  /** Unlike the JDK's stream, this one fails on a member with a damaged header. */
+  private static InputStream decompressGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(input)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private static Reader decodeText(InputStream input) throws IOException {

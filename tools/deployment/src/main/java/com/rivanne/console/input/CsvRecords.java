@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -16,18 +17,20 @@ final class CsvRecords {
   private static final int MAX_CELL_LENGTH = 65_536;
   private static final int MAX_CELL_COUNT = 1_024;
 
+  private final EndTrackingReader input;
   private final CsvParser parser;
   private final List<String> cells = new ArrayList<>();
   private int lineNumber;
 
   CsvRecords(Reader reader, char separator) throws IOException {
+    input = new EndTrackingReader(reader);
     parser =
         CsvFactory.builder()
             .enable(CsvParser.Feature.TRIM_SPACES)
             .streamReadConstraints(
                 StreamReadConstraints.builder().maxStringLength(MAX_CELL_LENGTH).build())
             .build()
-            .createParser(reader);
+            .createParser(input);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
   }
 
@@ -57,5 +60,30 @@ final class CsvRecords {
   /** Returns the line, from 1, on which the current record starts. */
   int getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns whether the current record ends with the text, without a line ending. */
+  boolean isUnterminated() {
+    return input.atEnd && input.lastCharacter != '\n' && input.lastCharacter != '\r';
+  }
+
+  /** The parser reads on only when its buffer is empty, so it meets the end in the last record. */
+  private static final class EndTrackingReader extends FilterReader {
+    private boolean atEnd;
+    private char lastCharacter;
+
+    EndTrackingReader(Reader reader) {
+      super(reader);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = super.read(buffer, offset, length);
+      atEnd = count < 0;
+      if (count > 0) {
+        lastCharacter = buffer[offset + count - 1];
+      }
+      return count;
+    }
   }
 }

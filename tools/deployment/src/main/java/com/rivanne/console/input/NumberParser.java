@@ -17,11 +17,14 @@ final class NumberParser {
 
   private @Nullable String firstPointValue;
   private @Nullable String firstCommaValue;
-  private boolean commaConfirmed;
+  private boolean notationConfirmed;
+  private boolean commaSuggested;
 
-  /** Returns whether a decimal comma was assumed, with no unambiguous value to confirm it. */
+  /**
+   * Returns whether a value suggests a decimal comma, and no unambiguous one shows the notation.
+   */
   boolean isAmbiguous() {
-    return firstCommaValue != null && !commaConfirmed;
+    return commaSuggested && !notationConfirmed;
   }
 
   /**
@@ -39,19 +42,17 @@ final class NumberParser {
     if (!text.contains(".") && !text.contains(",")) {
       return new BigDecimal(digits);
     }
-    boolean decimalComma =
-        (fitsPoint && fitsComma) ? assumeDecimalComma(text, wholeExpected) : fitsComma;
-    commaConfirmed |= !fitsPoint;
+    boolean decimalComma = fitsComma;
+    if (fitsPoint && fitsComma) {
+      boolean suggestsComma = text.contains(wholeExpected ? "." : ",");
+      commaSuggested |= suggestsComma;
+      decimalComma = firstCommaValue != null || (firstPointValue == null && suggestsComma);
+    } else {
+      notationConfirmed = true;
+    }
     recordNotation(text, decimalComma);
     return new BigDecimal(
         decimalComma ? digits.replace(".", "").replace(',', '.') : digits.replace(",", ""));
-  }
-
-  private boolean assumeDecimalComma(String text, boolean wholeExpected) {
-    if (firstPointValue != null || firstCommaValue != null) {
-      return firstCommaValue != null;
-    }
-    return text.contains(wholeExpected ? "." : ",");
   }
 
   private void recordNotation(String text, boolean decimalComma) {
