@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     result. The limit is per shard so that a failed shard does not block the others.
  * @param heartbeatTimeout how long a gateway may stay silent before the client tries the next one
  * @param cancelOnDisconnect null if the client's orders outlive its connection
+ * @param strictOrder whether the requests are one batch, which needs {@code retryRefusals}: after a
+ *     non-final result the client sends nothing more for that instrument, and a request does not
+ *     time out while earlier ones are being decided
  */
 public record ClientOptions(
     boolean retryRefusals,
@@ -21,7 +24,8 @@ public record ClientOptions(
     Duration lastAttemptTimeout,
     int maxPendingPerShard,
     Duration heartbeatTimeout,
-    @Nullable CancelOnDisconnect cancelOnDisconnect) {
+    @Nullable CancelOnDisconnect cancelOnDisconnect,
+    boolean strictOrder) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(10_000);
   private static final int MAX_PENDING_LIMIT = 1 << 24;
 
@@ -32,12 +36,16 @@ public record ClientOptions(
           Duration.ofSeconds(6),
           16_384,
           Duration.ofSeconds(2),
-          null);
+          null,
+          false);
 
   public ClientOptions {
     checkTimeout("requestTimeout", requestTimeout);
     checkTimeout("lastAttemptTimeout", lastAttemptTimeout);
     checkTimeout("heartbeatTimeout", heartbeatTimeout);
+    if (strictOrder && !retryRefusals) {
+      throw new IllegalArgumentException("strictOrder needs retryRefusals");
+    }
     if (maxPendingPerShard < 1 || maxPendingPerShard > MAX_PENDING_LIMIT) {
       throw new IllegalArgumentException(
           "maxPendingPerShard " + maxPendingPerShard + " is outside 1.." + MAX_PENDING_LIMIT);
@@ -51,7 +59,8 @@ public record ClientOptions(
         lastAttemptTimeout,
         maxPendingPerShard,
         heartbeatTimeout,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        strictOrder);
   }
 
   public ClientOptions withRequestTimeout(Duration value) {
@@ -61,7 +70,8 @@ public record ClientOptions(
         lastAttemptTimeout,
         maxPendingPerShard,
         heartbeatTimeout,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        strictOrder);
   }
 
   public ClientOptions withLastAttemptTimeout(Duration value) {
@@ -71,7 +81,8 @@ public record ClientOptions(
         value,
         maxPendingPerShard,
         heartbeatTimeout,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        strictOrder);
   }
 
   public ClientOptions withMaxPendingPerShard(int value) {
@@ -81,7 +92,8 @@ public record ClientOptions(
         lastAttemptTimeout,
         value,
         heartbeatTimeout,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        strictOrder);
   }
 
   public ClientOptions withHeartbeatTimeout(Duration value) {
@@ -91,7 +103,8 @@ public record ClientOptions(
         lastAttemptTimeout,
         maxPendingPerShard,
         value,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        strictOrder);
   }
 
   public ClientOptions withCancelOnDisconnect(@Nullable CancelOnDisconnect value) {
@@ -101,6 +114,18 @@ public record ClientOptions(
         lastAttemptTimeout,
         maxPendingPerShard,
         heartbeatTimeout,
+        value,
+        strictOrder);
+  }
+
+  public ClientOptions withStrictOrder(boolean value) {
+    return new ClientOptions(
+        retryRefusals,
+        requestTimeout,
+        lastAttemptTimeout,
+        maxPendingPerShard,
+        heartbeatTimeout,
+        cancelOnDisconnect,
         value);
   }
 

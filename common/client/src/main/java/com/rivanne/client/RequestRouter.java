@@ -41,6 +41,7 @@ final class RequestRouter implements PackedResults.Handler {
   private int pendingCount;
   // No request of a queue has an earlier deadline.
   private long earliestDeadlineNs;
+  private long lastDecisionNs;
 
   RequestRouter(
       LoopResources resources, GatewayLink link, ClientOptions options, SessionListener listener) {
@@ -52,6 +53,7 @@ final class RequestRouter implements PackedResults.Handler {
     maxInFlightCount = Math.min(options.maxPendingPerShard(), Limits.MAX_IN_FLIGHT_PER_SHARD);
     requestTimeoutNs = options.requestTimeout().toNanos();
     earliestDeadlineNs = resources.loop.getTimeNs();
+    lastDecisionNs = earliestDeadlineNs;
   }
 
   int getPendingCount() {
@@ -179,6 +181,15 @@ final class RequestRouter implements PackedResults.Handler {
     return maxInFlightCount;
   }
 
+  /** Returns when any sender last got a final result. */
+  long getLastDecisionNs() {
+    return lastDecisionNs;
+  }
+
+  void setLastDecisionNs(long timeNs) {
+    lastDecisionNs = timeNs;
+  }
+
   EventLoop getLoop() {
     return resources.loop;
   }
@@ -220,6 +231,10 @@ final class RequestRouter implements PackedResults.Handler {
   }
 
   private @Nullable Reason submitToSender(ShardSender sender, PendingRequest pending) {
+    Reason refusal = sender.refuseIfBlocked(pending.request);
+    if (refusal != null) {
+      return unknownRequests.recordResult(pending.request, refusal);
+    }
     if (!sender.hasSpaceFor(pending.request)) {
       return unknownRequests.recordResult(pending.request, Reason.CLIENT_QUEUE_FULL);
     }
@@ -236,7 +251,7 @@ final class RequestRouter implements PackedResults.Handler {
   private ShardSender getSender(int shard) {
     ShardSender sender = findSender(shard);
     if (sender == null) {
-      sender = new ShardSender(this, getFirstSequence(shard));
+      sender = new ShardSender(this, shard, getFirstSequence(shard));
       for (long queue = getQueue(shard);
           InFlightRequests.getSize(queue) > 0;
           queue = inFlight.removeFirst(queue)) {

@@ -6,6 +6,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one session's requests for one shard in order, and decides when each has its result. Owned
@@ -28,6 +29,9 @@ final class ShardSender {
   private final RequestRouter router;
   private final ClientOptions options;
   private final RequestWindow window;
+  // Stays empty without strictOrder.
+  private final UndecidedInstruments undecided;
+  private long lastDecisionNs;
   private long nextSendSequence;
   // From this sequence on, no request was adopted or has had a failed or a last attempt.
   private long steadySequence;
@@ -41,10 +45,12 @@ final class ShardSender {
   // The result of a request that is abandoned while it waits to be sent.
   private Reason blockingReason = Reason.OUT_OF_ORDER;
 
-  ShardSender(RequestRouter router, long nextSequence) {
+  ShardSender(RequestRouter router, int shard, long nextSequence) {
     this.router = router;
     options = router.getOptions();
     window = new RequestWindow(nextSequence);
+    undecided = new UndecidedInstruments(shard);
+    lastDecisionNs = router.getLoop().getTimeNs() - options.requestTimeout().toNanos();
     nextSendSequence = nextSequence;
     inFlightLimit = router.getMaxInFlightCount();
   }
@@ -62,7 +68,8 @@ final class ShardSender {
   boolean isSteady() {
     return inFlightCount == window.getSpan()
         && window.getFirstSequence() >= steadySequence
-        && !resumeScheduled;
+        && !resumeScheduled
+        && undecided.isEmpty();
   }
 
   RequestWindow getWindow() {
@@ -85,6 +92,15 @@ final class ShardSender {
     return window.getSpan() < Limits.getQueueCapacity(options.maxPendingPerShard(), request);
   }
 
+  /** Returns the result of a request that strict order forbids, or null if it may be sent. */
+  @Nullable Reason refuseIfBlocked(OrderRequest request) {
+    if (!undecided.blocksRequest(request)) {
+      return null;
+    }
+    undecided.addRequest(request);
+    return blockingReason;
+  }
+
   void submitRequest(PendingRequest pending) {
     window.addRequest(pending);
     sendWaitingRequests();
@@ -98,6 +114,10 @@ final class ShardSender {
     }
     endAttempt(pending, reason);
     if (reason.endsRetries()) {
+      if (options.strictOrder()) {
+        lastDecisionNs = router.getLoop().getTimeNs();
+        router.setLastDecisionNs(lastDecisionNs);
+      }
       backoffNs = MIN_BACKOFF_NS;
       inFlightLimit =
           Math.min(inFlightLimit + inFlightLimitIncrement, router.getMaxInFlightCount());
@@ -146,7 +166,7 @@ final class ShardSender {
       if (pending == null) {
         continue;
       }
-      long overdueNs = nowNs - pending.deadlineNs;
+      long overdueNs = nowNs - getDeadlineNs(pending);
       if (overdueNs < 0) {
         break;
       }
@@ -155,10 +175,13 @@ final class ShardSender {
       } else if (overdueNs >= options.lastAttemptTimeout().toNanos()) {
         abandonRequest(sequence, blockingReason);
       } else if (pending.inFlight) {
-        predecessorMayRetry |= !pending.lastAttempt;
+        predecessorMayRetry |= !pending.lastAttempt || options.strictOrder();
+      } else if (undecided.blocksRequest(pending.request)) {
+        abandonRequest(sequence, blockingReason);
       } else if (!predecessorMayRetry) {
         // No predecessor will be retried, so this request need not depend on their success.
         pending.lastAttempt = true;
+        predecessorMayRetry = options.strictOrder();
         steadySequence = window.getEndSequence();
         sendAttempt(pending, sequence);
       }
@@ -173,11 +196,24 @@ final class ShardSender {
     }
   }
 
+  /** In strict order, the timeout starts again with each decision that the request waits for. */
+  private long getDeadlineNs(PendingRequest pending) {
+    if (!options.strictOrder()) {
+      return pending.deadlineNs;
+    }
+    // All shards share a firm's rate limit.
+    long startNs =
+        blockingReason == Reason.RATE_LIMITED ? router.getLastDecisionNs() : lastDecisionNs;
+    return pending.deadlineNs
+        + Math.max(0, startNs + options.requestTimeout().toNanos() - pending.deadlineNs);
+  }
+
   private boolean isRetryable(PendingRequest pending, Reason reason) {
     // OUT_OF_ORDER says nothing about the request itself, which is still due a last attempt.
     return options.retryRefusals()
         && !pending.lastAttempt
-        && (reason == Reason.OUT_OF_ORDER || router.getLoop().getTimeNs() - pending.deadlineNs < 0);
+        && (reason == Reason.OUT_OF_ORDER
+            || router.getLoop().getTimeNs() - getDeadlineNs(pending) < 0);
   }
 
   private void sendWaitingRequests() {
@@ -188,11 +224,16 @@ final class ShardSender {
     while (nextSendSequence < window.getEndSequence()
         && inFlightCount < inFlightLimit
         && router.canSendRequests()) {
-      PendingRequest pending = window.findRequest(nextSendSequence);
-      if (pending != null && !pending.inFlight) {
-        sendAttempt(pending, nextSendSequence);
+      long sequence = nextSendSequence++;
+      PendingRequest pending = window.findRequest(sequence);
+      if (pending == null || pending.inFlight) {
+        continue;
       }
-      nextSendSequence++;
+      if (undecided.blocksRequest(pending.request)) {
+        abandonRequest(sequence, blockingReason);
+      } else {
+        sendAttempt(pending, sequence);
+      }
     }
   }
 
@@ -250,6 +291,9 @@ final class ShardSender {
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
+    if (options.strictOrder() && !reason.endsRetries()) {
+      undecided.addRequest(pending.request);
+    }
     boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);
   }

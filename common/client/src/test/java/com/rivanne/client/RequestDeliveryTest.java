@@ -207,6 +207,25 @@ class RequestDeliveryTest {
     assertThat(fixture.awaitValue(cancel).isAccepted()).isTrue();
   }
 
+  @Test
+  void shouldSendNothingBehindAnUndecidedRequestOfItsInstrumentInStrictOrder() {
+    RivanneClient client = fixture.connectClient(RETRYING.withStrictOrder(true));
+    refuseNewOrders();
+
+    var order = client.submitRequest(ORDER);
+    var cancel = client.submitRequest(ORDER.toCancel("cancel"));
+
+    assertThat(fixture.awaitValue(order).reason()).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(fixture.awaitValue(cancel).reason()).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER.toCancel("later"))).isFinal())
+        .isFalse();
+    assertThat(
+            fixture
+                .awaitValue(client.submitRequest(createOrder("other", "BBB").toCancel("free")))
+                .isAccepted())
+        .isTrue();
+  }
+
   @Property(seed = "7", tries = 100)
   void shouldApplyEveryRequestInOrderWhenItRetriesRefusals(@ForAll long seed) {
     List<Result> results = runUnderFaults(seed, RETRYING.withRequestTimeout(Duration.ofHours(1)));

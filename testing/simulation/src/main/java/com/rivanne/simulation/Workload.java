@@ -56,7 +56,8 @@ final class Workload {
               choices.drawDuration(400, 2000),
               index == 0 || choices.drawPercent(30)
                   ? new CancelOnDisconnect(choices.drawDuration(10, 1000), null)
-                  : null);
+                  : null,
+              false);
       int firstFirm = choices.drawInt(1, firmCount);
       FirmSet firms = FirmSet.ofRange(firstFirm, choices.drawInt(firstFirm, firmCount));
       scheduleAction(

@@ -73,6 +73,11 @@ public final class ReplayCommand extends ClusterCommand {
       orders.readRequests(pipeline::sendRequest, pipeline::sendMassCancel);
       Map<ResultStatus, Long> counts = pipeline.awaitResults();
       dayOption.printNotes(getErr());
+      if (client.getTermination().isCompletedExceptionally()
+          && !counts.keySet().stream().allMatch(ResultStatus::isFinal)) {
+        // Throws the cause, such as a revocation.
+        client.getTermination().join();
+      }
       return counts;
     } catch (ClientException exception) {
       // Only connecting throws this unwrapped, so nothing was sent.

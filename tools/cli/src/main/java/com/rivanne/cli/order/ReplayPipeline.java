@@ -3,10 +3,13 @@ package com.rivanne.cli.order;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.MassCancel;
+import com.rivanne.client.MassCancelResult;
 import com.rivanne.client.Request;
+import com.rivanne.client.Result;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.Instrument;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ResultStatus;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -26,13 +30,17 @@ import java.util.function.Supplier;
  */
 final class ReplayPipeline {
   static final ClientOptions CLIENT_OPTIONS =
-      ClientOptions.DEFAULT.withRetryRefusals(true).withMaxPendingPerShard(8_192);
+      ClientOptions.DEFAULT
+          .withRetryRefusals(true)
+          .withStrictOrder(true)
+          .withMaxPendingPerShard(8_192);
 
   private static final int MAX_UNPRINTED_ROWS = 100_000;
   // After a stall, at most this much of the schedule is made up in a burst.
   private static final long MAX_CATCH_UP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RivanneClient client;
+  private final CompletableFuture<?> termination;
   private final TradingDayOption dayOption;
   private final int tradingDay;
   private final ReferenceData referenceData;
@@ -53,6 +61,7 @@ final class ReplayPipeline {
   ReplayPipeline(
       RivanneClient client, TradingDayOption dayOption, double rowsPerSecond, RowWriter writer) {
     this.client = client;
+    termination = client.getTermination();
     this.dayOption = dayOption;
     tradingDay = dayOption.selectDay(client);
     this.writer = writer;
@@ -69,8 +78,9 @@ final class ReplayPipeline {
     sendRow(
         instrument == null ? 0 : instrument.shard(),
         () ->
-            client
-                .submitRequest(request.withInstrument(symbol), tradingDay)
+            submitRow(
+                    () -> client.submitRequest(request.withInstrument(symbol), tradingDay),
+                    reason -> new Result(request, reason, OrderIds.NONE))
                 .thenApply(
                     result ->
                         new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
@@ -82,11 +92,20 @@ final class ReplayPipeline {
     sendRow(
         allShards,
         () ->
-            client
-                .cancelOrders(request.withInstrument(symbol), tradingDay)
+            submitRow(
+                    () -> client.cancelOrders(request.withInstrument(symbol), tradingDay),
+                    reason -> new MassCancelResult(request, reason, 0))
                 .thenApply(
                     result ->
                         new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
+  }
+
+  /** Gives a row its result even if the client terminates, as it does after a revocation. */
+  private <T> CompletableFuture<T> submitRow(
+      Supplier<CompletableFuture<T>> call, Function<Reason, T> resultFactory) {
+    return termination.isDone()
+        ? CompletableFuture.completedFuture(resultFactory.apply(Reason.NO_GATEWAY))
+        : call.get().exceptionally(_ -> resultFactory.apply(Reason.TIMEOUT));
   }
 
   private void sendRow(int shard, Supplier<CompletableFuture<Answer>> sender) {
@@ -95,7 +114,9 @@ final class ReplayPipeline {
         || countUnprintedRows(shard) >= CLIENT_OPTIONS.maxPendingPerShard()) {
       printOldestRow();
     }
-    waitForSendTime();
+    if (!termination.isDone()) {
+      waitForSendTime();
+    }
     unprintedCountByShard[shard]++;
     unprintedRows.addLast(new UnprintedRow(shard, sender.get()));
   }
