@@ -26,7 +26,8 @@ record ArchiveManifest(
     List<InstrumentConfig> instruments,
     List<ShardExtent> shards,
     byte[] ledgerState) {
-  private static final String FILE_NAME = "manifest";
+  static final String FILE_NAME = "manifest";
+  static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
   private static final FileFormat FORMAT = new FileFormat("RVAR", 1);
 
   /**
@@ -61,6 +62,11 @@ record ArchiveManifest(
         reader.readByteArray());
   }
 
+  ArchiveManifest withListing(int newFirmCount, List<InstrumentConfig> newInstruments) {
+    return new ArchiveManifest(
+        clusterId, previousDay, day, newFirmCount, newInstruments, shards, ledgerState);
+  }
+
   void writeFile(Directory directory) {
     ByteWriter writer = new ByteWriter();
     writer.writeString(clusterId.toString());
@@ -70,6 +76,11 @@ record ArchiveManifest(
     ListCodec.writeList(writer, instruments, InstrumentConfig::writeTo);
     ListCodec.writeList(writer, shards, ShardExtent::writeTo);
     writer.writeByteArray(ledgerState);
-    FORMAT.writeFile(directory, FILE_NAME, writer);
+    if (directory.hasFile(TEMPORARY_FILE_NAME)) {
+      directory.deleteFile(TEMPORARY_FILE_NAME);
+    }
+    FORMAT.writeFile(directory, TEMPORARY_FILE_NAME, writer);
+    directory.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+    directory.sync();
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.archive;
 
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorException;
@@ -9,16 +10,14 @@ import com.rivanne.storage.Directory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Pattern;
 
 /**
  * Moves closed days out of a cluster. The cluster is told to delete a day only after its archive
  * has been synced, read back and audited. Every step can be interrupted and repeated.
  */
 public final class Archiver {
-  private static final Pattern ARCHIVE_FILE_NAME =
-      Pattern.compile(
-          "(shard|epochs|rollup)-[0-9a-f-]+\\.(blocks|index)|manifest|SHA256SUMS\\.tmp");
+  private static final List<String> TEMPORARY_FILE_NAMES =
+      List.of(ChecksumFile.NAME + ".tmp", ArchiveManifest.TEMPORARY_FILE_NAME);
 
   private final ClusterHistory cluster;
   private final Executor executor;
@@ -36,10 +35,36 @@ public final class Archiver {
     ClosedDay previousDay = calendar.getLastArchivedDay();
     ClosedDay day = calendar.getClosedDay(previousDay.day() + 1);
     Directory directory = root.openSubdirectory(DayArchive.getDirectoryName(day.day()));
-    return writeUnlessComplete(previousDay, day, directory)
+    return cluster
+        .confirmAllInstruments()
+        .thenComposeAsync(_ -> writeUnlessComplete(previousDay, day, directory), executor)
         .thenComposeAsync(_ -> verifyArchive(day, directory), executor)
         .thenCompose(
             report -> new DayCommands(cluster).releaseDay(day.day()).thenApply(_ -> report));
+  }
+
+  /**
+   * Replaces the firms and instruments of the archive in {@code directory} with the cluster's,
+   * which include those of every earlier day. Can be interrupted and repeated.
+   */
+  public CompletableFuture<Void> repairListing(Directory directory) {
+    return cluster
+        .confirmAllInstruments()
+        .thenCompose(_ -> cluster.getLedger().readCalendar())
+        .thenAcceptAsync(response -> writeListing(directory, response.calendar()), executor);
+  }
+
+  private void writeListing(Directory directory, TradingCalendar calendar) {
+    ArchiveManifest manifest = ArchiveManifest.readFile(directory);
+    // A cluster that was restored to an earlier day may lack some of the archive's instruments.
+    if (!manifest.clusterId().equals(cluster.getSession().getConfig().clusterId())
+        || manifest.day().day() >= calendar.getOpenDay()
+        || !calendar.getClosedDay(manifest.day().day()).equals(manifest.day())) {
+      throw new OperatorException(
+          directory + " holds the archive of another cluster or another close");
+    }
+    manifest.withListing(cluster.getFirmCount(), cluster.getInstruments()).writeFile(directory);
+    ChecksumFile.updateLine(directory, ArchiveManifest.FILE_NAME);
   }
 
   private CompletableFuture<Void> writeUnlessComplete(
@@ -48,7 +73,8 @@ public final class Archiver {
     if (DayArchive.isComplete(directory)) {
       return CompletableFuture.completedFuture(null);
     }
-    if (!fileNames.stream().allMatch(ARCHIVE_FILE_NAME.asMatchPredicate())) {
+    if (!fileNames.stream()
+        .allMatch(name -> DayArchive.isDataFile(name) || TEMPORARY_FILE_NAMES.contains(name))) {
       throw new OperatorException(directory + " holds files that are not part of an archive");
     }
     fileNames.forEach(directory::deleteFile);
@@ -64,6 +90,14 @@ public final class Archiver {
       throw new OperatorException(
           directory
               + " holds the archive of another cluster or another close; nothing was deleted");
+    }
+    List<InstrumentConfig> expected = cluster.getInstruments();
+    for (InstrumentConfig listed : archive.getInstruments()) {
+      if (listed.id() < expected.size() && !listed.equals(expected.get(listed.id()))) {
+        throw new OperatorException(
+            "the archive in %s has %s, but the cluster has %s, so nothing was deleted; run 'rivanne day repair'"
+                .formatted(directory, listed, expected.get(listed.id())));
+      }
     }
     return archive
         .verifyContents(parallelism)

@@ -26,9 +26,26 @@ final class ChecksumFile {
 
   /** Lists all files of {@code directory}, whose contents must be synced, and syncs it. */
   static void writeFile(Directory directory) {
+    writeLines(directory, directory.listFiles().stream().map(name -> formatLine(directory, name)));
+  }
+
+  /** Computes the line of {@code fileName} again, and keeps all others. */
+  static void updateLine(Directory directory, String fileName) {
+    if (directory.hasFile(NAME + ".tmp")) {
+      directory.deleteFile(NAME + ".tmp");
+    }
+    writeLines(
+        directory,
+        readLines(directory)
+            .map(
+                line ->
+                    parseFileName(line).equals(fileName) ? formatLine(directory, fileName) : line));
+  }
+
+  private static void writeLines(Directory directory, Stream<String> lines) {
     byte[] content =
-        directory.listFiles().stream()
-            .map(name -> formatLine(directory, name) + "\n")
+        lines
+            .map(line -> line + "\n")
             .collect(Collectors.joining())
             .getBytes(StandardCharsets.UTF_8);
     try (StorageFile file = directory.createFile(NAME + ".tmp")) {
@@ -59,6 +76,15 @@ final class ChecksumFile {
     existingNames.forEach(missingNames::remove);
     if (!missingNames.isEmpty()) {
       throw new CorruptDataException(missingNames.iterator().next(), "it is missing");
+    }
+  }
+
+  /** Throws {@link CorruptDataException} unless each of {@code fileNames} has a line. */
+  static void requireLines(Directory directory, List<String> fileNames) {
+    Set<String> unlistedNames = new TreeSet<>(fileNames);
+    readLines(directory).map(ChecksumFile::parseFileName).forEach(unlistedNames::remove);
+    if (!unlistedNames.isEmpty()) {
+      throw new CorruptDataException(NAME, "it has no line for " + unlistedNames.iterator().next());
     }
   }
 

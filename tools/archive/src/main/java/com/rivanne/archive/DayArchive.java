@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,9 @@ import java.util.stream.Stream;
  * closing balances. It is read without a cluster. Thread-safe.
  */
 public final class DayArchive implements HistorySource, LedgerReader {
+  private static final Pattern DATA_FILE_NAME =
+      Pattern.compile("(shard|epochs|rollup)-[0-9a-f-]+\\.(blocks|index)|manifest");
+
   private final Directory directory;
   private final Executor executor;
   private final ArchiveManifest manifest;
@@ -66,6 +70,10 @@ public final class DayArchive implements HistorySource, LedgerReader {
     return directory.hasFile(ChecksumFile.NAME);
   }
 
+  static boolean isDataFile(String fileName) {
+    return DATA_FILE_NAME.matcher(fileName).matches();
+  }
+
   public UUID getClusterId() {
     return manifest.clusterId();
   }
@@ -80,6 +88,8 @@ public final class DayArchive implements HistorySource, LedgerReader {
 
   /** Audits the day. Fails with {@link CorruptDataException} if a file is damaged or missing. */
   public CompletableFuture<AuditReport> verifyContents(int parallelism) {
+    ChecksumFile.requireLines(
+        directory, directory.listFiles().stream().filter(DayArchive::isDataFile).toList());
     Stream<Runnable> checks =
         Stream.concat(
             ChecksumFile.listChecks(directory).stream(),

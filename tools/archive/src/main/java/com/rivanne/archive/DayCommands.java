@@ -48,13 +48,13 @@ public final class DayCommands {
 
   /**
    * Waits until the gateways give new requests a day after {@code closedDay}. Returns the names of
-   * the running ones that still do not after a few seconds.
+   * those that have not confirmed it after a few seconds, silent ones included.
    */
   public CompletableFuture<List<String>> awaitGateways(int closedDay) {
     return pollGateways(
         session.getConfig().getNodes(Role.GATEWAY),
         closedDay,
-        GATEWAY_TIMEOUT.dividedBy(POLL_INTERVAL));
+        AsyncLoop.waitFor(loop, GATEWAY_TIMEOUT));
   }
 
   /** Lets the cluster delete {@code day}. Only {@link Archiver} may assert that this is safe. */
@@ -65,7 +65,7 @@ public final class DayCommands {
   }
 
   private CompletableFuture<List<String>> pollGateways(
-      List<NodeConfig> gateways, int closedDay, long remainingPollCount) {
+      List<NodeConfig> gateways, int closedDay, CompletableFuture<Void> deadline) {
     return new StatusCollector(session, GATEWAY_TIMEOUT)
         .sendRequests(gateways, StatusRequest.GET_STATUS)
         .thenCompose(
@@ -74,14 +74,14 @@ public final class DayCommands {
                   reports.stream()
                       .filter(
                           report ->
-                              report.status() != null && report.status().tradingDay() <= closedDay)
+                              report.status() == null || report.status().tradingDay() <= closedDay)
                       .map(NodeReport::node)
                       .toList();
-              return lagging.isEmpty() || remainingPollCount == 0
+              return lagging.isEmpty() || deadline.isDone()
                   ? CompletableFuture.completedFuture(
                       lagging.stream().map(NodeConfig::name).toList())
                   : AsyncLoop.waitFor(loop, POLL_INTERVAL)
-                      .thenCompose(_ -> pollGateways(lagging, closedDay, remainingPollCount - 1));
+                      .thenCompose(_ -> pollGateways(lagging, closedDay, deadline));
             });
   }
 

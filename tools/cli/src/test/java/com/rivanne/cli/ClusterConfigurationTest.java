@@ -76,7 +76,7 @@ class ClusterConfigurationTest {
       })
   void shouldRefuseBadInstrumentWithoutCreatingFiles(String row, String message)
       throws IOException {
-    Path file = writeInstruments("symbol,tick_size,shard\nA,0.01\n" + row);
+    Path file = writeInstruments("symbol,tick_size,shard\nA,0.01\n" + row + "\n");
     runCommand("init", "--instruments", file.toString()).assertBadInput("line 3", message);
     assertThat(directory.root()).doesNotExist();
   }
@@ -172,7 +172,8 @@ class ClusterConfigurationTest {
     runCommand("credential", "acme", "--firms", "7, 1-2", "--timeout", "0.1")
         .assertFailure("the ledger");
     assertThat(directory.getClientCredentialFile("acme")).doesNotExist();
-    runCommand("credential", "other", "--firms", "40001").assertBadInput("1-40000");
+    runCommand("credential", "other", "--firms", "40001", "--timeout", "0.1")
+        .assertFailure("needs one shard");
   }
 
   @Test

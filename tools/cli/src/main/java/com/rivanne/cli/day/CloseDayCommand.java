@@ -62,7 +62,7 @@ final class CloseDayCommand extends ClusterCommand {
       for (String gateway : commands.awaitGateways(day).join()) {
         getErr()
             .printf(
-                "warning: %s has not heard of the close, and still gives requests day %d%n",
+                "warning: %s has not confirmed the close, and may still give requests day %d%n",
                 gateway, day);
       }
       return ExitCode.SUCCESS;

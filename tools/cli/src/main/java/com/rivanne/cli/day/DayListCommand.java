@@ -21,7 +21,12 @@ import picocli.CommandLine.Mixin;
     name = "day",
     description = "List, close, archive and verify trading days.",
     synopsisSubcommandLabel = "[COMMAND]",
-    subcommands = {CloseDayCommand.class, ArchiveDaysCommand.class, VerifyArchiveCommand.class})
+    subcommands = {
+      CloseDayCommand.class,
+      ArchiveDaysCommand.class,
+      VerifyArchiveCommand.class,
+      RepairArchiveCommand.class
+    })
 public final class DayListCommand extends ClusterCommand {
   @Mixin FormatOption format = new FormatOption();
   @Mixin ReadTimeoutOption timeoutOption = new ReadTimeoutOption();

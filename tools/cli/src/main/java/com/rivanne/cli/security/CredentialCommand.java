@@ -2,7 +2,6 @@ package com.rivanne.cli.security;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
-import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.credential.CredentialChange;
@@ -75,11 +74,11 @@ public final class CredentialCommand extends ClusterCommand {
   }
 
   /** Needs a shard only for firms that the cluster directory does not have. */
-  private static FirmSet parseFirms(String text, OperatorSession session) {
+  private FirmSet parseFirms(String text, OperatorSession session) {
     FirmSet requested = FirmRanges.parseFirms(text, ClusterConfig.MAX_FIRM_COUNT);
     if (!requested.equals(ClusterConfig.ALL_FIRMS)
         && !FirmSet.ofRange(1, session.getConfig().firmCount()).containsAll(requested)) {
-      new VenueControls(session, ReadTimeoutOption.DEFAULT).refreshListing(Duration.ZERO).join();
+      new VenueControls(session, options.timeout).refreshListing(Duration.ZERO).join();
     }
     return FirmRanges.parseFirms(text, session.getConfig().firmCount());
   }

@@ -1,14 +1,17 @@
 package com.rivanne.operator.audit;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.read.ShardClient;
+import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.StatusCollector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,20 +92,11 @@ public final class Audit {
     return AsyncLoop.collectAll(checks).thenAccept(_ -> {});
   }
 
-  /** Returns each shard's nodes, without those whose replicas are still joining. */
+  /** Returns each shard's voters, which differ from the configured nodes during a move. */
   private CompletableFuture<IntFunction<List<Integer>>> findPlacement() {
-    if (config.revision() == 0) {
-      return CompletableFuture.completedFuture(config::getReplicaNodeIds);
-    }
     return new StatusCollector(session, timeout)
-        .collectStatus()
-        .thenApply(
-            status ->
-                shard ->
-                    status.getGroup(shard).members().stream()
-                        .map(NodeConfig::id)
-                        .filter(config.getReplicaNodeIds(shard)::contains)
-                        .toList());
+        .sendRequests(config.getNodes(Role.MATCHING), StatusRequest.GET_STATUS)
+        .thenApply(reports -> new ClusterStatus(config, reports)::getVoterIds);
   }
 
   private CompletableFuture<Void> compareShardReplicas(
@@ -110,8 +104,13 @@ public final class Audit {
     long lastSequence = shard.getHead().lastSequence();
     Map<String, String> digestsByNode = Collections.synchronizedMap(new TreeMap<>());
     List<CompletableFuture<Void>> reads = new ArrayList<>();
-    for (int nodeId : placement.apply(shard.getShard())) {
-      String nodeName = config.getNode(nodeId).name();
+    List<Integer> voterIds = placement.apply(shard.getShard());
+    if (voterIds.isEmpty()) {
+      throw new OperatorException(
+          "no replica that answered knows the voters of shard " + shard.getShard());
+    }
+    for (int nodeId : voterIds) {
+      String nodeName = config.getNodeName(nodeId);
       ShardClient replica = new ShardClient(session, shard.getShard(), List.of(nodeId), timeout);
       reads.add(
           trackReplica(

@@ -10,7 +10,8 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /**
  * The audit of one archived day, which needs no cluster. Besides recomputing every epoch, it checks
- * that each firm's opening balances plus its nets equal its closing balances.
+ * that each firm's opening balances plus its nets equal its closing balances, and that the archive
+ * lists every firm and instrument in them.
  */
 public final class DayAudit {
   private final HistorySource source;
@@ -19,6 +20,9 @@ public final class DayAudit {
   // For each firm, a weighted sum over its assets of opening + changes - closing, modulo 2^64.
   // Exact sums by firm and asset would take gigabytes.
   private final Long2LongCounterMap residualByFirm = new Long2LongCounterMap(0);
+
+  private int highestFirm;
+  private int highestAsset = NetsReader.CASH;
 
   private DayAudit(HistorySource source, Executor executor) {
     this.source = source;
@@ -54,8 +58,10 @@ public final class DayAudit {
   private void addRows(byte[] rows, int sign) {
     NetsReader reader = new NetsReader().wrap(rows);
     while (reader.nextFirm()) {
+      highestFirm = Math.max(highestFirm, reader.getFirm());
       long sum = 0;
       while (reader.nextRow()) {
+        highestAsset = Math.max(highestAsset, reader.getAsset());
         sum += (BitMixer.mixBits(reader.getAsset() + 2L) | 1) * reader.getChangeLow();
       }
       residualByFirm.getAndAdd(reader.getFirm(), sign * sum);
@@ -63,6 +69,15 @@ public final class DayAudit {
   }
 
   private AuditReport createReport() {
+    if (highestFirm > source.getFirmCount() || highestAsset >= source.getInstruments().size()) {
+      results.addDifference(
+          "it lists %d firms and %d instruments, but has rows up to firm %d and instrument ID %d; run 'rivanne day repair'"
+              .formatted(
+                  source.getFirmCount(),
+                  source.getInstruments().size(),
+                  highestFirm,
+                  highestAsset));
+    }
     residualByFirm.forEach(
         (firm, _) ->
             results.addDifference(

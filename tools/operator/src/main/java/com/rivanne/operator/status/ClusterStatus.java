@@ -124,8 +124,7 @@ public final class ClusterStatus {
   public GroupView getGroup(int groupId) {
     Map<NodeConfig, GroupStatus> answers = answersByGroupId.getOrDefault(groupId, Map.of());
     List<Integer> configuredIds = config.getReplicaNodeIds(groupId);
-    List<Integer> voterIds =
-        findBestAnswer(groupId).map(GroupStatus::voterIds).orElse(configuredIds);
+    List<Integer> voterIds = getVoterIds(groupId);
     return new GroupView(
         groupId,
         Stream.concat(configuredIds.stream(), voterIds.stream())
@@ -134,6 +133,13 @@ public final class ClusterStatus {
             .flatMap(nodeId -> config.findNode(nodeId).stream())
             .toList(),
         Map.copyOf(answers));
+  }
+
+  /** Returns the voters that the replicas report, or the configured nodes if none answered. */
+  public List<Integer> getVoterIds(int groupId) {
+    return findBestAnswer(groupId)
+        .map(GroupStatus::voterIds)
+        .orElse(config.getReplicaNodeIds(groupId));
   }
 
   public ClusterConfig getConfig() {

@@ -3,6 +3,8 @@ package com.rivanne.operator.audit;
 import static com.rivanne.operator.read.ScriptedCluster.encodeGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.ledger.EpochSlice;
 import com.rivanne.cluster.ledger.FillRange;
@@ -43,6 +45,26 @@ class AuditTest {
 
     assertThat(report).isEqualTo(new AuditReport(1, 10, 4, 1, 8, 9, 0, 0, List.of()));
     assertThat(report.isPassed()).isTrue();
+  }
+
+  @Test
+  void shouldCompareAVoterThatIsLeaving() {
+    cluster.config =
+        cluster.config.withTopology(
+            1, cluster.config.nodes(), List.of(List.of(0, 1), List.of(0, 1)));
+    cluster.getNode(2).getFills(0).clear();
+
+    assertThat(runAudit().findings())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.UNCHECKED);
+  }
+
+  @Test
+  void shouldPassAFillOfAnInstrumentThatWasAddedElsewhere() {
+    cluster.additions = new Listing(0, List.of(new InstrumentConfig(2, "CCC", 1, 0)));
+    cluster.addFill(0, 11, 1, 2, 10_000, 1).setPosition(3, 11, 2, 1);
+
+    assertThat(runAudit().findings()).isEmpty();
   }
 
   @Test

@@ -37,12 +37,18 @@ import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.cluster.status.Activity;
+import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.Side;
+import com.rivanne.replicationapi.Compatibility;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.transport.Connection;
@@ -55,6 +61,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Simulated nodes that serve fills and settled epochs from lists, which a test may change. Three
@@ -69,6 +76,7 @@ public final class ScriptedCluster {
 
   public final Simulator simulator = new Simulator(1);
   public final OperatorSession session;
+  public ClusterConfig config;
   public long settledEpoch = 10;
   public long openEpoch = 12;
   public int shardLeaderId = 0;
@@ -87,7 +95,7 @@ public final class ScriptedCluster {
         id -> nodeConfigs.add(new NodeConfig(id, "ledger-" + id, Role.LEDGER, 1)));
     nodeConfigs.forEach(node -> nodes.add(new ScriptedNode(node.id())));
 
-    ClusterConfig config =
+    config =
         new ClusterConfig(
             new UUID(0, 1),
             nodeConfigs,
@@ -95,7 +103,7 @@ public final class ScriptedCluster {
             instruments,
             9,
             1000);
-    session = new OperatorSession(config, simulator.startClient(1).getEventLoop(0));
+    session = new OperatorSession(() -> config, simulator.startClient(1).getEventLoop(0));
   }
 
   public ScriptedNode getNode(int nodeId) {
@@ -171,6 +179,41 @@ public final class ScriptedCluster {
       host.listen(0, ServiceId.HISTORY, _ -> this::serveHistory);
       host.listen(0, ServiceId.LEDGER, _ -> this::serveLedger);
       host.listen(0, ServiceId.CONTROL, _ -> this::serveControls);
+      host.listen(0, ServiceId.STATUS, _ -> (connection, _) -> sendStatus(connection));
+    }
+
+    private void sendStatus(Connection connection) {
+      List<GroupStatus> groups =
+          Stream.of(0, 1)
+              .map(
+                  shard ->
+                      new GroupStatus(
+                          shard,
+                          host.getHostId() == shardLeaderId,
+                          1,
+                          1,
+                          openEpoch,
+                          true,
+                          false,
+                          GroupStatus.Phase.SERVING,
+                          DiskCondition.HEALTHY,
+                          List.of(),
+                          MATCHING_NODE_IDS,
+                          List.of(),
+                          new Compatibility(4, 4, 0, List.of())))
+              .toList();
+      new NodeStatus(
+              1,
+              ClusterVersions.LATEST,
+              true,
+              false,
+              1,
+              groups,
+              List.of(),
+              List.of(),
+              new Activity(0))
+          .writeTo(connection.beginFrame());
+      connection.endFrame();
     }
 
     private void serveControls(Connection connection, ByteReader frame) {
