@@ -5,6 +5,8 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Timestamps;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -12,12 +14,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class BookBuilder {
   private final Int2ObjectHashMap<DepthBook> booksByInstrument = new Int2ObjectHashMap<>();
   private final BitSet completeBooks = new BitSet();
+  private final Map<String, Long> tradeCountsBySymbol = new HashMap<>();
 
   /** Applies {@code event} of the instrument {@code symbol}, and tells {@code listener}. */
   public void applyEvent(MarketEvent event, String symbol, MarketDataListener listener) {
     int instrumentId = event.getInstrumentId();
     MarketEvent.Kind kind = event.getKind();
     if (kind == MarketEvent.Kind.TRADE) {
+      reportSkippedTrades(symbol, event.getSequence() - 1, event.getSequence(), listener);
       BigDecimal price = Prices.toDecimal(event.getPrice());
       listener.onTrade(
           new Trade(
@@ -30,6 +34,7 @@ public final class BookBuilder {
     } else if (kind == MarketEvent.Kind.SNAPSHOT_START) {
       booksByInstrument.put(instrumentId, new DepthBook(symbol));
       completeBooks.clear(instrumentId);
+      reportSkippedTrades(symbol, event.getQuantity(), event.getQuantity(), listener);
     } else {
       DepthBook book = booksByInstrument.get(instrumentId);
       if (book != null) {
@@ -41,6 +46,16 @@ public final class BookBuilder {
   /** Forgets all other books, whose events are then ignored until their next snapshots. */
   public void retainBooks(Set<String> symbols) {
     booksByInstrument.values().removeIf(book -> !symbols.contains(book.getInstrument()));
+    tradeCountsBySymbol.keySet().retainAll(symbols);
+  }
+
+  /** Reports a gap unless the trades through {@code earlierCount} were delivered. */
+  private void reportSkippedTrades(
+      String symbol, long earlierCount, long tradeCount, MarketDataListener listener) {
+    Long deliveredCount = tradeCountsBySymbol.put(symbol, tradeCount);
+    if (deliveredCount != null && deliveredCount < earlierCount) {
+      listener.onTradeGap(symbol, deliveredCount + 1, earlierCount);
+    }
   }
 
   private void updateBook(DepthBook book, MarketEvent event, MarketDataListener listener) {

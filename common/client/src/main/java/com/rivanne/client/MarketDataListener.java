@@ -8,8 +8,23 @@ public interface MarketDataListener {
   /** {@code book} has just taken the quantity of {@code level}, which is 0 for a removed level. */
   default void onLevelChange(DepthBook book, PriceLevel level) {}
 
-  /** Delivers an instrument's trades in order, without gap or repeat, also across interruptions. */
+  /**
+   * Delivers an instrument's trades in order and without a repeat, also across interruptions.
+   * {@link #onTradeGap} announces every gap.
+   */
   default void onTrade(Trade trade) {}
+
+  /**
+   * The trades from {@code firstSequence} through {@code lastSequence} were archived before this
+   * client could read them. Logs a warning by default.
+   */
+  default void onTradeGap(String instrument, long firstSequence, long lastSequence) {
+    System.getLogger(MarketDataListener.class.getName())
+        .log(
+            System.Logger.Level.WARNING,
+            "trades %d to %d of %s were archived before they were read"
+                .formatted(firstSequence, lastSequence, instrument));
+  }
 
   /**
    * The instrument was halted or resumed, or its price band changed: see {@link

@@ -274,7 +274,8 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     return word & mask;
   }
 
-  private long getTextWord(int word) {
+  /** Returns eight little-endian bytes of the text, padded with zeros. */
+  public long getTextWord(int word) {
     return LittleEndian.getLong(text, word * Long.BYTES);
   }
 

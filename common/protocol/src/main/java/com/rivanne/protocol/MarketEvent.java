@@ -27,7 +27,9 @@ public final class MarketEvent {
     LEVEL,
     /** A trade, whose side is the aggressor's. */
     TRADE,
-    /** The reader discards its book. */
+    /**
+     * The reader discards its book. The quantity is the sequence of the instrument's last trade.
+     */
     SNAPSHOT_START,
     SNAPSHOT_LEVEL,
     /** The reader's book is complete. */

@@ -1,5 +1,6 @@
 package com.rivanne.transport;
 
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public interface EventLoop extends Executor {
   long getWallTimeUs();
 
   RandomGenerator getRandom();
+
+  /** Returns the generator for secrets, which only a simulated loop makes predictable. */
+  default RandomGenerator getSecureRandom() {
+    return new SecureRandom();
+  }
 
   /** Queues {@code task} to run on this loop. Tasks from one thread run in order. */
   @Override

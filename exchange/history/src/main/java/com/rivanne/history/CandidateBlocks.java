@@ -1,12 +1,15 @@
 package com.rivanne.history;
 
 import com.rivanne.history.index.IndexSegment;
+import com.rivanne.history.index.KeyHasher;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks that may mention a key, as of the moment of construction on the event loop. Afterwards
@@ -21,7 +24,30 @@ final class CandidateBlocks {
   // Newest first.
   private final Deque<BlockRange> recentBlocks = new ArrayDeque<>();
 
-  CandidateBlocks(EventLog log, KeyIndex index, long hash, long fromBlock) {
+  // The blocks that were listed before the index had its hash key.
+  private final @Nullable CandidateBlocks earlier;
+  // The block in which the key was set can be listed under both hashes.
+  private long lowestSearchedBlock = Long.MAX_VALUE;
+
+  /** Finds the blocks from {@code fromBlock} on for the key that {@code hashFunction} hashes. */
+  static CandidateBlocks findBlocks(
+      EventLog log, KeyIndex index, ToLongFunction<KeyHasher> hashFunction, long fromBlock) {
+    KeyHasher earlierHasher =
+        index.findEarlierHasher(Math.max(fromBlock, log.getFirstBlockNumber()));
+    CandidateBlocks earlier =
+        earlierHasher == null
+            ? null
+            : new CandidateBlocks(
+                log, index, hashFunction.applyAsLong(earlierHasher), fromBlock, null);
+    // A collision with an earlier entry would break the order of the search.
+    long firstKeyedBlock = Math.max(fromBlock, index.getUnkeyedEndBlock() - 1);
+    return new CandidateBlocks(
+        log, index, hashFunction.applyAsLong(index.getHasher()), firstKeyedBlock, earlier);
+  }
+
+  private CandidateBlocks(
+      EventLog log, KeyIndex index, long hash, long fromBlock, @Nullable CandidateBlocks earlier) {
+    this.earlier = earlier;
     this.log = log;
     this.hash = hash;
     firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
@@ -33,13 +59,13 @@ final class CandidateBlocks {
   }
 
   boolean isEmpty() {
-    return recentBlocks.isEmpty() && segments.isEmpty();
+    return recentBlocks.isEmpty() && segments.isEmpty() && (earlier == null || earlier.isEmpty());
   }
 
   /** Searches as far as possible without blocking, and returns whether the search is over. */
   boolean searchMemory(BlockSearch search) {
     while (!recentBlocks.isEmpty() && recentBlocks.getFirst().isCached()) {
-      if (search.searchBlock(recentBlocks.removeFirst())) {
+      if (searchBlock(search, recentBlocks.removeFirst())) {
         return true;
       }
     }
@@ -48,6 +74,18 @@ final class CandidateBlocks {
 
   /** Searches the remaining blocks, newest first, and returns whether one matched. Blocks. */
   boolean searchAll(BlockSearch search) {
+    return searchListedBlocks(block -> searchBlock(search, block))
+        || (earlier != null
+            && earlier.searchAll(
+                block -> block.firstBlock() < lowestSearchedBlock && search.searchBlock(block)));
+  }
+
+  private boolean searchBlock(BlockSearch search, BlockRange block) {
+    lowestSearchedBlock = Math.min(lowestSearchedBlock, block.firstBlock());
+    return search.searchBlock(block);
+  }
+
+  private boolean searchListedBlocks(BlockSearch search) {
     if (recentBlocks.stream().anyMatch(search::searchBlock)) {
       return true;
     }

@@ -25,7 +25,7 @@ final class DuplicateDetector {
   private final KeyIndex index;
   private final RisingIds risingIds;
   private final IdSearches searches;
-  private final KeyHasher hasher;
+
   private final RecentResults recentResults;
 
   private final OrderRequest undatedRequest = new OrderRequest();
@@ -58,8 +58,12 @@ final class DuplicateDetector {
     this.index = index;
     this.risingIds = risingIds;
     this.searches = searches;
-    this.hasher = new KeyHasher(config.layout().hashSeed());
+
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
+  }
+
+  KeyHasher getHasher() {
+    return index.getHasher();
   }
 
   RecentResults getRecentResults() {
@@ -195,9 +199,18 @@ final class DuplicateDetector {
     }
     long hash = hashId(request, id);
     long firstBlock = dayEnds.getFirstBlock(request);
-    return risingIds.mightContain(counter, id, firstBlock) || index.mightContain(hash, firstBlock)
+    return risingIds.mightContain(counter, id, firstBlock)
+            || index.mightContain(hash, firstBlock)
+            || mightHaveUnkeyedEntry(request, id, firstBlock)
         ? searchForId(hash, request, id, caller)
         : Lookup.ABSENT;
+  }
+
+  private boolean mightHaveUnkeyedEntry(OrderRequest request, ClientOrderId id, long firstBlock) {
+    KeyHasher hasher = index.findEarlierHasher(Math.max(firstBlock, log.getFirstBlockNumber()));
+    return hasher != null
+        && index.mightContain(
+            hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id), firstBlock);
   }
 
   private Lookup searchForId(long hash, OrderRequest request, ClientOrderId id, Caller caller) {
@@ -228,6 +241,6 @@ final class DuplicateDetector {
   }
 
   private long hashId(OrderRequest request, ClientOrderId id) {
-    return hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+    return getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
   }
 }

@@ -7,7 +7,6 @@ import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.cluster.history.Refusal;
-import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.wire.OrderDetails;
@@ -32,7 +31,6 @@ final class HistoryReader {
   private final KeyIndex index;
   private final RisingIds risingIds;
   private final EventRecorder recorder;
-  private final KeyHasher hasher;
 
   // A query without an instrument looks one ID up on each, which one search serves.
   private @Nullable SharedSearch sharedSearch;
@@ -56,7 +54,6 @@ final class HistoryReader {
     this.index = index;
     this.risingIds = risingIds;
     this.recorder = recorder;
-    this.hasher = new KeyHasher(config.layout().hashSeed());
   }
 
   void queryRequest(
@@ -117,7 +114,8 @@ final class HistoryReader {
             new DayScope(dayEnds.getOpenDay(), /* named= */ latest),
             dayEnds);
     CandidateBlocks candidates =
-        new CandidateBlocks(log, index, hasher.hashRequestKey(firm, instrumentId, id), 0);
+        CandidateBlocks.findBlocks(
+            log, index, hasher -> hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
     SharedSearch shared = getSharedSearch(firm, id, dayEnds);
     search.setSharedUses(shared.uses());
@@ -186,10 +184,10 @@ final class HistoryReader {
       return;
     }
     CandidateBlocks laterBlocks =
-        new CandidateBlocks(
+        CandidateBlocks.findBlocks(
             log,
             index,
-            hasher.hashOrderKey(orderSequence),
+            hasher -> hasher.hashOrderKey(orderSequence),
             getBlockNumber(orderSequence) + KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
     BlockRange firstBlocks =
         log.captureRange(getBlockNumber(orderSequence), KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);

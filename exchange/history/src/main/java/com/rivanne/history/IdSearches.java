@@ -1,6 +1,5 @@
 package com.rivanne.history;
 
-import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayDeque;
@@ -31,7 +30,6 @@ final class IdSearches {
   private final EventLog log;
   private final KeyIndex index;
   private final RisingIds risingIds;
-  private final KeyHasher hasher;
 
   private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
   // A counting filter that stays in the CPU cache, while the map keeps the size of the last storm.
@@ -69,18 +67,13 @@ final class IdSearches {
     }
   }
 
-  IdSearches(
-      Workers workers,
-      EventLog log,
-      KeyIndex index,
-      RisingIds risingIds,
-      KeyHasher hasher,
-      RetryCache cache) {
+  IdSearches(Workers workers, EventLog log, KeyIndex index, RisingIds risingIds, RetryCache cache) {
+
     this.workers = workers;
     this.log = log;
     this.index = index;
     this.risingIds = risingIds;
-    this.hasher = hasher;
+
     this.cache = cache;
   }
 
@@ -216,7 +209,13 @@ final class IdSearches {
     long firstBlock = dayEnds.getFirstBlock(request.getScope());
     return new RequestLookup(
         request,
-        new CandidateBlocks(log, index, search.hash, firstBlock),
+        CandidateBlocks.findBlocks(
+            log,
+            index,
+            hasher ->
+                hasher.hashRequestKey(
+                    request.getFirm(), request.getInstrumentId(), request.getId()),
+            firstBlock),
         risingIds.createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
   }
 
@@ -236,7 +235,7 @@ final class IdSearches {
 
   private void cacheBlock(long blockNumber, boolean onLoop) {
     BlockRange block = log.captureRange(blockNumber, 1);
-    DecodedBlock decoded = new DecodedBlock(hasher);
+    DecodedBlock decoded = new DecodedBlock(index.getHasher());
     int day = dayEnds.getDayOfBlock(blockNumber);
     if (onLoop && block.isCached()) {
       // A worker's result could not arrive before the current entry's other retries.

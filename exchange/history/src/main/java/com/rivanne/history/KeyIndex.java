@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.history.index.IndexSegment;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.index.RecentTable;
@@ -38,7 +39,10 @@ final class KeyIndex {
   private final HistoryLayout layout;
   private final Workers workers;
   private final Directory directory;
-  private final KeyHasher hasher;
+  private final KeyHasher unkeyedHasher;
+  private KeyHasher hasher;
+  // Only earlier blocks can be listed under hashes of unkeyedHasher.
+  private long unkeyedEndBlock;
   // Oldest first. The last is activeTable.
   private final List<RecentTable> tables = new ArrayList<>();
   // Oldest first.
@@ -59,7 +63,8 @@ final class KeyIndex {
     this.layout = layout;
     this.workers = workers;
     this.directory = directory;
-    hasher = new KeyHasher(layout.hashSeed());
+    unkeyedHasher = new KeyHasher(layout.hashSeed());
+    hasher = unkeyedHasher;
     activeTable = new RecentTable(layout.idsPerTableLog2());
     tables.add(activeTable);
   }
@@ -87,6 +92,43 @@ final class KeyIndex {
       throw new CorruptDataException(
           new SegmentId(tableCount, 0).getFileName(),
           "segments hold " + tableCount + " tables, expected " + activeTableNumber);
+    }
+  }
+
+  /** Returns the hasher of new entries. */
+  KeyHasher getHasher() {
+    return hasher;
+  }
+
+  /**
+   * Returns the hasher of the entries before {@link #setHashKey}, if {@code block} can have one.
+   */
+  @Nullable KeyHasher findEarlierHasher(long block) {
+    return block < unkeyedEndBlock ? unkeyedHasher : null;
+  }
+
+  long getUnkeyedEndBlock() {
+    return unkeyedEndBlock;
+  }
+
+  /** Hashes new entries with {@code key}. Existing ones list blocks before {@code endBlock}. */
+  void setHashKey(HashKey key, long endBlock) {
+    hasher = new KeyHasher(key);
+    unkeyedEndBlock = endBlock;
+  }
+
+  void writeHashKey(ByteWriter writer) {
+    HashKey key = hasher.getKey();
+    writer.writeBoolean(key != null);
+    if (key != null) {
+      key.writeTo(writer);
+      writer.writeVarLong(unkeyedEndBlock);
+    }
+  }
+
+  void restoreHashKey(ByteReader reader) {
+    if (reader.readBoolean()) {
+      setHashKey(HashKey.readFrom(reader), reader.readVarLong());
     }
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.history;
 
-import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 
@@ -12,7 +11,7 @@ import com.rivanne.protocol.OrderRequest;
 final class LookupPreloader {
   private final FirmIdTable highestIds;
   private final KeyIndex index;
-  private final KeyHasher hasher;
+
   private long[] idReferences = {};
   private long[] hashes = {};
 
@@ -20,10 +19,9 @@ final class LookupPreloader {
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  LookupPreloader(FirmIdTable highestIds, KeyIndex index, KeyHasher hasher) {
+  LookupPreloader(FirmIdTable highestIds, KeyIndex index) {
     this.highestIds = highestIds;
     this.index = index;
-    this.hasher = hasher;
   }
 
   /** Preloads what recording the requests' own IDs needs. */
@@ -54,7 +52,7 @@ final class LookupPreloader {
       ClientOrderId id = request.getClientOrderId();
       if (!highestIds.isAbove(FirmIdTable.getCounter(request.getFirm(), id), id)) {
         hashes[hashCount++] =
-            hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+            this.index.getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
       }
     }
     loadSink = hashCount == 0 ? 0 : index.preloadHashes(hashes, hashCount);

@@ -11,7 +11,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.DuplicateDetector.Caller;
 import com.rivanne.history.Verdict.OriginalUse;
 import com.rivanne.history.Verdict.OwnUse;
-import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -82,10 +82,10 @@ public final class ShardHistory {
     index = new KeyIndex(layout, workers, directory);
     spans = new SpanLog(layout, workers, directory);
     risingIds = new RisingIds(log, spans);
-    KeyHasher hasher = new KeyHasher(layout.hashSeed());
-    searches = new IdSearches(workers, log, index, risingIds, hasher, retryCache);
+
+    searches = new IdSearches(workers, log, index, risingIds, retryCache);
     duplicates = new DuplicateDetector(shard, config, log, index, risingIds, searches);
-    preloader = new LookupPreloader(risingIds.getHighestIds(), index, hasher);
+    preloader = new LookupPreloader(risingIds.getHighestIds(), index);
     recorder = new EventRecorder(layout, log, index, duplicates);
     reader = new HistoryReader(shard, config, workers, log, index, risingIds, recorder);
     days = new HistoryDays(workers, log, index, spans, risingIds, duplicates, recorder);
@@ -183,6 +183,24 @@ public final class ShardHistory {
   /** Starts to follow the rules of cluster version 4, which no snapshot records. Idempotent. */
   public void enableVersion4() {
     duplicates.enableSendDayCheck();
+  }
+
+  /** Gives the index its secret, unless it has one. Cluster version 4. */
+  public void setHashKey(HashKey key) {
+    if (index.getHasher().getKey() == null) {
+      index.setHashKey(key, getLastSequence() == 0 ? 0 : log.getOpenBlockNumber() + 1);
+      // Discards the searches and cached uses under the earlier hashes.
+      duplicates.setDayEnds(days.getDayEnds());
+    }
+  }
+
+  /** Writes the effect of {@link #setHashKey}, which {@link #captureSnapshot} omits. */
+  public void writeHashKey(ByteWriter state) {
+    index.writeHashKey(state);
+  }
+
+  public void restoreHashKey(ByteReader state) {
+    index.restoreHashKey(state);
   }
 
   public HistoryDays getDays() {

@@ -30,7 +30,7 @@ import org.agrona.collections.LongArrayQueue;
 public final class VerdictWriter {
   private final DuplicateDetector duplicates;
   private final HistoryDays days;
-  private final KeyHasher hasher;
+
   private final Predicate<OrderRequest> originalLive;
   private final RetentionPolicy retention;
   private final int maxDistance;
@@ -42,6 +42,7 @@ public final class VerdictWriter {
   // Includes all that are not empty.
   private final List<PrefetchedRequests> prefetchedQueues = new ArrayList<>();
   private final Verdict verdict = new Verdict();
+  private KeyHasher hasher;
   private long addedCount;
   private long appliedCount;
   private boolean referencesEnabled;
@@ -64,7 +65,7 @@ public final class VerdictWriter {
     this.originalLive = originalLive;
     this.duplicates = duplicates;
     this.days = days;
-    hasher = new KeyHasher(config.layout().hashSeed());
+    hasher = duplicates.getHasher();
     maxDistance = config.getCachedSequenceCount();
     retention = new RetentionPolicy(3 * maxDistance);
     // Fills take sequences too.
@@ -78,7 +79,8 @@ public final class VerdictWriter {
 
   /** Starts a window: the requests that the following calls identify by their indexes. */
   public void startWindow(OrderRequest[] requests, int requestCount) {
-    if (!dayEnds.equals(days.getDayEnds())) {
+    if (!dayEnds.equals(days.getDayEnds()) || !hasher.equals(duplicates.getHasher())) {
+      hasher = duplicates.getHasher();
       dayEnds = days.getDayEnds();
       outdatedCount = addedCount;
     }

@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.VerdictWriter;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.protocol.Timestamps;
 
 /**
@@ -21,6 +22,8 @@ import com.rivanne.protocol.Timestamps;
  *       | 6 clusterVersion:varint
  *       | 7 byteCount:varint verdicts entry, which has requests
  *       | 8 timeUs:varint entry
+ *       | 9 clusterVersion:varint hashKey
+ *       | 10 throughEpoch:varint
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -41,7 +44,9 @@ public final class ShardEntries {
     SWAP_CHECKPOINT,
     RAISE_VERSION,
     VERDICTS,
-    TIME
+    TIME,
+    RAISE_VERSION_WITH_KEY,
+    REQUIRE_SEAL
   }
 
   private ShardEntries() {}
@@ -128,6 +133,21 @@ public final class ShardEntries {
   public static byte[] encodeRaiseVersion(int clusterVersion) {
     ByteWriter entry = beginEntry(Type.RAISE_VERSION, 0);
     entry.writeVarInt(clusterVersion);
+    return entry.toByteArray();
+  }
+
+  /** As above, and gives the shard's index {@code hashKey}, unless it has one. */
+  public static byte[] encodeRaiseVersion(int clusterVersion, HashKey hashKey) {
+    ByteWriter entry = beginEntry(Type.RAISE_VERSION_WITH_KEY, 0);
+    entry.writeVarInt(clusterVersion);
+    hashKey.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes a call of {@link TradingDays#requireSeal}. Needs cluster version 4. */
+  public static byte[] encodeRequireSeal(long throughEpoch) {
+    ByteWriter entry = beginEntry(Type.REQUIRE_SEAL, 0);
+    entry.writeVarLong(throughEpoch);
     return entry.toByteArray();
   }
 

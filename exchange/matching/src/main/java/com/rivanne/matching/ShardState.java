@@ -11,6 +11,7 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.DaySource;
@@ -94,6 +95,8 @@ public final class ShardState {
         enableVersion4();
         days.getPrematureRequests().restoreState(snapshot);
         engine.getScanLimiter().restoreState(snapshot);
+        history.restoreHashKey(snapshot);
+        days.setRequiredSealEpoch(snapshot.readVarLong());
       }
     }
     bookPreloader =
@@ -177,6 +180,15 @@ public final class ShardState {
       case VERDICTS, TIME -> throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
       case RAISE_VERSION -> raiseVersion(entry.readVarInt());
+      case RAISE_VERSION_WITH_KEY -> {
+        raiseVersion(entry.readVarInt());
+        history.setHashKey(HashKey.readFrom(entry));
+      }
+      case REQUIRE_SEAL -> {
+        if (!days.requireSeal(entry.readVarLong())) {
+          return false;
+        }
+      }
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case SEAL_EPOCH -> {
@@ -215,6 +227,9 @@ public final class ShardState {
     Consumer<ByteWriter> capturedBands = commands.getBands().captureState();
     Consumer<ByteWriter> capturedPrematureRequests = days.getPrematureRequests().captureState();
     Consumer<ByteWriter> capturedScanLimiter = engine.getScanLimiter().captureState();
+    ByteWriter capturedHashKey = new ByteWriter();
+    history.writeHashKey(capturedHashKey);
+    long requiredSealEpoch = days.getRequiredSealEpoch();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     return writer -> {
@@ -234,6 +249,8 @@ public final class ShardState {
       if (capturedClusterVersion >= ClusterVersions.V4) {
         capturedPrematureRequests.accept(writer);
         capturedScanLimiter.accept(writer);
+        writer.writeBytes(capturedHashKey);
+        writer.writeVarLong(requiredSealEpoch);
       }
       return files;
     };

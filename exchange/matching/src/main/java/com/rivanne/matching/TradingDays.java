@@ -29,6 +29,7 @@ public final class TradingDays {
   private final PrematureRequests prematureRequests = new PrematureRequests();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
+  private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
 
@@ -102,10 +103,28 @@ public final class TradingDays {
     return day > openDay;
   }
 
+  /**
+   * Seals through {@code throughEpoch} as far as the window allows, and the rest with the seals
+   * that advance the window. Only those carry the schedule that says where a day closes. Returns
+   * false as {@link #sealEpochs} does.
+   */
+  boolean requireSeal(long throughEpoch) {
+    requiredSealEpoch = Math.max(requiredSealEpoch, throughEpoch);
+    return sealEpochs(requiredSealEpoch, 0);
+  }
+
+  long getRequiredSealEpoch() {
+    return requiredSealEpoch;
+  }
+
+  void setRequiredSealEpoch(long epoch) {
+    requiredSealEpoch = epoch;
+  }
+
   /** Adopts {@code announced} and then seals; returns false as {@link #sealEpochs} does. */
   boolean applySeal(long throughEpoch, long settledEpoch, DaySchedule announced) {
     schedule = schedule.selectLater(announced);
-    if (!sealEpochs(throughEpoch, settledEpoch)) {
+    if (!sealEpochs(Math.max(throughEpoch, requiredSealEpoch), settledEpoch)) {
       return false;
     }
     if (schedule.archivedDay() > 0) {

@@ -4,11 +4,37 @@ import static com.rivanne.matching.Requests.createBuy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.index.HashKey;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.TimeInForce;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterVersionTest {
+  @Test
+  void shouldFindIdsAndOrdersThatWereIndexedBeforeAndAfterTheHashKey() {
+    TestShard shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
+    List<OrderRequest> requests = new ArrayList<>(List.of(createBuy("1000", 1, 100)));
+    for (int id = 999; id > 400; id--) {
+      requests.add(Requests.createReplace("" + (id + 1), createBuy("" + id, id, 100)));
+    }
+    List<TestShard.Result> results =
+        new ArrayList<>(shard.submitRequests(requests.subList(0, 300)));
+    long orderId = results.getFirst().orderId();
+
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V4, new HashKey(1, 2)));
+    assertThat(shard.queryOrder(1, orderId).getFirst().status()).isEqualTo(OrderStatus.LIVE);
+    results.addAll(shard.submitRequests(requests.subList(300, 600)));
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V4, new HashKey(3, 4)));
+    shard.restartFromSnapshot();
+
+    assertThat(results).containsOnly(results.getFirst());
+    assertThat(shard.submitRequests(requests)).isEqualTo(results);
+    assertThat(shard.queryOrder(1, 0, "900").getFirst().terms().remainingQuantity()).isEqualTo(401);
+  }
+
   @Test
   void shouldRaiseTheVersionAtItsEntryAndNeverLowerIt() {
     TestShard shard = createV1Shard();

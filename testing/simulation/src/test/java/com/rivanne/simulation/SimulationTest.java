@@ -29,7 +29,7 @@ class SimulationTest {
             "result REJECTED PRICE_BAND",
             "result REJECTED FIRM_QUANTITY_LIMIT",
             "result REJECTED FIRM_VALUE_LIMIT",
-            "result REJECTED TRADING_DAY_REQUIRED",
+            "result UNKNOWN TRADING_DAY_REQUIRED",
             "ID of an earlier day used again",
             "result BUSY RATE_LIMITED",
             "cancelled SELF_TRADE",

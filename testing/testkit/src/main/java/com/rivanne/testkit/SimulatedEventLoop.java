@@ -49,6 +49,11 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
+  public RandomGenerator getSecureRandom() {
+    return getRandom();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

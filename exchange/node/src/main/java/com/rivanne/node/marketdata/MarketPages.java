@@ -151,7 +151,14 @@ final class MarketPages {
       long sequence = book.getLevelChangeCount();
       if (!start.hasStartedBook(instrumentId)) {
         MarketEvent.appendTo(
-            events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, 0, timeUs);
+            events,
+            Kind.SNAPSHOT_START,
+            instrumentId,
+            sequence,
+            Side.BUY,
+            0,
+            book.getFillCount(),
+            timeUs);
         if (!tradingState.equals(TradingState.UNRESTRICTED)) {
           MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
         }

@@ -3,6 +3,8 @@ package com.rivanne.node.matching;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
@@ -103,7 +105,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public byte[] createVersionEntry(int version) {
-    return ShardEntries.encodeRaiseVersion(version);
+    return version < ClusterVersions.V4
+        ? ShardEntries.encodeRaiseVersion(version)
+        : ShardEntries.encodeRaiseVersion(
+            version, HashKey.generateKey(context.loop().getSecureRandom()));
   }
 
   @Override
@@ -148,11 +153,16 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   public List<byte[]> createDataLossEntries(long settledEpoch, long recoveryRound) {
     // The lost replicas may have told clients that any epoch of the window is sealed.
     long lastWindowEpoch = settledEpoch + ShardEpochs.MAX_LAG_EPOCHS;
+    // The kept log can end two windows before the settled epoch. This seal opens no later epoch.
+    byte[] catchUpSeal =
+        ShardEntries.encodeSealEpoch(
+            settledEpoch, Math.max(0, settledEpoch - ShardEpochs.MAX_LAG_EPOCHS));
     return List.of(
+        createVersionEntry(ClusterVersions.V4),
         ShardEntries.encodeSkipSequences(recoveryRound),
-        // The kept log can end before the seal of the settled epoch.
-        ShardEntries.encodeSealEpoch(settledEpoch, settledEpoch),
-        ShardEntries.encodeSealEpoch(lastWindowEpoch, settledEpoch));
+        catchUpSeal,
+        catchUpSeal,
+        ShardEntries.encodeRequireSeal(lastWindowEpoch));
   }
 
   @Override

@@ -20,6 +20,7 @@ import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.matching.RecordingGateway.Reply;
 import com.rivanne.node.matching.RecordingGateway.Reports;
@@ -381,6 +382,31 @@ class MatchingRoleTest {
     runOnHost(matchingHost, () -> replica.pendingReads.remove().onRead(true));
 
     assertThat(gateway.queryResults.getFirst().reason()).isEqualTo(Reason.TRADING_DAY_ARCHIVED);
+  }
+
+  @Test
+  void shouldProposeARandomHashKeyWithTheVersion() {
+    assertThat(machine.createVersionEntry(ClusterVersions.V4))
+        .isNotEqualTo(machine.createVersionEntry(ClusterVersions.V4));
+  }
+
+  @Test
+  void shouldCloseTheDayInItsLastEpochAfterAForcedRecovery() {
+    sendBatch(gateway, 1, 1, 1, 10);
+    commitEntries();
+    // The ledger scheduled the close when it had settled epoch 5, and has settled epoch 20 since.
+    DaySchedule schedule = new DaySchedule(1, 106, 0);
+
+    machine
+        .createDataLossEntries(20, 1)
+        .forEach(entry -> replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry)));
+    commitEntries();
+
+    assertThat(role.getOpenEpoch(0)).isLessThanOrEqualTo(schedule.closeEpoch());
+    replica.unappliedEntries.add(
+        new ScriptedReplica.Entry(1, ShardEntries.encodeSealEpoch(21, 20, schedule)));
+    commitEntries();
+    assertThat(role.getOpenEpoch(0)).isEqualTo(121);
   }
 
   private static long getTenure(long term) {

@@ -138,15 +138,22 @@ public final class MarketDataChecker {
     @Override
     public void onTrade(Trade trade) {
       Long previous = tradeSequences.put(trade.instrument(), trade.sequence());
-      boolean followsArchive =
-          resumePositions.contains(new Position(trade.instrument(), trade.sequence()));
       checkRule(
-          previous == null
-              || trade.sequence() == previous + 1
-              || (followsArchive && trade.sequence() > previous),
+          previous == null || trade.sequence() == previous + 1,
           "P2: public trades have no gap or repeat",
           trade);
       trades.add(trade);
+    }
+
+    @Override
+    public void onTradeGap(String instrument, long firstSequence, long lastSequence) {
+      checkRule(
+          resumePositions.contains(new Position(instrument, lastSequence + 1)),
+          "P2: only archived public trades are skipped",
+          instrument,
+          firstSequence,
+          lastSequence);
+      tradeSequences.put(instrument, lastSequence);
     }
 
     private void recordBook(DepthBook book) {
