@@ -33,6 +33,11 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "409":
+          description: >-
+            Unknown. This attempt did nothing, but an archived day may have applied an earlier one.
+            Do not retry it unchanged.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
         "422":
           description: Rejected for `reason`. Final.
           content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
@@ -103,7 +108,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default:
-          description: 413, 422, 429, 503 or 504, as for one request.
+          description: 409, 413, 422, 429, 503 or 504, as for one request.
           content:
             application/json:
               schema:
