@@ -4,8 +4,8 @@
  * messages. Each leader appends one entry, so a log is a set of terms.
  *
  * Options:
- *   VOTERS=n           The first membership has 3 or 4 voters; default 3.
- *   MIN_VOTERS=n       Default 3. One old disk is no minority of two voters.
+ *   VOTERS=n           The first membership has 2 to 4 voters; default 3.
+ *   MIN_VOTERS=n       2 or 3; default 3.
  *   MAX_TERM=n         Default 3.
  *   MAX_MEMBERSHIPS=n  Including the first; default 4.
  *   MAX_ROLLBACKS=n    Default 0.
@@ -15,7 +15,7 @@
 #include "include/common.pml"
 
 mtype = { restatement, stored_by_majority, same_membership_votes,
-          same_membership_handshake, entries_on_remaining_voters };
+          same_membership_handshake, entries_on_remaining_voters, electing_learners };
 
 #ifndef VOTERS
 #define VOTERS 3
@@ -43,6 +43,8 @@ byte membership_term[MAX_MEMBERSHIPS];
 byte membership_version[MAX_MEMBERSHIPS];
 byte voters[MAX_MEMBERSHIPS];
 byte non_members[MAX_MEMBERSHIPS];
+/* The learner that has left two voters, or may join them. Otherwise empty. */
+byte learners[MAX_MEMBERSHIPS];
 byte membership_count = 1;
 
 byte term[NODES] = 1;
@@ -63,13 +65,17 @@ byte rollback_count;
 byte node;
 byte other;
 
-hidden byte peer, is_valid, is_trusted, new_voters, one_leader_per_term, no_lost_entry;
+hidden byte peer, is_valid, is_trusted, new_voters, new_learners;
+hidden byte one_leader_per_term, no_lost_entry;
 
 #define IS_NEWER(left, right) \
   (membership_term[left] > membership_term[right] \
    || (membership_term[left] == membership_term[right] \
        && membership_version[left] > membership_version[right]))
 #define VOTERS_OF(node) voters[membership[node]]
+/* Membership.getElectorIds. */
+#define ELECTORS (VOTERS_OF(node) | HAS_GUARD(electing_learners) * LEARNERS)
+#define LEARNERS learners[membership[node]]
 #define IS_MAJORITY(set) (2 * COUNT_RANKS((set) & VOTERS_OF(node)) > COUNT_RANKS(VOTERS_OF(node)))
 #define LEADS CONTAINS(leaders, node)
 
@@ -103,17 +109,17 @@ inline deliver_message(sender, receiver) {
 
 /* Tally.hasQuorum for the set `other`. */
 inline evaluate_tally(guard) {
-  is_valid = IS_SUBSET(other, VOTERS_OF(node)) && IS_MAJORITY(other);
+  is_valid = IS_SUBSET(other, ELECTORS) && IS_MAJORITY(other);
   is_trusted = true;
   for (peer : 0 .. NODES - 1) {
     if
     :: CONTAINS(other, peer) ->
-       is_trusted = is_trusted && phase[peer] == TRUSTED;
+       is_trusted = is_trusted && (phase[peer] == TRUSTED || !CONTAINS(VOTERS_OF(node), peer));
        is_valid = is_valid && GUARD(guard, !IS_NEWER(membership[peer], membership[node]))
     :: else
     fi
   }
-  is_valid = is_valid && (is_trusted || other == VOTERS_OF(node))
+  is_valid = is_valid && (is_trusted || other == ELECTORS)
 }
 
 inline run_election() {
@@ -124,7 +130,7 @@ inline run_election() {
       || (phase[peer] != HANDSHAKING && term[peer] <= term[node] && log[peer] <= log[node]))
   }
   if
-  :: is_valid ->
+  :: is_valid && (CONTAINS(VOTERS_OF(node), node) || membership_count < MAX_MEMBERSHIPS) ->
      term[node]++;
      printf("%d wins term %d with the votes %x\n", node, term[node], other);
      CHECK(one_leader_per_term, !CONTAINS(won_terms, term[node]));
@@ -136,7 +142,11 @@ inline run_election() {
        fi
      }
      won_terms = won_terms | BIT(term[node]);
-     start_leading()
+     start_leading();
+     if
+     :: !CONTAINS(VOTERS_OF(node), node) -> change_voters(BIT(node), false, 0)
+     :: else
+     fi
   :: else
   fi
 }
@@ -180,6 +190,7 @@ inline create_membership(may_drop) {
   membership_term[membership_count] = term[node];
   membership_version[membership_count] = membership_version[membership[node]] + 1;
   voters[membership_count] = new_voters;
+  learners[membership_count] = (COUNT_RANKS(new_voters) == 2) * new_learners;
   non_members[membership_count] = (may_drop) * ((BIT(NODES) - 1) & ~new_voters);
   membership[node] = membership_count;
   membership_count++;
@@ -221,7 +232,8 @@ inline send_heartbeat() {
   fi
 }
 
-inline change_voters(changed_voters, may_drop) {
+inline change_voters(changed_voters, may_drop, kept_learners) {
+  new_learners = kept_learners;
   new_voters = VOTERS_OF(node) ^ changed_voters;
   create_membership(may_drop)
 }
@@ -249,7 +261,9 @@ inline delete_replica() {
             2 * COUNT_RANKS(entry_acks[node] & REMAINING_VOTERS) > COUNT_RANKS(REMAINING_VOTERS)))
 #define MAY_PROMOTE \
   (!CONTAINS(VOTERS_OF(node) | non_members[membership[node]], other) \
+   && (COUNT_RANKS(VOTERS_OF(node)) > 2 || CONTAINS(LEARNERS, other)) \
    && phase[other] == TRUSTED && CONTAINS(membership_acks[node], other))
+#define MAY_ADD_LEARNER (COUNT_RANKS(VOTERS_OF(node)) == 2 && !CONTAINS(VOTERS_OF(node), other))
 #define MAY_ROLL_BACK \
   (rollback_count < MAX_ROLLBACKS && IS_SUBSET(rolled_back, BIT(node)) \
    && other < membership_count && !IS_NEWER(other, membership[node]))
@@ -258,6 +272,7 @@ active proctype group() {
   d_step {
     membership_term[0] = 1;
     voters[0] = BIT(VOTERS) - 1;
+    learners[0] = (VOTERS == 2) * BIT(VOTERS);
     start_leading()
   }
   do
@@ -270,10 +285,11 @@ active proctype group() {
        STEP(IS_PEER, deliver_message(node, other))
        STEP(FOLLOWS, send_append())
        STEP(FOLLOWS, send_heartbeat())
-       STEP(other == 0 && MAY_CREATE && !IS_RESTATED, change_voters(0, false))
-       STEP(other == 0 && MAY_CHANGE, change_voters(0, true))
+       STEP(other == 0 && MAY_CREATE && !IS_RESTATED, change_voters(0, false, LEARNERS))
+       STEP(other == 0 && MAY_CHANGE, change_voters(0, true, 0))
+       STEP(IS_PEER && MAY_CHANGE && MAY_ADD_LEARNER, change_voters(0, false, BIT(other)))
        STEP(IS_PEER && MAY_CHANGE && (MAY_DEMOTE || MAY_PROMOTE),
-            change_voters(BIT(other), false))
+            change_voters(BIT(other), false, BIT(other)))
        STEP(other == 0 && CONTAINS(non_members[membership[node]], node), delete_replica())
        STEP(MAY_ROLL_BACK, roll_back(false))
        STEP(MAY_ROLL_BACK, roll_back(true))

@@ -83,6 +83,17 @@ public record Membership(
     return term == other.term && version == other.version;
   }
 
+  /**
+   * Returns the replicas that may campaign, and that a unanimous quorum needs. Two voters have only
+   * one replica in common with a majority of the three voters before or after them. That one may
+   * have an old disk, so the learners take part too.
+   */
+  List<Integer> getElectorIds() {
+    return voterIds.size() == 2
+        ? Stream.concat(voterIds.stream(), learnerIds.stream()).toList()
+        : voterIds;
+  }
+
   int getMajority() {
     return voterIds.size() / 2 + 1;
   }

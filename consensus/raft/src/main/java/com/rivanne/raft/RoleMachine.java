@@ -102,10 +102,14 @@ final class RoleMachine {
     observeTerm(term);
     context.writes().truncateLog(keptIndex);
     elector.voteForSelf();
-    // The best surviving log may be a learner's.
+    reissueMembershipAsVoter(becomeLeader());
+  }
+
+  /** The best surviving log may be a learner's. */
+  private void reissueMembershipAsVoter(Leader newLeader) {
     Set<Integer> voterIds = new LinkedHashSet<>(local.getMembership().voterIds());
     voterIds.add(config.localId());
-    becomeLeader().reissueMembership(List.copyOf(voterIds));
+    newLeader.reissueMembership(List.copyOf(voterIds));
   }
 
   void flush() {
@@ -325,16 +329,20 @@ final class RoleMachine {
     }
   }
 
+  private boolean canCampaign() {
+    return campaigningAllowed && local.getMembership().getElectorIds().contains(config.localId());
+  }
+
   private void startPreVote() {
     resetElectionTimer();
-    if (campaigningAllowed && local.isVoter()) {
+    if (canCampaign()) {
       elector.requestPreVotes();
       advanceCampaign();
     }
   }
 
   private void startElection() {
-    if (campaigningAllowed && local.isVoter()) {
+    if (canCampaign()) {
       observeTerm(local.getTerm() + 1);
       elector.requestVotes();
       advanceCampaign();
@@ -343,7 +351,10 @@ final class RoleMachine {
 
   private void advanceCampaign() {
     if (elector.hasWonElection()) {
-      becomeLeader();
+      Leader newLeader = becomeLeader();
+      if (!local.isVoter()) {
+        reissueMembershipAsVoter(newLeader);
+      }
     } else if (elector.hasWonPreVote()) {
       startElection();
     }

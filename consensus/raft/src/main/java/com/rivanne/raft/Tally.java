@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * The answers to one handshake or campaign, and the quorum rule that both share: a majority of
- * trusted voters, or all voters. Only answers with the local membership count.
+ * trusted voters, or all electors. Only answers with the local membership count.
  *
  * <p>Answers are combined only if each names the boots that gave the others. Each was then given
  * after all those boots had started, so none comes from a boot that another answer knows to be
@@ -44,21 +44,24 @@ final class Tally {
     Membership membership = local.getMembership();
     List<Answer> answers = collectAnswers();
     List<Answer> trusted =
-        answers.stream().filter(answer -> answer.hasTrust(Trust.TRUSTED)).toList();
+        answers.stream().filter(answer -> answer.hasTrust(Trust.TRUSTED) && membership.isVoter(answer.nodeId)).toList();
     return containsAgreeingSet(trusted, membership.getMajority())
-        || (containsAgreeingSet(answers, membership.voterIds().size()) && !isMajorityDamaged());
+        || (containsAgreeingSet(answers, membership.getElectorIds().size()) && !isMajorityDamaged());
   }
 
   /** During a change, the damaged voters may be a majority of the previous, smaller membership. */
   boolean isMajorityDamaged() {
     Membership membership = local.getMembership();
     int voterCount = membership.voterIds().size() - (membership.hasReachedTarget() ? 0 : 1);
-    return 2 * collectAnswers().stream().filter(answer -> answer.hasTrust(Trust.DAMAGED)).count()
-        > voterCount;
+    long damagedCount =
+        collectAnswers().stream()
+            .filter(answer -> answer.hasTrust(Trust.DAMAGED) && membership.isVoter(answer.nodeId))
+            .count();
+    return 2 * damagedCount > voterCount;
   }
 
   List<Integer> getAwaitedIds() {
-    return local.getMembership().voterIds().stream()
+    return local.getMembership().getElectorIds().stream()
         .filter(id -> id != config.localId() && !answersByPeerId.containsKey(id))
         .toList();
   }
@@ -68,7 +71,7 @@ final class Tally {
     return Stream.concat(Stream.of(localAnswer), answersByPeerId.values().stream())
         .filter(
             answer ->
-                local.getMembership().isVoter(answer.nodeId)
+                local.getMembership().getElectorIds().contains(answer.nodeId)
                     && localAnswer.isConsistentWith(answer))
         .toList();
   }

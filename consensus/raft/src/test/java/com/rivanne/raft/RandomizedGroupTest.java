@@ -41,6 +41,18 @@ class RandomizedGroupTest {
     assertThat(total.voterSets()).isGreaterThanOrEqualTo(spareCount * SEED_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void shouldTolerateOneLostDiskOfTwoVoters(int spareCount) {
+    long damageCount =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .map(seed -> runSeed(2, spareCount, seed).damages())
+            .sum();
+
+    assertThat(damageCount).isGreaterThan(SEED_COUNT);
+  }
+
   private static Coverage runSeed(int size, int spareCount, long seed) {
     RandomizedGroupRun run = new RandomizedGroupRun(size, spareCount, seed);
     try {

@@ -1,5 +1,6 @@
 package com.rivanne.orchestration;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -100,7 +101,7 @@ public final class ClusterSetup {
             directory.getNodesDirectory(),
             directory.getCredentialDirectory(),
             directory.getInstrumentFile())) {
-      if (Files.exists(path) && !directory.isUnformatted()) {
+      if (FileStatus.exists(path) && !directory.isUnformatted()) {
         throw new InputException(
             path + " exists, but cluster.toml does not; restore it or pass another --cluster");
       }

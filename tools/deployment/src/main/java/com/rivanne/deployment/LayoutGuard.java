@@ -1,5 +1,6 @@
 package com.rivanne.deployment;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
@@ -31,7 +32,7 @@ public final class LayoutGuard {
     Path file = directory.getLayoutFile();
     Set<String> constraints = listConstraints(config);
     try (var _ = directory.lockFiles()) {
-      List<String> recordedConstraints = Files.exists(file) ? Files.readAllLines(file) : List.of();
+      List<String> recordedConstraints = FileStatus.exists(file) ? Files.readAllLines(file) : List.of();
       for (String constraint : recordedConstraints) {
         Matcher scope = REVISION_CONSTRAINT.matcher(constraint);
         boolean isSuperseded =

@@ -1,5 +1,6 @@
 package com.rivanne.cli.history;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.codec.Sha256;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.OutputFormat;
@@ -59,7 +60,7 @@ final class StatementExport {
   /** Returns the row of the control file. */
   List<Object> writeFiles(Statement statement) throws IOException {
     DurableFiles.createDirectories(directory);
-    if (Files.exists(directory.resolve("control.csv"))) {
+    if (FileStatus.exists(directory.resolve("control.csv"))) {
       throw new InputException("--output-directory " + directory + " already holds an export");
     }
     Path linesFile = directory.resolve("statement.csv");

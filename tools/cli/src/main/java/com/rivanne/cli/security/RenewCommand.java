@@ -1,5 +1,6 @@
 package com.rivanne.cli.security;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.console.CommandException;
@@ -104,7 +105,7 @@ public final class RenewCommand extends ClusterCommand {
   private boolean readsFileAtStart(Deployment deployment, NodeConfig node) {
     ClusterDirectory directory = getClusterDirectory();
     return deployment.getAddresses(node).isLocal()
-        && (directory.isUnformatted() || Files.exists(directory.getNodeDirectory(node.name())))
+        && (directory.isUnformatted() || FileStatus.exists(directory.getNodeDirectory(node.name())))
         && PidFile.findProcessId(directory, node.name()).isEmpty();
   }
 

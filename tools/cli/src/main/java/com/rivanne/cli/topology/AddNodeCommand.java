@@ -1,5 +1,6 @@
 package com.rivanne.cli.topology;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -110,7 +111,7 @@ public final class AddNodeCommand extends TopologyCommand {
 
   private Deployment addNode(Deployment deployment) {
     Path credentials = getClusterDirectory().getCredentialDirectory();
-    if (Files.exists(credentials.resolve(nodeName + ".crt"))) {
+    if (FileStatus.exists(credentials.resolve(nodeName + ".crt"))) {
       throw new InputException("the name '" + nodeName + "' has been used before; choose another");
     }
     Path authorityKey = credentials.resolve(ClusterDirectory.AUTHORITY_NAME + ".key");

@@ -1,5 +1,6 @@
 package com.rivanne.deployment.security;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
@@ -42,7 +43,7 @@ public record CredentialFiles(ClusterDirectory directory, Deployment deployment)
   }
 
   void refreshFile(Path file) throws IOException {
-    if (Files.exists(file)) {
+    if (FileStatus.exists(file)) {
       String content = formatFile(ClientCredential.load(file).token());
       if (!content.equals(Files.readString(file))) {
         DurableFiles.writePrivateFile(file, content);

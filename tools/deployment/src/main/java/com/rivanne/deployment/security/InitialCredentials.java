@@ -1,5 +1,6 @@
 package com.rivanne.deployment.security;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.console.input.TomlTable;
@@ -28,7 +29,7 @@ public final class InitialCredentials {
   public static void writeFiles(ClusterDirectory directory, Deployment deployment)
       throws IOException {
     var files = new CredentialFiles(directory, deployment);
-    if (!directory.isUnformatted() || Files.exists(directory.getInitialCredentialsFile())) {
+    if (!directory.isUnformatted() || FileStatus.exists(directory.getInitialCredentialsFile())) {
       for (String name : NAMES) {
         files.refreshFile(directory.getClientCredentialFile(name));
       }
