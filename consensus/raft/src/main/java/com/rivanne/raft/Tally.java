@@ -44,9 +44,12 @@ final class Tally {
     Membership membership = local.getMembership();
     List<Answer> answers = collectAnswers();
     List<Answer> trusted =
-        answers.stream().filter(answer -> answer.hasTrust(Trust.TRUSTED) && membership.isVoter(answer.nodeId)).toList();
+        answers.stream()
+            .filter(answer -> answer.hasTrust(Trust.TRUSTED) && membership.isVoter(answer.nodeId))
+            .toList();
     return containsAgreeingSet(trusted, membership.getMajority())
-        || (containsAgreeingSet(answers, membership.getElectorIds().size()) && !isMajorityDamaged());
+        || (containsAgreeingSet(answers, membership.getElectorIds().size())
+            && !isMajorityDamaged());
   }
 
   /** During a change, the damaged voters may be a majority of the previous, smaller membership. */

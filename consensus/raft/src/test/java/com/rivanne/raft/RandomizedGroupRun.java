@@ -188,7 +188,8 @@ final class RandomizedGroupRun {
     }
     damagedIds.set(node.id);
     damageCount++;
-    if (random.nextBoolean()) {
+    // An empty disk halts two voters during a change; see Tally.isMajorityDamaged.
+    if (random.nextBoolean() && (voterCount > 2 || size == voterCount)) {
       node.restartEmpty();
     } else {
       node.restartFrom(pickOne(backups.get(node.id)));

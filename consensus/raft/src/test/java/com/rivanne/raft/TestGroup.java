@@ -95,7 +95,12 @@ final class TestGroup {
   }
 
   TestNode getLeader() {
-    assertThat(getLeaderIds()).as(() -> "leaders of " + getLiveNodes().stream().map(node -> node.replica.getStatus()).toList()).hasSize(1);
+    assertThat(getLeaderIds())
+        .as(
+            () ->
+                "leaders of "
+                    + getLiveNodes().stream().map(node -> node.replica.getStatus()).toList())
+        .hasSize(1);
     return getNode(getLeaderIds().getFirst());
   }
 

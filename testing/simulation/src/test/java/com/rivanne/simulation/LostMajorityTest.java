@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostMajorityTest {
   private static final int SEED_COUNT = Integer.getInteger("recovery.seedCount", 12);
@@ -176,6 +177,16 @@ class LostMajorityTest {
     scenario.wipeNodes(scenario.getMembers(0).subList(1, 2));
 
     assertThat(createRecovery(scenario).createPlan().survivors()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Recovery cannot seal the epochs that a shard lacks, even if they have no fills")
+  void shouldRecoverAShardThatLacksOnlyEpochsWithoutFills() {
+    Scenario scenario = new Scenario(1);
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(loseMajority(scenario, 0, Duration.ofSeconds(3))).isEqualTo(Outcome.LOST_NOTHING);
   }
 
   private static Map<Outcome, Long> runSeeds(Function<Scenario, Outcome> script) {

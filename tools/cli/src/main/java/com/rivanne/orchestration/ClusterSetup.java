@@ -1,6 +1,5 @@
 package com.rivanne.orchestration;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -16,9 +15,9 @@ import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.deployment.security.InitialCredentials;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -60,7 +61,7 @@ public final class DurableFiles {
   /** Creates {@code directory} and its missing ancestors, and returns it. */
   public static Path createDirectories(Path directory, FileAttribute<?>... attributes)
       throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileStatus.isDirectory(directory)) {
       Path parent = createDirectories(getParent(directory), attributes);
       Files.createDirectories(directory, attributes);
       LocalDirectory.open(parent).sync();
@@ -80,9 +81,9 @@ public final class DurableFiles {
   public static void syncTree(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       for (Path entry : entries.filter(Files::isReadable).toList()) {
-        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+        if (FileStatus.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
           syncTree(entry);
-        } else if (Files.isRegularFile(entry)) {
+        } else if (FileStatus.isRegularFile(entry)) {
           syncPath(entry);
         }
       }

@@ -1,11 +1,11 @@
 package com.rivanne.deployment;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +32,8 @@ public final class LayoutGuard {
     Path file = directory.getLayoutFile();
     Set<String> constraints = listConstraints(config);
     try (var _ = directory.lockFiles()) {
-      List<String> recordedConstraints = FileStatus.exists(file) ? Files.readAllLines(file) : List.of();
+      List<String> recordedConstraints =
+          FileStatus.exists(file) ? Files.readAllLines(file) : List.of();
       for (String constraint : recordedConstraints) {
         Matcher scope = REVISION_CONSTRAINT.matcher(constraint);
         boolean isSuperseded =

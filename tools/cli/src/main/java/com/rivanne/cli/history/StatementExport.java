@@ -1,6 +1,5 @@
 package com.rivanne.cli.history;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.codec.Sha256;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.OutputFormat;
@@ -8,6 +7,7 @@ import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.DurableFiles;
 import com.rivanne.operator.statement.ControlTotals;
 import com.rivanne.operator.statement.Statement;
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;

@@ -15,9 +15,9 @@ import com.rivanne.operator.status.NodeReport;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.orchestration.ClusterStarter;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.Endpoint;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -151,7 +151,7 @@ public final class ReplaceNodeCommand extends ClusterCommand {
     // Such a node reads the file that was just edited when it starts again.
     boolean sharesFile =
         connection.getDeployment().getAddresses(node).isLocal()
-            && Files.exists(getClusterDirectory().getPidFile(node.name()));
+            && FileStatus.exists(getClusterDirectory().getPidFile(node.name()));
     return connection
         .getSession()
         .sendRequest(

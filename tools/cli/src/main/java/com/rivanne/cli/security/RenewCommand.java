@@ -1,6 +1,5 @@
 package com.rivanne.cli.security;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.console.CommandException;
@@ -13,9 +12,9 @@ import com.rivanne.deployment.PidFile;
 import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.server.CertificateService;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package com.rivanne.cli.topology;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -18,6 +17,7 @@ import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.orchestration.ClusterStarter;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.orchestration.TopologyChange;
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

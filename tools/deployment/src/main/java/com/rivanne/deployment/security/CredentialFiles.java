@@ -1,12 +1,12 @@
 package com.rivanne.deployment.security;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
 import com.rivanne.deployment.Listener;
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

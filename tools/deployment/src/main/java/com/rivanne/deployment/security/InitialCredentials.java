@@ -1,15 +1,14 @@
 package com.rivanne.deployment.security;
 
-import com.rivanne.storage.local.FileStatus;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.console.input.TomlTable;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 
 /**

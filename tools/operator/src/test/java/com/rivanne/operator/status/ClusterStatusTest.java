@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusTest {
   private static final long SETTLED_EPOCH = 50;
@@ -135,6 +136,14 @@ class ClusterStatusTest {
     setAnswer(0, createCurrent(0, true, 1, OPEN_EPOCH, Phase.SERVING, List.of(1)));
     assertThat(createStatus().describeProblems())
         .containsExactly("b cannot reach the leader of shard 0");
+  }
+
+  @Test
+  @ExpectedToFail("A node's state considers only the replicas that it hosts")
+  void shouldNotReportAVoterWithoutItsReplicaAsUp() {
+    setAnswer(2);
+
+    assertThat(createStatus().getNodes().get(2).getState()).isEqualTo(NodeReport.State.RECOVERING);
   }
 
   private void setAnswer(int nodeId, GroupStatus... groups) {
