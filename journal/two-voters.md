@@ -5,4 +5,4 @@
 - **Cause.** A majority of the three shares only one replica with the two. If that one had the old disk, a unanimous quorum of the two knew nothing of that majority.
 - **Fix.** With two voters, a unanimous quorum includes the learners. A learner may then have the only log that can win, so it may campaign, and becomes a voter if it wins.
 - **Tests.** `TwoVotersTest`, `RandomizedGroupTest`, and `membership.pml`. The model's search without the rule on a demotion's entries now passes; the rule stays.
-- **Cost.** If one of two voters restarts during a change while a learner is down, the group waits for that learner or for `trust`. An empty disk during such a change still halts the group, so the randomized test gives moving pairs only old disks.
+- **Cost.** If one of two voters restarts during a change while a learner is down, the group waits for that learner or for `trust`. An empty disk during such a change still halts the group, so the randomized test accepts that halt for moving pairs, and still checks their safety.

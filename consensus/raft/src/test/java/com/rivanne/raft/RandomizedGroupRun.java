@@ -188,8 +188,7 @@ final class RandomizedGroupRun {
     }
     damagedIds.set(node.id);
     damageCount++;
-    // An empty disk halts two voters during a change; see Tally.isMajorityDamaged.
-    if (random.nextBoolean() && (voterCount > 2 || size == voterCount)) {
+    if (random.nextBoolean()) {
       node.restartEmpty();
     } else {
       node.restartFrom(pickOne(backups.get(node.id)));
@@ -209,6 +208,14 @@ final class RandomizedGroupRun {
     for (int tick = 0; tick < electionTimeoutCount * TestGroup.ELECTION_TICKS; tick++) {
       group.runTicks(1);
       group.nodes.forEach(node -> group.nodes.forEach(node::installSnapshotFrom));
+    }
+    // One empty disk halts two voters during a change; see Tally.isMajorityDamaged.
+    if (voterCount == 2
+        && size > voterCount
+        && group.nodes.stream()
+            .anyMatch(
+                node -> node.replica.getStatus().waitReason() == WaitReason.MAJORITY_DAMAGED)) {
+      return;
     }
     group.replicateCommand(group.getLeader().id, "last");
     for (TestNode node : group.nodes) {
