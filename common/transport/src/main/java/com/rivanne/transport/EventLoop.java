@@ -1,6 +1,6 @@
 package com.rivanne.transport;
 
-import java.security.SecureRandom;
+
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,9 @@ public interface EventLoop extends Executor {
 
   RandomGenerator getRandom();
 
-  /** Returns the generator for secrets, which only a simulated loop makes predictable. */
+  /** Returns the generator for secrets. The loop of a real node must override it. */
   default RandomGenerator getSecureRandom() {
-    return new SecureRandom();
+    return getRandom();
   }
 
   /** Queues {@code task} to run on this loop. Tasks from one thread run in order. */

@@ -109,7 +109,12 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
-  public RandomGenerator getRandom() {
+  public RandomGenerator getSecureRandom() {
+ return new SecureRandom();
+}
+
+@Override
+public RandomGenerator getRandom() {
     return random;
   }
 
