@@ -1,6 +1,5 @@
 package com.rivanne.transport;
 
-
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

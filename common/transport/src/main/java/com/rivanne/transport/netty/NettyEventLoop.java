@@ -110,11 +110,11 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public RandomGenerator getSecureRandom() {
- return new SecureRandom();
-}
+    return new SecureRandom();
+  }
 
-@Override
-public RandomGenerator getRandom() {
+  @Override
+  public RandomGenerator getRandom() {
     return random;
   }
 

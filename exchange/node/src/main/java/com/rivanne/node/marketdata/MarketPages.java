@@ -20,7 +20,6 @@ import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import java.util.EnumSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +46,7 @@ final class MarketPages {
     PageWriter page = new PageWriter(link, query, pageBytes);
     BookPosition position = query.position();
     // A deposed leader can be behind the subscriber, whose books must not go back in time.
-    if (pendingPageCount == MAX_PENDING_PAGES
-        || query.afterSequence() > getHeadSequence()
-        || query.instrumentIds().stream().anyMatch(id -> state.findBook(id) == null)) {
+    if (pendingPageCount == MAX_PENDING_PAGES || query.afterSequence() > getHeadSequence()) {
       page.sendPage(query.afterSequence(), null);
     } else if (position != null) {
       page.sendPage(getHeadSequence(), appendBooks(page, position));
@@ -86,7 +83,7 @@ final class MarketPages {
       if (instrumentId < 0) {
         return BookPosition.END;
       }
-      OrderBook book = Objects.requireNonNull(state.findBook(instrumentId));
+      OrderBook book = state.findBook(instrumentId);
       position =
           page.appendBook(
               instrumentId,
@@ -141,24 +138,21 @@ final class MarketPages {
       return events.getLength() >= maxBytes;
     }
 
-    /** Appends levels from {@code start} until the page is full, and returns the next position. */
+    /**
+     * Appends levels from {@code start} until the page is full, and returns the next position. An
+     * instrument that is not open yet has no {@code book}, and gets an empty snapshot.
+     */
     BookPosition appendBook(
         int instrumentId,
-        OrderBook book,
+        @Nullable OrderBook book,
         TradingState tradingState,
         long timeUs,
         BookPosition start) {
-      long sequence = book.getLevelChangeCount();
+      long sequence = book == null ? 0 : book.getLevelChangeCount();
+      long tradeCount = book == null ? 0 : book.getFillCount();
       if (!start.hasStartedBook(instrumentId)) {
         MarketEvent.appendTo(
-            events,
-            Kind.SNAPSHOT_START,
-            instrumentId,
-            sequence,
-            Side.BUY,
-            0,
-            book.getFillCount(),
-            timeUs);
+            events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, tradeCount, timeUs);
         if (!tradingState.equals(TradingState.UNRESTRICTED)) {
           MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
         }
@@ -179,7 +173,7 @@ final class MarketPages {
               return !isFull();
             };
         long afterPrice = side == start.side() ? start.afterPrice() : Prices.NONE;
-        if (!book.visitLevels(side, afterPrice, visitor)) {
+        if (book != null && !book.visitLevels(side, afterPrice, visitor)) {
           return new BookPosition(instrumentId, side, lastPrice);
         }
       }

@@ -33,6 +33,7 @@ public final class MarketPublisher {
   private final Map<Connection, Feed> feedsByLink = new LinkedHashMap<>();
   private final List<Feed> unflushedFeeds = new ArrayList<>();
   private long announcedEpoch;
+  private final BitSet unopenedInstrumentIds = new BitSet();
 
   /** {@code frameBytes} is the size at which a frame of a feed or a page ends. */
   public MarketPublisher(
@@ -47,11 +48,7 @@ public final class MarketPublisher {
   public void onMessage(Connection link, MarketMessage message) {
     switch (message) {
       case MarketMessage.Filter filter -> setFilter(link, filter.instrumentIds());
-      case MarketMessage.PageQuery query -> {
-        // A book can be listed after the filter that names it has arrived.
-        query.instrumentIds().stream().forEach(this::updateObserver);
-        pages.answerQuery(link, query);
-      }
+      case MarketMessage.PageQuery query -> pages.answerQuery(link, query);
       default -> throw new MalformedDataException("unexpected " + message + " from a gateway");
     }
   }
@@ -70,6 +67,7 @@ public final class MarketPublisher {
     if (feedsByLink.isEmpty()) {
       return;
     }
+    observeOpenedBooks();
     long openEpoch = state.getEpochs().getOpenEpoch();
     (openEpoch == announcedEpoch ? unflushedFeeds : feedsByLink.values()).forEach(Feed::sendFrame);
     unflushedFeeds.clear();
@@ -88,13 +86,30 @@ public final class MarketPublisher {
     changedIds.stream().forEach(this::updateObserver);
   }
 
+  private void observeOpenedBooks() {
+    for (int id = unopenedInstrumentIds.nextSetBit(0);
+        id >= 0;
+        id = unopenedInstrumentIds.nextSetBit(id + 1)) {
+      OrderBook book = state.findBook(id);
+      if (book != null) {
+        updateObserver(id);
+        BookObserver observer = book.getObserver();
+        TradingState tradingState = state.getCommands().getTradingState(id);
+        if (observer != null && !tradingState.equals(TradingState.UNRESTRICTED)) {
+          observer.onStateChange(book.getLevelChangeCount(), tradingState);
+        }
+      }
+    }
+  }
+
   private void updateObserver(int instrumentId) {
     OrderBook book = state.findBook(instrumentId);
+    Feed[] feeds =
+        feedsByLink.values().stream()
+            .filter(feed -> feed.instrumentIds.get(instrumentId))
+            .toArray(Feed[]::new);
+    unopenedInstrumentIds.set(instrumentId, book == null && feeds.length > 0);
     if (book != null) {
-      Feed[] feeds =
-          feedsByLink.values().stream()
-              .filter(feed -> feed.instrumentIds.get(instrumentId))
-              .toArray(Feed[]::new);
       book.setObserver(
           feeds.length == 0 ? null : new FeedObserver(instrumentId, feeds, state.getHistory()));
     }

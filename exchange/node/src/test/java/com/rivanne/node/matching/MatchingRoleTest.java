@@ -7,9 +7,12 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
 import com.rivanne.cluster.shard.QueryRequest;
@@ -37,6 +40,7 @@ import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.transport.Endpoint;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -407,6 +411,41 @@ class MatchingRoleTest {
         new ScriptedReplica.Entry(1, ShardEntries.encodeSealEpoch(21, 20, schedule)));
     commitEntries();
     assertThat(role.getOpenEpoch(0)).isEqualTo(121);
+  }
+
+  @Test
+  void shouldServeMarketDataBeforeAndAfterASelectedInstrumentOpens() {
+    commitEntries();
+    BitSet instrumentIds = new BitSet();
+    instrumentIds.set(0, 2);
+    runOnHost(
+        gatewayHost,
+        () -> {
+          new MarketMessage.Filter(0, instrumentIds).send(gateway.connection);
+          new MarketMessage.PageQuery(0, 1, instrumentIds, 0, null).send(gateway.connection);
+        });
+    assertThat(((MarketMessage.Page) gateway.marketMessages.getFirst()).nextPosition()).isNotNull();
+
+    var listing = new Listing(2, List.of(new InstrumentConfig(1, "B", 1, 0)));
+    byte[] opening = ShardEntries.encodeCommand(0, new ShardCommand.ExtendListing(listing, true));
+    RequestRecord record = new RequestRecord();
+    record
+        .getRequest()
+        .setFirm(1)
+        .setInstrumentId(1)
+        .setPrice(1)
+        .setQuantity(1)
+        .getClientOrderId()
+        .setNumber(1);
+    ByteWriter records = new ByteWriter();
+    record.setStreamPosition(1, 1, false).writeTo(records);
+    replica.unappliedEntries.add(new ScriptedReplica.Entry(1, opening));
+    runOnHost(
+        gatewayHost,
+        () -> RequestBatch.send(gateway.connection, 0, getTenure(1), 1, 0, 1, records));
+    commitEntries();
+
+    assertThat(((MarketMessage.Feed) gateway.marketMessages.getLast()).data().eventCount()).isOne();
   }
 
   private static long getTenure(long term) {

@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.Ping;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.cluster.shard.ReportReader;
@@ -23,6 +24,7 @@ final class RecordingGateway implements ConnectionHandler {
   final List<Reports> feedFrames = new ArrayList<>();
   final List<Reports> pages = new ArrayList<>();
   final List<QueryResult> queryResults = new ArrayList<>();
+  final List<MarketMessage> marketMessages = new ArrayList<>();
   Connection connection;
   boolean closed;
 
@@ -44,6 +46,7 @@ final class RecordingGateway implements ConnectionHandler {
       case QUERY_RESPONSE -> queryResults.add(QueryResponse.readFrom(frame).result());
       case DAY -> DayNotice.readFrom(frame);
       case CONTROLS -> ControlsNotice.readFrom(frame);
+      case MARKET -> marketMessages.add(MarketMessage.readFrom(frame));
       default -> throw new AssertionError("unexpected " + type);
     }
   }
