@@ -53,7 +53,8 @@ class StoredClusterTest extends UpFixture {
               .replace("rejected,trading_day_archived", "unknown,trading_day_archived");
       if (command.startsWith("replay CLUSTER/new.csv")) {
         // An upgrade step: firm 2 sells 50 at 8.25 to higher bids, above its stored limit of 500.
-        commands.runInProcess("firm limit 2 --max-order-value 700").assertSuccess();
+        assertThat(runRecordedCommand("controls")).contains("max_order_value,,2,500.0000,all");
+        commands.runInProcess("firm limit 2 --max-order-value 613").assertSuccess();
       }
       if (command.startsWith("fills") && !expected.contains(",time\n")) {
         // That release recorded no times, so the last column is empty.
