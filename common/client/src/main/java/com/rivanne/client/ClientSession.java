@@ -43,7 +43,7 @@ public final class ClientSession {
   private final LoopResources resources;
   private final String token;
   private final long streamId;
-  private final @Nullable CancelOnDisconnect cancelOnDisconnect;
+  private @Nullable CancelOnDisconnect cancelOnDisconnect;
   private final SessionListener listener;
   private final GatewayLink link;
   private final GatewayProbe probe;
@@ -164,6 +164,12 @@ public final class ClientSession {
       resources.encoder.writeSwapCheckpoint(connection.beginFrame(), swap);
       connection.endFrame();
     }
+  }
+
+  /** Logs on again with {@code value} in place of the cancel-on-disconnect of the options. */
+  public void enableCancelOnDisconnect(CancelOnDisconnect value) {
+    cancelOnDisconnect = value;
+    link.reconnect("logging on again with cancel-on-disconnect");
   }
 
   /** Pauses or resumes all input, results included. Frames already read are still delivered. */

@@ -14,6 +14,7 @@ import quickfix.UnsupportedMessageType;
 import quickfix.field.BusinessRejectReason;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.Password;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
 final class ActiveSession implements FixEngine.Listener {
@@ -50,6 +51,8 @@ final class ActiveSession implements FixEngine.Listener {
   private long savedAtNs;
   private boolean progressUnsaved;
   private int outboundSequenceLimit;
+  // The inbound MsgSeqNums before the Logon that no resent application message accounts for.
+  private int possibleRefusalCount;
   // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
   private @Nullable Message deferredResendRequest;
   private @Nullable Reset requestedReset;
@@ -70,13 +73,15 @@ final class ActiveSession implements FixEngine.Listener {
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this);
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
-    orderEntry = new OrderEntry(venue, delivery);
+    orderEntry = new OrderEntry(venue, Fields.getText(logon, Password.FIELD, ""), delivery);
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     client = venue.getClient();
     counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
+    progressUnsaved = advanceTradingDay();
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
+    possibleRefusalCount = options.logonSequence() - initialState.nextInboundSequence();
   }
 
   void answerLogon() {
@@ -94,17 +99,15 @@ final class ActiveSession implements FixEngine.Listener {
     }
   }
 
-  boolean canAcceptRequests() {
-    return !orderEntry.isFull();
-  }
-
   boolean hasUnsubmittedRequests() {
     return orderEntry.hasUnsubmittedRequests();
   }
 
-  /** Returns false while the last message is not yet processed. */
+  /**
+   * Returns false while the last message is not yet processed, or too many requests are pending.
+   */
   boolean canAcceptMessage() {
-    return deferredResendRequest == null && requestedReset == null;
+    return deferredResendRequest == null && requestedReset == null && !orderEntry.isFull();
   }
 
   /** Returns the requested reset once every earlier request has been answered, or null. */
@@ -159,12 +162,18 @@ final class ActiveSession implements FixEngine.Listener {
       orderEntry.answerDuplicates();
       orderEntry.continueMassStatus();
     }
+    orderEntry.onTick();
     progressUnsaved |= advanceTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
       saveProgress();
     }
     delivery.onTick();
     engine.onTick();
+  }
+
+  /** Restarts the heartbeat timeout, although no message was processed. */
+  void restartHeartbeatTimeout() {
+    engine.restartHeartbeatTimeout();
   }
 
   void logOut(String text) {
@@ -183,6 +192,7 @@ final class ActiveSession implements FixEngine.Listener {
     closed = true;
     engine.close();
     gapBudget.releasePermits();
+    orderEntry.close();
     return createState(messages.getNextSenderMsgSeqNum(), delivery.listUnconfirmedReports());
   }
 
@@ -190,6 +200,8 @@ final class ActiveSession implements FixEngine.Listener {
   public void onApplicationMessage(Message message) throws FieldNotFound, UnsupportedMessageType {
     int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
     boolean resent = sequence < options.logonSequence();
+    progressUnsaved |= advanceTradingDay();
+    possibleRefusalCount -= resent ? 1 : 0;
     var request =
         new FixRequest(message, sequence, resent, resent ? requestDays.getDay(sequence) : 0);
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
@@ -201,7 +213,7 @@ final class ActiveSession implements FixEngine.Listener {
           Answers.createBusinessRejection(request, BusinessRejectReason.NOT_AUTHORIZED, text),
           request);
     } else {
-      orderEntry.handleRequest(request);
+      orderEntry.handleRequest(request, message);
     }
   }
 
@@ -273,7 +285,14 @@ final class ActiveSession implements FixEngine.Listener {
     int expectedSequence = messages.getNextTargetMsgSeqNum();
     if (receivedSequence > expectedSequence
         && inboundGap.checkResendTimeout(expectedSequence, loop.getTimeNs())) {
-      engine.requestResend(expectedSequence);
+      if (inboundGap.isExhausted()) {
+        logOut(
+            "MsgSeqNum "
+                + expectedSequence
+                + " is still missing or garbled after repeated ResendRequests; send a gap fill");
+      } else {
+        engine.requestResend(expectedSequence);
+      }
     }
   }
 
@@ -301,7 +320,7 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   private void startReports() {
-    delivery.skipReceivedReports();
+    delivery.skipReceivedReports(possibleRefusalCount);
     relay.startOutput(
         (message, shard, reportSequence) -> {
           orderEntry.onReportSent(message);

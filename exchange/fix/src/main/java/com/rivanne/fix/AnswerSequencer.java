@@ -22,9 +22,15 @@ final class AnswerSequencer {
     answers = new ShardQueues(shardCount);
   }
 
-  /** Reserves the position of a request's answer. Pass it to one of the two send methods. */
+  /** Reserves the position of a request's answer. Pass it to a send method, or release it. */
   ShardQueues.Entry reserveAnswer(int shard) {
     return answers.addEntry(shard);
+  }
+
+  /** Releases the position of a request that needs no answer in order. */
+  void releaseAnswer(ShardQueues.Entry entry) {
+    entry.removeEntry();
+    resumeReports(entry.getShard());
   }
 
   /** Runs {@code sender} after the earlier answers. */

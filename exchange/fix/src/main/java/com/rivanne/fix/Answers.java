@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -71,8 +72,19 @@ final class Answers {
 
   /** Returns the answer to an attempt whose result is not final. It states no order's status. */
   static Message createBusinessRefusal(FixRequest request, Reason reason) {
+    if (request.isPossibleDuplicate() && !request.isStatusRequest()) {
+      return createUnknownOutcome(request, reason.getLabel());
+    }
     return createBusinessRejection(
         request, BusinessRejectReason.APPLICATION_NOT_AVAILABLE, describeRefusal(reason));
+  }
+
+  /** Returns the answer to a request of which an earlier copy may have been executed. */
+  static Message createUnknownOutcome(FixRequest request, String cause) {
+    return createBusinessRejection(
+        request,
+        BusinessRejectReason.APPLICATION_NOT_AVAILABLE,
+        ResultStatus.UNKNOWN.getLabel() + ": " + cause);
   }
 
   static Message createBusinessRejection(FixRequest request, int reasonCode, String text) {

@@ -88,17 +88,23 @@ final class DeliveryTracker {
     }
   }
 
-  /** Confirms those reports of the previous connection for which no resend was requested. */
-  void skipReceivedReports() {
+  /**
+   * Confirms those reports of the previous connection for which no resend was requested.
+   *
+   * @param refusalCount how many MsgSeqNums the initiator may have skipped by counting the Logouts
+   *     of refused Logons
+   */
+  void skipReceivedReports(int refusalCount) {
     if (previousReports == null) {
       relay.skipReports(null);
       return;
     }
     List<SentReport> received =
-        previousReports.stream()
-            .filter(report -> report.messageSequence() < firstMissedSequence)
-            .toList();
+        selectReportsBefore(previousReports, firstMissedSequence - refusalCount);
     relay.skipReports(received);
+    if (received.size() < selectReportsBefore(previousReports, firstMissedSequence).size()) {
+      relay.skipReports(null);
+    }
     if (!received.isEmpty()) {
       confirmedPoints =
           confirmedPoints.withPoint(
@@ -215,6 +221,10 @@ final class DeliveryTracker {
     boolean complete =
         unlistedMessageSequence < confirmedPoints.getMessageSequence() && !relay.mayRepeatReports();
     return complete ? List.copyOf(unconfirmedReports) : null;
+  }
+
+  private static List<SentReport> selectReportsBefore(List<SentReport> reports, int sequence) {
+    return reports.stream().filter(report -> report.messageSequence() < sequence).toList();
   }
 
   private boolean hasUnconfirmedReports() {

@@ -1,8 +1,8 @@
 package com.rivanne.fix;
 
 import com.rivanne.protocol.Reason;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
@@ -28,8 +28,9 @@ final class DirectAnswers {
   private final AnswerSequencer sequencer;
   private final OrderLookup lookup;
   private final FailedRequests failedRequests;
-  // The MsgSeqNums of the requests that are neither accepted nor answered.
-  private final NavigableSet<Integer> pendingSequences = new TreeSet<>();
+  // The MsgSeqNums of the requests that are neither accepted nor answered, with their weights.
+  private final NavigableMap<Integer, Integer> pendingSequences = new TreeMap<>();
+  private int pendingWeight;
 
   DirectAnswers(
       DeliveryTracker delivery,
@@ -44,26 +45,28 @@ final class DirectAnswers {
     this.failedRequests = failedRequests;
   }
 
-  int getPendingCount() {
-    return pendingSequences.size();
+  int getPendingWeight() {
+    return pendingWeight;
   }
 
   int getOldestPendingSequence() {
-    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : pendingSequences.getFirst();
+    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : pendingSequences.firstKey();
   }
 
   /** Adds a request that names no order. {@link #sendNow} finishes it. */
-  void addRequest(FixRequest request) {
-    pendingSequences.add(request.sequence());
+  void addRequest(FixRequest request, int weight) {
+    removeRequest(request);
+    pendingSequences.put(request.sequence(), weight);
+    pendingWeight += weight;
   }
 
   OpenRequest openRequest(FixRequest request, OrderReference order) {
-    addRequest(request);
+    addRequest(request, request.getWeight());
     return new OpenRequest(request, order, sequencer.reserveAnswer(order.shard()));
   }
 
   void sendNow(FixRequest request, Message answer) {
-    pendingSequences.remove(request.sequence());
+    removeRequest(request);
     delivery.sendAnswer(answer, request);
   }
 
@@ -76,8 +79,8 @@ final class DirectAnswers {
   void finishRequest(OpenRequest open, Reason reason) {
     switch (reason.getStatus()) {
       case ACCEPTED -> {
-        pendingSequences.remove(open.request().sequence());
-        sequencer.sendInOrder(open.position(), () -> {});
+        removeRequest(open.request());
+        sequencer.releaseAnswer(open.position());
       }
       case REJECTED -> rejectRequest(open, reason, reason.getLabel());
       default -> {
@@ -149,6 +152,11 @@ final class DirectAnswers {
     }
   }
 
+  private void removeRequest(FixRequest request) {
+    Integer weight = pendingSequences.remove(request.sequence());
+    pendingWeight -= weight == null ? 0 : weight;
+  }
+
   private void refuseRequest(OpenRequest open, Reason reason) {
     FixRequest request = open.request();
     TrackedOrder namesake = relay.findOrder(open.order().key());
@@ -164,6 +172,6 @@ final class DirectAnswers {
   /** Does not wait for earlier answers, which stay unknown for as long as their shard is down. */
   private void sendRefusal(OpenRequest open, Message refusal) {
     sendNow(open.request(), refusal);
-    sequencer.sendInOrder(open.position(), () -> {});
+    sequencer.releaseAnswer(open.position());
   }
 }

@@ -33,6 +33,10 @@ final class FailedRequests {
 
   /** Notes that the request {@code failed}, which named {@code named}, changed nothing. */
   void addRequest(RequestKey failed, RequestKey named, boolean replace) {
+    // The ClOrdID of an invalid request can have any length, but no valid request can name that.
+    if (!ClientOrderId.isValid(failed.clientOrderId())) {
+      return;
+    }
     clearEarlierDays();
     RequestKey original = originalKeys.getOrDefault(named, named);
     if (original.equals(originalKeys.put(failed, original))) {
@@ -41,8 +45,7 @@ final class FailedRequests {
     if (originalKeys.size() > MAX_REQUESTS) {
       originalKeys.pollFirstEntry();
     }
-    // The ClOrdID of an invalid replace can have any length, but no valid request can name that.
-    if (replace && failed.clientOrderId().length() <= ClientOrderId.MAX_LENGTH) {
+    if (replace) {
       recentReplaces.add(new FailedReplace(failed, original.clientOrderId(), tradingDay));
       if (recentReplaces.size() > MAX_STORED_REPLACES) {
         recentReplaces.removeFirst();

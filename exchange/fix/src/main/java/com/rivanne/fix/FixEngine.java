@@ -145,6 +145,10 @@ final class FixEngine {
     runUnchecked(session::next);
   }
 
+  void restartHeartbeatTimeout() {
+    EngineInternals.getState(session).setLastReceivedTime(SystemTime.currentTimeMillis());
+  }
+
   void close() {
     runUnchecked(session::close);
   }

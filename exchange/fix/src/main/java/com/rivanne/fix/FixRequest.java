@@ -1,43 +1,97 @@
 package com.rivanne.fix;
 
-import com.rivanne.protocol.DaySource;
-import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
 import quickfix.Message;
 import quickfix.field.MsgType;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 
 /**
- * An application message from the initiator.
- *
- * @param sequence its MsgSeqNum
- * @param resent whether it precedes this connection's Logon, so that another may have received it
- * @param tradingDay the earliest day on which that can have happened, or 0 unless {@code resent}
+ * What the answer to an application message needs. A parsed message can take 100 KiB, so a pending
+ * request retains only the fields that answers echo. Immutable.
  */
-record FixRequest(Message message, int sequence, boolean resent, int tradingDay) {
+final class FixRequest {
+  // Account, ClOrdID, OrderQty, OrigClOrdID, Price, Side, Symbol, MassCancelRequestType,
+  // MassStatusReqID and OrdStatusReqID.
+  private static final int[] ECHOED_TAGS = {1, 11, 38, 41, 44, 54, 55, 530, 584, 790};
+  private static final String DELIMITER = "\u0001";
+  private static final int BYTES_PER_WEIGHT = 256;
+
+  private final String type;
+  private final String echoedValues;
+  private final int sequence;
+  private final boolean resent;
+  private final int tradingDay;
+  private final boolean possResend;
+  private final boolean possDup;
+
+  /**
+   * Copies what it needs from {@code message}.
+   *
+   * @param sequence its MsgSeqNum
+   * @param resent whether it precedes this connection's Logon, so that another may have received it
+   * @param tradingDay the earliest day on which that can have happened, or 0 unless {@code resent}
+   */
+  FixRequest(Message message, int sequence, boolean resent, int tradingDay) {
+    this.sequence = sequence;
+    this.resent = resent;
+    this.tradingDay = tradingDay;
+    type = Fields.getMessageType(message);
+    possResend = Fields.getFlag(message.getHeader(), PossResend.FIELD);
+    possDup = Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
+    String[] values = new String[ECHOED_TAGS.length];
+    Arrays.setAll(values, index -> Fields.getText(message, ECHOED_TAGS[index], ""));
+    echoedValues = String.join(DELIMITER, values);
+  }
+
+  /** Returns a new message with the echoed fields. */
+  Message message() {
+    Message message = Fields.createMessage(type);
+    String[] values = echoedValues.split(DELIMITER, -1);
+    for (int index = 0; index < ECHOED_TAGS.length; index++) {
+      if (!values[index].isEmpty()) {
+        message.setString(ECHOED_TAGS[index], values[index]);
+      }
+    }
+    return message;
+  }
+
+  int sequence() {
+    return sequence;
+  }
+
+  boolean resent() {
+    return resent;
+  }
+
+  int tradingDay() {
+    return tradingDay;
+  }
+
   String getType() {
-    return Fields.getMessageType(message);
+    return type;
+  }
+
+  /** Returns for how many requests of the usual size this one counts while it is pending. */
+  int getWeight() {
+    return 1 + echoedValues.length() / BYTES_PER_WEIGHT;
   }
 
   boolean isStatusRequest() {
-    return getType().equals(MsgType.ORDER_STATUS_REQUEST)
-        || getType().equals(MsgType.ORDER_MASS_STATUS_REQUEST);
+    return type.equals(MsgType.ORDER_STATUS_REQUEST)
+        || type.equals(MsgType.ORDER_MASS_STATUS_REQUEST);
   }
 
   /** Returns whether the engine or the application says that it may have sent this before. */
   boolean isPossibleDuplicate() {
-    return resent || Fields.getFlag(message.getHeader(), PossResend.FIELD);
+    return resent || possResend;
   }
 
   /**
-   * Gives {@code order} this message's day. Only a resend flag makes it a repeat of an earlier
-   * day's request, and PossDupFlag does not if the MsgSeqNum tells the day.
+   * Returns whether a resend flag leaves its day open. PossDupFlag does not if the MsgSeqNum tells
+   * the day.
    */
-  OrderRequest stampDay(OrderRequest order, int currentDay) {
-    boolean dayKnown =
-        !Fields.getFlag(message.getHeader(), PossResend.FIELD)
-            && (resent || !Fields.getFlag(message.getHeader(), PossDupFlag.FIELD));
-    return order.setTradingDay(
-        resent ? tradingDay : currentDay, dayKnown ? DaySource.CALLER : DaySource.SESSION);
+  boolean isUndatedResend() {
+    return possResend || (possDup && !resent);
   }
 }

@@ -19,12 +19,13 @@ public final class FixSession {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LOGON_TIMEOUT_TICKS = 80;
   private static final int FINAL_SAVE_TIMEOUT_TICKS = 10;
+  private static final int MAX_HELD_BYTES = 64 << 10;
 
   private final Venue venue;
   private final FixLink link;
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
-  // The rest of a read, while the Logon is unanswered or the output is full.
+  // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
   private final Queue<String> heldMessages = new ArrayDeque<>();
   private Message logon = new Message();
   // The connection's first message, until it is answered.
@@ -32,6 +33,7 @@ public final class FixSession {
   private @Nullable VenueSession venueSession;
   private @Nullable ActiveSession active;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
+  private int heldBytes;
   private boolean closed;
   private boolean loggedOn;
   private String logoutText = "disconnected";
@@ -52,6 +54,10 @@ public final class FixSession {
       startLogon(text);
     } else {
       heldMessages.add(text);
+      heldBytes += text.length();
+      if (active != null && !active.canAcceptMessage()) {
+        active.restartHeartbeatTimeout();
+      }
     }
     processHeldMessages();
   }
@@ -100,7 +106,9 @@ public final class FixSession {
         && active.canAcceptMessage()
         && !heldMessages.isEmpty()
         && link.isWritable()) {
-      active.onMessage(heldMessages.remove());
+      String text = heldMessages.remove();
+      heldBytes -= text.length();
+      active.onMessage(text);
     }
     startRequestedReset();
     updateReading();
@@ -174,6 +182,10 @@ public final class FixSession {
       venueSession.getStore().onTick();
     }
     if (active != null && !closed) {
+      if (heldBytes >= MAX_HELD_BYTES && link.isWritable()) {
+        // The gateway has stopped reading, so the silence is not the initiator's.
+        active.restartHeartbeatTimeout();
+      }
       active.onTick();
       processHeldMessages();
     } else if (--remainingTicks <= 0) {
@@ -188,11 +200,7 @@ public final class FixSession {
   /** Applies back-pressure in both directions. */
   private void updateReading() {
     if (venueSession != null) {
-      link.setReadingEnabled(
-          active != null
-              && active.canAcceptRequests()
-              && link.isWritable()
-              && heldMessages.isEmpty());
+      link.setReadingEnabled(active != null && link.isWritable() && heldBytes < MAX_HELD_BYTES);
       venueSession.setReportsEnabled(!closed && link.isWritable());
     }
   }

@@ -9,9 +9,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class InboundGap {
   private static final long RESEND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_TIMEOUT_COUNT = 10;
 
   private int missingSequence;
   private long missingSinceNs;
+  private int timeoutCount;
 
   /**
    * Notes a message that arrived ahead of {@code expectedSequence}. Returns whether that number is
@@ -23,7 +25,13 @@ final class InboundGap {
     if (timedOut || !sameGap) {
       missingSequence = expectedSequence;
       missingSinceNs = nowNs;
+      timeoutCount = timedOut ? timeoutCount + 1 : 0;
     }
     return timedOut;
+  }
+
+  /** Returns whether the same number has been requested too often to expect it any longer. */
+  boolean isExhausted() {
+    return timeoutCount >= MAX_TIMEOUT_COUNT;
   }
 }

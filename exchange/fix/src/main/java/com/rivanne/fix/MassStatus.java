@@ -5,9 +5,16 @@ import com.rivanne.client.LiveOrder;
 import com.rivanne.client.OrderLister;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.transport.EventLoop;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.BusinessRejectReason;
@@ -23,10 +30,16 @@ import quickfix.field.TotNumReports;
 final class MassStatus {
   private static final int MAX_ORDERS = 100_000;
   private static final int MAX_PENDING_STATUSES = 512;
+  // A longer list needs a permit of the gateway.
+  private static final int GUARANTEED_ORDERS = 1024;
+  private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** {@code instrumentId} may be {@code Query.ANY_INSTRUMENT}, and {@code side} null for both. */
   record Scope(int firm, int instrumentId, @Nullable Side side) {}
 
+  private final EventLoop loop;
+  private final FairPermits longListPermits;
+  private final String token;
   private final ClientSession client;
   private final DirectAnswers answers;
   private final AnswerSequencer sequencer;
@@ -34,8 +47,15 @@ final class MassStatus {
   private @Nullable Job job;
 
   MassStatus(
-      ClientSession client, DirectAnswers answers, AnswerSequencer sequencer, OrderLookup lookup) {
-    this.client = client;
+      VenueSession venue,
+      String token,
+      DirectAnswers answers,
+      AnswerSequencer sequencer,
+      OrderLookup lookup) {
+    loop = venue.getLoop();
+    client = venue.getClient();
+    this.token = token;
+    longListPermits = venue.getLimits().getLongListPermits();
     this.answers = answers;
     this.sequencer = sequencer;
     this.lookup = lookup;
@@ -51,15 +71,22 @@ final class MassStatus {
               "an earlier OrderMassStatusRequest is being answered"));
       return;
     }
-    answers.addRequest(request);
+    answers.addRequest(request, request.getWeight());
     job = new Job(request, scope);
-    OrderLister.listOrders(client, scope.firm(), scope.instrumentId(), MAX_ORDERS, job::onListing);
+    job.awaitEarlierRequests();
   }
 
   /** Call while the connection takes output. */
   void continueRequest() {
     if (job != null) {
-      job.startStatuses();
+      job.continueJob();
+    }
+  }
+
+  /** Abandons the current request, and returns its permit. */
+  void close() {
+    if (job != null) {
+      job.releaseResources();
     }
   }
 
@@ -68,6 +95,11 @@ final class MassStatus {
     private final Scope scope;
     private List<LiveOrder> orders = List.of();
     private long[] reportSequences = {};
+    // One position for each shard whose earlier requests are not all answered.
+    private final Set<ShardQueues.Entry> barriers = new LinkedHashSet<>();
+    private final long startedAtNs = loop.getTimeNs();
+    private boolean awaitsPermit;
+    private boolean hasPermit;
     private int startedCount;
     private int sentCount;
     private boolean finished;
@@ -77,13 +109,66 @@ final class MassStatus {
       this.scope = scope;
     }
 
+    /** A query can overtake a request, so the listing waits for the results of the earlier ones. */
+    void awaitEarlierRequests() {
+      ReferenceData referenceData = client.getLogon().referenceData();
+      IntStream shards =
+          scope.instrumentId() == Query.ANY_INSTRUMENT
+              ? IntStream.range(0, referenceData.getShardCount())
+              : IntStream.of(referenceData.getShard(scope.instrumentId()));
+      shards.forEach(shard -> barriers.add(sequencer.reserveAnswer(shard)));
+      for (ShardQueues.Entry barrier : List.copyOf(barriers)) {
+        sequencer.sendInOrder(
+            barrier,
+            () -> {
+              if (barriers.remove(barrier) && barriers.isEmpty()) {
+                listOrders(GUARANTEED_ORDERS);
+              }
+            });
+      }
+    }
+
+    void continueJob() {
+      if (awaitsPermit && longListPermits.tryAcquirePermit(token)) {
+        awaitsPermit = false;
+        hasPermit = true;
+        listOrders(MAX_ORDERS);
+      } else if (!awaitsPermit && barriers.isEmpty()) {
+        startStatuses();
+      } else if (loop.getTimeNs() - startedAtNs >= START_TIMEOUT_NS) {
+        finishRequest(
+            Answers.createBusinessRefusal(
+                request, awaitsPermit ? Reason.GATEWAY_QUEUE_FULL : Reason.NO_LEADER));
+        barriers.forEach(sequencer::releaseAnswer);
+      }
+    }
+
+    void releaseResources() {
+      finished = true;
+      job = null;
+      orders = List.of();
+      if (hasPermit) {
+        longListPermits.releasePermit(token);
+      }
+    }
+
+    private void listOrders(int maxOrderCount) {
+      OrderLister.listOrders(
+          client, scope.firm(), scope.instrumentId(), maxOrderCount, this::onListing);
+    }
+
     void onListing(OrderLister.Outcome outcome) {
+      if (finished) {
+        return;
+      }
       reportSequences = outcome.reportSequences();
       orders =
           outcome.orders().stream()
               .filter(order -> scope.side() == null || order.side() == scope.side())
               .toList();
-      if (outcome.reason() == OrderLister.TOO_MANY_ORDERS) {
+      if (outcome.reason() == OrderLister.TOO_MANY_ORDERS && !hasPermit) {
+        awaitsPermit = true;
+      } else if (outcome.reason() == OrderLister.TOO_MANY_ORDERS) {
         finishRequest(
             Answers.createBusinessRejection(
                 request,
@@ -135,7 +220,7 @@ final class MassStatus {
           result -> {
             if (result.found() == null) {
               finishRequest(Answers.createBusinessRefusal(request, result.reason()));
-              sequencer.sendInOrder(position, () -> {});
+              sequencer.releaseAnswer(position);
             } else {
               sequencer.sendAfterReports(position, result.found(), this::sendStatus);
             }
@@ -161,8 +246,7 @@ final class MassStatus {
 
     private void finishRequest(Message lastAnswer) {
       if (!finished) {
-        finished = true;
-        job = null;
+        releaseResources();
         answers.sendNow(request, lastAnswer);
       }
     }

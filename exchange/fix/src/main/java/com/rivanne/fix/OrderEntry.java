@@ -9,19 +9,26 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ResultStatus;
 import com.rivanne.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.BusinessRejectReason;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecType;
 import quickfix.field.MsgType;
+import quickfix.field.OrderID;
 
 /**
  * Executes a session's requests, in their order within each shard. An accepted one is answered by
@@ -42,11 +49,15 @@ final class OrderEntry implements ReportRelay.Gate {
   private final AnswerSequencer sequencer;
   private final DirectAnswers answers;
   private final MassStatus massStatus;
+  private final DayStamper days;
   // A request that waits for a lookup delays the later ones of its shard.
   private final ShardQueues submissions;
   private final Map<RequestKey, UnreportedRequest> unreportedRequests = new LinkedHashMap<>();
+  // The latest request under each ClOrdID that has no result yet, resent ones included.
+  private final Map<RequestKey, UnreportedRequest> unfinishedRequests = new HashMap<>();
+  private int unreportedWeight;
 
-  OrderEntry(VenueSession venue, DeliveryTracker delivery) {
+  OrderEntry(VenueSession venue, String token, DeliveryTracker delivery) {
     loop = venue.getLoop();
     client = venue.getClient();
     submitter = venue.getSubmitter();
@@ -57,13 +68,14 @@ final class OrderEntry implements ReportRelay.Gate {
     lookup = new OrderLookup(client, failedRequests);
     sequencer = new AnswerSequencer(relay, shardCount);
     answers = new DirectAnswers(delivery, relay, sequencer, lookup, failedRequests);
-    massStatus = new MassStatus(client, answers, sequencer, lookup);
+    massStatus = new MassStatus(venue, token, answers, sequencer, lookup);
+    days = new DayStamper(loop, client, venue.getLimits());
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
 
   boolean isFull() {
-    return Math.max(answers.getPendingCount(), unreportedRequests.size()) >= MAX_PENDING_REQUESTS;
+    return Math.max(answers.getPendingWeight(), unreportedWeight) >= MAX_PENDING_REQUESTS;
   }
 
   boolean hasUnsubmittedRequests() {
@@ -78,23 +90,43 @@ final class OrderEntry implements ReportRelay.Gate {
     return failedRequests.listRecentReplaces();
   }
 
-  void handleRequest(FixRequest request) throws FieldNotFound, UnsupportedMessageType {
+  void onTick() {
+    days.checkDay();
+  }
+
+  void close() {
+    massStatus.close();
+  }
+
+  /** Retains no reference to {@code message}. */
+  void handleRequest(FixRequest request, Message message)
+      throws FieldNotFound, UnsupportedMessageType {
     try {
       switch (request.getType()) {
-        case MsgType.ORDER_SINGLE -> handleOrder(request, Action.NEW);
-        case MsgType.ORDER_CANCEL_REQUEST -> handleOrder(request, Action.CANCEL);
-        case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> handleOrder(request, Action.REPLACE);
+        case MsgType.ORDER_SINGLE -> handleOrder(request, message, Action.NEW);
+        case MsgType.ORDER_CANCEL_REQUEST -> handleOrder(request, message, Action.CANCEL);
+        case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> handleOrder(request, message, Action.REPLACE);
         case MsgType.ORDER_MASS_CANCEL_REQUEST ->
-            cancelOrders(request, parser.parseMassCancel(request.message()));
+            cancelOrders(request, DayStamper.computeAge(message), parser.parseMassCancel(message));
         case MsgType.ORDER_STATUS_REQUEST -> {
-          OpenRequest open = answers.openRequest(request, parser.parseReference(request.message()));
+          OpenRequest open = answers.openRequest(request, parser.parseReference(message));
           findNamedOrder(open, result -> answers.sendStatus(open, result));
         }
-        case MsgType.ORDER_MASS_STATUS_REQUEST -> listOrders(request);
+        case MsgType.ORDER_MASS_STATUS_REQUEST -> listOrders(request, message);
         default -> throw new UnsupportedMessageType();
       }
     } catch (InvalidFieldException e) {
-      answers.sendNow(request, Answers.createRejection(request, e.getReason(), e.getText(), null));
+      // Another connection may have had other firms, or a later listing.
+      boolean mayHaveExecuted =
+          request.isPossibleDuplicate()
+              && !request.isStatusRequest()
+              && (e.getReason() == Reason.NOT_AUTHORIZED
+                  || e.getReason() == Reason.UNKNOWN_INSTRUMENT);
+      answers.sendNow(
+          request,
+          mayHaveExecuted
+              ? Answers.createUnknownOutcome(request, e.getText())
+              : Answers.createRejection(request, e.getReason(), e.getText(), null));
     }
   }
 
@@ -116,7 +148,10 @@ final class OrderEntry implements ReportRelay.Gate {
 
   void onReportSent(Message report) {
     if (!unreportedRequests.isEmpty()) {
-      unreportedRequests.remove(RequestKey.ofReport(report));
+      removeUnreported(RequestKey.ofReport(report));
+    }
+    if (Fields.getText(report, ExecType.FIELD, "").charAt(0) == ExecType.EXPIRED) {
+      days.onExpiry(Long.parseLong(Fields.getText(report, OrderID.FIELD, "")));
     }
   }
 
@@ -134,16 +169,16 @@ final class OrderEntry implements ReportRelay.Gate {
                         && relay.hasCaughtUpWith(accepted.orderId))
             .toList();
     for (UnreportedRequest duplicate : duplicates) {
-      unreportedRequests.remove(duplicate.open.getOwnKey());
+      removeUnreported(duplicate.key);
       OpenRequest open = answers.openRequest(duplicate.open.request(), duplicate.open.order());
       lookup.findOrderById(
           open.order(), duplicate.orderId, result -> answers.sendStatus(open, result));
     }
   }
 
-  private void listOrders(FixRequest request) throws FieldNotFound {
+  private void listOrders(FixRequest request, Message message) throws FieldNotFound {
     try {
-      massStatus.startRequest(request, parser.parseMassStatus(request.message()));
+      massStatus.startRequest(request, parser.parseMassStatus(message));
     } catch (InvalidFieldException e) {
       answers.sendNow(
           request,
@@ -152,32 +187,61 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   /** Throws only if the request names no order that could exist. */
-  private void handleOrder(FixRequest request, Action action)
+  private void handleOrder(FixRequest request, Message message, Action action)
       throws FieldNotFound, InvalidFieldException {
-    OrderReference named = parser.parseReference(request.message());
+    OrderReference named = parser.parseReference(message);
     OrderRequest order;
     try {
-      order = parser.parseOrder(request.message(), action, named);
+      order = parser.parseOrder(message, action, named);
     } catch (InvalidFieldException e) {
       rejectInvalidRequest(answers.openRequest(request, named), e);
       return;
+    } catch (FieldNotFound e) {
+      if (action != Action.NEW) {
+        RequestKey ownKey =
+            named.key().withClientOrderId(Fields.getText(message, ClOrdID.FIELD, ""));
+        failedRequests.addRequest(ownKey, named.key(), action == Action.REPLACE);
+      }
+      throw e;
     }
-    request.stampDay(order, client.getLogon().tradingDay());
-    OpenRequest open = answers.openRequest(request, named);
-    UnreportedRequest tracked = new UnreportedRequest(open);
+    Duration age = DayStamper.computeAge(message);
+    UnreportedRequest tracked = new UnreportedRequest(answers.openRequest(request, named));
+    tracked.predecessor = unfinishedRequests.get(named.key());
+    unfinishedRequests.put(tracked.key, tracked);
+    if (!request.resent() || action == Action.CANCEL) {
+      removeUnreported(tracked.key);
+      unreportedRequests.put(tracked.key, tracked);
+      unreportedWeight += request.getWeight();
+    }
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
+    days.stampRequest(request, age, order, () -> checkAndSubmit(tracked, order, submission));
+  }
+
+  private void checkAndSubmit(
+      UnreportedRequest tracked, OrderRequest order, ShardQueues.Entry submission) {
+    OrderReference named = tracked.open.order();
+    boolean changesOrder =
+        order.getAction() == Action.CANCEL
+            || (order.getAction() == Action.REPLACE
+                && !tracked.open.request().isPossibleDuplicate());
     // A shard compares the side with that of the order, but does not receive the OrderID.
-    if (action != Action.NEW
+    if (changesOrder
         && named.orderId() != OrderIds.NONE
         && !isKnownToMatch(named, order.getTradingDay())) {
-      findNamedOrder(
-          open, result -> submission.runInOrder(() -> submitIfMatching(tracked, order, result)));
+      runAfterResult(
+          tracked.predecessor,
+          () ->
+              lookup.findOrder(
+                  named,
+                  result -> submission.runInOrder(() -> submitIfMatching(tracked, order, result))));
     } else {
       submission.runInOrder(() -> submitOrder(tracked, order));
     }
-    if (!tracked.finished && (!request.resent() || action == Action.CANCEL)) {
-      unreportedRequests.put(open.getOwnKey(), tracked);
-    }
+  }
+
+  private void removeUnreported(RequestKey key) {
+    UnreportedRequest removed = unreportedRequests.remove(key);
+    unreportedWeight -= removed == null ? 0 : removed.open.request().getWeight();
   }
 
   private void rejectInvalidRequest(OpenRequest open, InvalidFieldException problem) {
@@ -221,7 +285,10 @@ final class OrderEntry implements ReportRelay.Gate {
 
   /** A query can overtake a request, so it must wait for the result of the one that it concerns. */
   private void runAfterNamedRequest(OpenRequest open, Runnable action) {
-    UnreportedRequest named = unreportedRequests.get(open.order().key());
+    runAfterResult(unfinishedRequests.get(open.order().key()), action);
+  }
+
+  private static void runAfterResult(@Nullable UnreportedRequest named, Runnable action) {
     if (named == null || named.finished) {
       action.run();
     } else {
@@ -241,8 +308,8 @@ final class OrderEntry implements ReportRelay.Gate {
       // If it were submitted, it could change an order that has arrived since the lookup.
       Reason reason =
           result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
-      answers.rejectRequest(open, reason, DayNotes.appendNote(reason.getLabel(), result.dayNote()));
-      recordResult(tracked, OrderIds.NONE);
+      String text = DayNotes.appendNote(reason.getLabel(), result.dayNote());
+      rejectFinally(tracked, order, () -> answers.rejectRequest(open, reason, text));
       return;
     }
     InvalidFieldException mismatch = open.order().findMismatch(found.order());
@@ -258,19 +325,51 @@ final class OrderEntry implements ReportRelay.Gate {
       submitter.getOrderDays().addOrder(found.order().getOrderId(), found.tradingDay());
       submitOrder(tracked, order);
     } else {
-      answers.noteFailure(open);
-      answers.sendRejection(open, mismatch.getReason(), mismatch.getText(), result);
-      recordResult(tracked, OrderIds.NONE);
+      InvalidFieldException problem = mismatch;
+      rejectFinally(
+          tracked,
+          order,
+          () -> {
+            answers.noteFailure(open);
+            answers.sendRejection(open, problem.getReason(), problem.getText(), result);
+          });
     }
+  }
+
+  /**
+   * Runs {@code rejection} once no copy of {@code order} can execute, on any connection. A cancel
+   * of no order uses the ClOrdID up. If that was in use already, the request gets its first result.
+   */
+  private void rejectFinally(UnreportedRequest tracked, OrderRequest order, Runnable rejection) {
+    OrderRequest cancel =
+        new OrderRequest()
+            .setAction(Action.CANCEL)
+            .setFirm(order.getFirm())
+            .setInstrumentId(order.getInstrumentId())
+            .setDayStamp(order.getDayStamp());
+    cancel.getClientOrderId().copyFrom(order.getClientOrderId());
+    cancel.getOriginalClientOrderId().setText(RandomIds.createId(loop.getRandom()));
+    submitter.resolveRequest(
+        cancel,
+        (reason, _) -> {
+          switch (reason) {
+            case DUPLICATE_CLIENT_ORDER_ID, CANCELLED_BEFORE_ARRIVAL -> submitOrder(tracked, order);
+            case UNKNOWN_ORDER -> {
+              rejection.run();
+              recordResult(tracked, OrderIds.NONE);
+            }
+            default -> finishOrder(tracked, reason, OrderIds.NONE);
+          }
+        });
   }
 
   private void submitOrder(UnreportedRequest tracked, OrderRequest order) {
     boolean cancel = order.getAction() == Action.CANCEL;
-    Consumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : _ -> {};
+    ObjLongConsumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : (_, _) -> {};
     ObjLongConsumer<Reason> callback =
         (reason, orderId) -> {
           finishOrder(tracked, reason, orderId);
-          cancelCallback.accept(reason);
+          cancelCallback.accept(reason, orderId);
         };
     if (tracked.open.request().isPossibleDuplicate() && !cancel) {
       // If its day is archived, the shard has forgotten the original.
@@ -281,24 +380,34 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   private void finishOrder(UnreportedRequest tracked, Reason reason, long orderId) {
-    answers.finishRequest(tracked.open, reason);
-    recordResult(tracked, reason == Reason.NONE ? orderId : OrderIds.NONE);
+    // The lookup of the order behind a failed request needs the result of that request.
+    boolean needsPredecessor = reason.getStatus() == ResultStatus.REJECTED;
+    runAfterResult(
+        needsPredecessor ? tracked.predecessor : null,
+        () -> {
+          answers.finishRequest(tracked.open, reason);
+          recordResult(tracked, reason == Reason.NONE ? orderId : OrderIds.NONE);
+        });
   }
 
   private void recordResult(UnreportedRequest tracked, long orderId) {
     tracked.finished = true;
     tracked.orderId = orderId;
     tracked.acceptedAtNs = loop.getTimeNs();
-    if (orderId == OrderIds.NONE) {
-      unreportedRequests.remove(tracked.open.getOwnKey(), tracked);
+    tracked.predecessor = null;
+    unfinishedRequests.remove(tracked.key, tracked);
+    if (orderId == OrderIds.NONE && unreportedRequests.remove(tracked.key, tracked)) {
+      unreportedWeight -= tracked.open.request().getWeight();
     }
-    tracked.resultActions.forEach(Runnable::run);
+    // Deferred, because a chain of requests that name each other could overflow the stack.
+    tracked.resultActions.forEach(loop::defer);
+    tracked.resultActions.clear();
   }
 
-  private void cancelOrders(FixRequest request, MassCancel massCancel) {
-    answers.addRequest(request);
+  private void cancelOrders(FixRequest request, Duration age, MassCancel massCancel) {
     ReferenceData referenceData = client.getLogon().referenceData();
     List<OrderRequest> shardRequests = massCancel.toShardRequests(referenceData);
+    answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
     List<MassCancelResult> results = new ArrayList<>();
     OrderSubmitter.ResultCallback callback =
         (reason, cancelledCount, day) -> {
@@ -309,10 +418,12 @@ final class OrderEntry implements ReportRelay.Gate {
           }
         };
     for (OrderRequest shardRequest : shardRequests) {
-      request.stampDay(shardRequest, client.getLogon().tradingDay());
-      submissions
-          .addEntry(referenceData.findShard(shardRequest))
-          .runInOrder(() -> submitter.attemptRequest(shardRequest, callback));
+      ShardQueues.Entry submission = submissions.addEntry(referenceData.findShard(shardRequest));
+      days.stampRequest(
+          request,
+          age,
+          shardRequest,
+          () -> submission.runInOrder(() -> submitter.attemptRequest(shardRequest, callback)));
     }
   }
 
@@ -333,13 +444,17 @@ final class OrderEntry implements ReportRelay.Gate {
   /** A valid order, cancel or replace whose ExecutionReport has not been sent. */
   private static final class UnreportedRequest {
     private final OpenRequest open;
+    private final RequestKey key;
     private final List<Runnable> resultActions = new ArrayList<>(0);
+    // The unfinished request whose ClOrdID this one named when it arrived.
+    private @Nullable UnreportedRequest predecessor;
     private boolean finished;
     private long orderId = OrderIds.NONE;
     private long acceptedAtNs;
 
     UnreportedRequest(OpenRequest open) {
       this.open = open;
+      key = open.getOwnKey();
     }
   }
 }

@@ -6,14 +6,12 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import java.util.Base64;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Submits requests to the venue, and turns an unknown result into a known one. Loop-owned. */
 final class OrderSubmitter {
-  private static final int RANDOM_ID_BYTES = 6;
 
   private final Venue venue;
   private final ClientSession client;
@@ -105,25 +103,27 @@ final class OrderSubmitter {
 
   /** Uses the ID up with a cancel, so that a copy that is still in transit cannot apply. */
   private void invalidateId(OrderRequest request, ObjLongConsumer<Reason> callback) {
-    byte[] randomBytes = new byte[RANDOM_ID_BYTES];
-    venue.loop().getRandom().nextBytes(randomBytes);
+
     OrderRequest cancel =
         new OrderRequest()
             .setAction(Action.CANCEL)
             .setFirm(request.getFirm())
             .setInstrumentId(request.getInstrumentId())
             .setDayStamp(request.getDayStamp());
-    cancel.getClientOrderId().setText("!" + Base64.getUrlEncoder().encodeToString(randomBytes));
+    cancel.getClientOrderId().setText(RandomIds.createId(venue.loop().getRandom()));
     cancel.getOriginalClientOrderId().copyFrom(request.getClientOrderId());
     repeatUntilFinal(
         cancel,
         (reason, _) -> {
           switch (reason) {
-            case NOT_AUTHORIZED, TRADING_DAY_REQUIRED -> callback.accept(reason, OrderIds.NONE);
+            case NOT_AUTHORIZED, UNKNOWN_INSTRUMENT, UNKNOWN_FIRM, TRADING_DAY_REQUIRED ->
+                callback.accept(reason, OrderIds.NONE);
+            case TRADING_DAY_ARCHIVED ->
+                repeatUntilFinal(
+                    request.setTradingDay(request.getTradingDay(), DaySource.CALLER), callback);
             // After each of these, the request can no longer execute.
-            case NONE, UNKNOWN_ORDER, ORDER_NOT_LIVE, TRADING_DAY_ARCHIVED ->
-                repeatUntilFinal(request, callback);
-            default -> resolveRequest(request, callback);
+            case NONE, UNKNOWN_ORDER, ORDER_NOT_LIVE -> repeatUntilFinal(request, callback);
+            default -> venue.scheduleRetry(client, () -> resolveRequest(request, callback));
           }
         });
   }

@@ -45,27 +45,30 @@ final class OwnCancels {
     private final OrderKey key;
     private int pendingCount;
     private String acceptedId = "";
+    // A repeated cancel of an earlier day was accepted for another order with the same key.
+    private long acceptedOrderId;
 
     private Attempts(OrderKey key) {
       this.key = key;
     }
 
-    void finishCancel(OrderRequest cancel, Reason reason) {
+    void finishCancel(OrderRequest cancel, Reason reason, long orderId) {
       pendingCount--;
       if (reason == Reason.NONE) {
+        acceptedOrderId = orderId;
         acceptedId = cancel.getClientOrderId().toString();
       } else if (pendingCount == 0 && acceptedId.isEmpty()) {
         attemptsByOrder.remove(key, this);
       }
     }
 
-    boolean isDecided() {
-      return pendingCount == 0 || !acceptedId.isEmpty();
+    boolean isDecided(long orderId) {
+      return pendingCount == 0 || acceptedOrderId == orderId;
     }
 
     /** Returns the ID of the accepted cancel, or an empty string. */
-    String getAcceptedId() {
-      return acceptedId;
+    String getAcceptedId(long orderId) {
+      return acceptedOrderId == orderId ? acceptedId : "";
     }
   }
 }

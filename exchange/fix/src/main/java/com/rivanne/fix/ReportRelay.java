@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,10 +196,10 @@ final class ReportRelay {
   }
 
   /** Lets the report of {@code cancel} carry its ID. Pass its result to the returned callback. */
-  Consumer<Reason> expectCancel(OrderRequest cancel) {
+  ObjLongConsumer<Reason> expectCancel(OrderRequest cancel) {
     OwnCancels.Attempts attempts = ownCancels.beginCancel(cancel);
-    return reason -> {
-      attempts.finishCancel(cancel, reason);
+    return (reason, orderId) -> {
+      attempts.finishCancel(cancel, reason, orderId);
       drainQueue(queries.getLogon().referenceData().getShard(cancel.getInstrumentId()));
     };
   }
@@ -329,7 +329,8 @@ final class ReportRelay {
 
     /** Returns false while a query or cancel is pending. Only for an order's oldest report. */
     boolean tryRestorePrecedingState() {
-      if ((needsDetails && details == null) || (cancels != null && !cancels.isDecided())) {
+      if ((needsDetails && details == null)
+          || (cancels != null && !cancels.isDecided(report.getOrderId()))) {
         return false;
       }
       if (details != null) {
@@ -343,7 +344,7 @@ final class ReportRelay {
       if (details != null) {
         return details.cancelClientOrderId();
       }
-      return cancels == null ? "" : cancels.getAcceptedId();
+      return cancels == null ? "" : cancels.getAcceptedId(report.getOrderId());
     }
   }
 }

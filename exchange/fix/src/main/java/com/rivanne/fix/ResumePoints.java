@@ -2,6 +2,7 @@ package com.rivanne.fix;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -53,6 +54,15 @@ final class ResumePoints {
         writer.writeSignedVarLong(sequences[shard] - previous[shard]);
       }
     }
+  }
+
+  /** Returns whether the points start at MsgSeqNum 0, and each has a position for every shard. */
+  boolean isValid(int shardCount) {
+    return points.getFirst().messageSequence() == 0
+        && getReportSequences().length == shardCount
+        && points.stream()
+            .flatMapToLong(point -> Arrays.stream(point.reportSequences()))
+            .allMatch(sequence -> sequence >= Subscribe.FROM_OLDEST);
   }
 
   long[] getOldestReportSequences() {

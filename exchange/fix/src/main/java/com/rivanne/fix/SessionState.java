@@ -4,6 +4,9 @@ import com.rivanne.client.ReportCursor;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,6 +99,31 @@ record SessionState(
         writer.writeVarInt(report.shard());
         writer.writeVarLong(report.reportSequence());
       }
+    }
+  }
+
+  /** A credential can write its own checkpoints, so a stored state is untrusted input. */
+  void validateFields(int shardCount) {
+    checkField(nextInboundSequence > 0, "nextInboundSequence");
+    checkField(nextOutboundSequence > 0, "nextOutboundSequence");
+    checkField(inboundDay >= 0 && inboundDay <= Limits.MAX_TRADING_DAY, "inboundDay");
+    checkField(highestFillEpoch >= 0, "highestFillEpoch");
+    checkField(resumePoints.isValid(shardCount), "resumePoints");
+    checkField(
+        failedReplaces.stream().allMatch(replace -> ClientOrderId.isValid(replace.originalId())),
+        "failedReplaces");
+    if (unconfirmedReports != null) {
+      for (SentReport report : unconfirmedReports) {
+        checkField(report.shard() >= 0 && report.shard() < shardCount, "shard");
+        checkField(report.messageSequence() > 0, "messageSequence");
+        checkField(report.reportSequence() > 0, "reportSequence");
+      }
+    }
+  }
+
+  private static void checkField(boolean valid, String fieldName) {
+    if (!valid) {
+      throw new MalformedDataException(fieldName + " is out of range");
     }
   }
 

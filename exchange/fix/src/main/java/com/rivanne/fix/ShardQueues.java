@@ -1,7 +1,7 @@
 package com.rivanne.fix;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -11,12 +11,12 @@ import java.util.stream.Stream;
  * become known in any order. Owned by the event loop.
  */
 final class ShardQueues {
-  private final List<ArrayDeque<Entry>> queuesByShard;
+  private final List<LinkedHashSet<Entry>> queuesByShard;
   private final BitSet drainingShards = new BitSet();
   private long nextIndex;
 
   ShardQueues(int shardCount) {
-    queuesByShard = Stream.generate(ArrayDeque<Entry>::new).limit(shardCount).toList();
+    queuesByShard = Stream.generate(LinkedHashSet<Entry>::new).limit(shardCount).toList();
   }
 
   /** Adds an entry that blocks the later ones of {@code shard} until its task has run. */
@@ -27,7 +27,7 @@ final class ShardQueues {
   }
 
   boolean isEmpty() {
-    return queuesByShard.stream().allMatch(ArrayDeque::isEmpty);
+    return queuesByShard.stream().allMatch(LinkedHashSet::isEmpty);
   }
 
   void drainQueue(int shard) {
@@ -36,7 +36,7 @@ final class ShardQueues {
     }
     drainingShards.set(shard);
     try {
-      ArrayDeque<Entry> queue = queuesByShard.get(shard);
+      LinkedHashSet<Entry> queue = queuesByShard.get(shard);
       while (!queue.isEmpty() && queue.getFirst().task.getAsBoolean()) {
         queue.removeFirst();
       }
@@ -65,8 +65,14 @@ final class ShardQueues {
     }
 
     boolean hasPredecessor() {
-      Entry first = queuesByShard.get(shard).peekFirst();
-      return first != null && first.isBefore(this);
+      LinkedHashSet<Entry> queue = queuesByShard.get(shard);
+      return !queue.isEmpty() && queue.getFirst().isBefore(this);
+    }
+
+    /** Removes an entry that has no task, without waiting for the earlier ones. */
+    void removeEntry() {
+      queuesByShard.get(shard).remove(this);
+      drainQueue(shard);
     }
 
     /** Runs {@code action} once, after the tasks of all earlier entries. */

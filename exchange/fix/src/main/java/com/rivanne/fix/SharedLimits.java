@@ -1,7 +1,5 @@
 package com.rivanne.fix;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -13,14 +11,18 @@ public final class SharedLimits {
   private static final long HEAP_BYTES_PER_ORDER = 2 << 10;
   // About ten times what a byte of the shortest fields takes in a parsed message.
   private static final long HEAP_BYTES_PER_GAP_BYTE = 256;
+  // About eight times the size of the longest list of a mass status.
+  private static final long HEAP_BYTES_PER_LONG_LIST = 256 << 20;
 
   private final int maxConnectionCount;
   private final Semaphore orderPermits;
   private final Semaphore gapPermits;
-  private final Map<String, Integer> sessionCountsByToken = new HashMap<>();
+  private final FairPermits sessionPermits;
+  private final FairPermits longListPermits;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final FixCounters counters = new FixCounters();
-  private int sessionCount;
+  private int tradingDay;
+  private long dayStartNs;
   private volatile boolean stopping;
 
   public SharedLimits(long maxHeapBytes) {
@@ -28,6 +30,8 @@ public final class SharedLimits {
     orderPermits = new Semaphore((int) (maxHeapBytes / HEAP_BYTES_PER_ORDER));
     gapPermits =
         new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_GAP_BYTE, 0, Integer.MAX_VALUE));
+    sessionPermits = new FairPermits(maxConnectionCount);
+    longListPermits = new FairPermits(Math.max(2, (int) (maxHeapBytes / HEAP_BYTES_PER_LONG_LIST)));
   }
 
   FixCounters getCounters() {
@@ -46,20 +50,28 @@ public final class SharedLimits {
     return orderPermits;
   }
 
-  /** Admits a session while its token has fewer than are free, so no token can take them all. */
-  synchronized boolean tryAddSession(String token) {
-    if (sessionCountsByToken.getOrDefault(token, 0) >= maxConnectionCount - sessionCount) {
-      return false;
+  FairPermits getLongListPermits() {
+    return longListPermits;
+  }
+
+  /**
+   * Notes that {@code day} was open at {@code timeNs}, and returns the first time noted for the
+   * latest day.
+   */
+  synchronized long recordOpenDay(int day, long timeNs) {
+    if (day > tradingDay) {
+      tradingDay = day;
+      dayStartNs = timeNs;
     }
-    sessionCountsByToken.merge(token, 1, Integer::sum);
-    sessionCount++;
-    return true;
+    return dayStartNs;
+  }
+
+  synchronized boolean tryAddSession(String token) {
+    return sessionPermits.tryAcquirePermit(token);
   }
 
   synchronized void removeSession(String token) {
-    sessionCountsByToken.merge(token, -1, Integer::sum);
-    sessionCountsByToken.remove(token, 0);
-    sessionCount--;
+    sessionPermits.releasePermit(token);
     completeIfStopped();
   }
 
@@ -75,7 +87,7 @@ public final class SharedLimits {
   }
 
   private void completeIfStopped() {
-    if (stopping && sessionCount == 0) {
+    if (stopping && sessionPermits.isUnused()) {
       stopped.complete(true);
     }
   }

@@ -114,6 +114,7 @@ final class StateStore {
         ByteReader reader = new ByteReader(value);
         reader.skipBytes(Long.BYTES);
         state = SessionState.readFrom(reader);
+        state.validateFields(client.getLogon().referenceData().getShardCount());
       }
     } catch (MalformedDataException e) {
       listener.onStoreFailure(

@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
@@ -34,6 +35,8 @@ final class VenueSession implements StateStore.Listener {
     void onFailure(String cause);
   }
 
+  private static final int SEQUENCES_SKIPPED_AFTER_RESTORE = 100_000_000;
+
   private final Venue venue;
   private final String token;
   private final Listener listener;
@@ -45,6 +48,9 @@ final class VenueSession implements StateStore.Listener {
   private FirmSet firms = FirmSet.EMPTY;
   private SessionState loadedState = SessionState.INITIAL;
   private @Nullable ReportRelay relay;
+  private boolean cancelsOnDisconnect;
+  // The first saved state, while the request connection logs on again with cancel-on-disconnect.
+  private @Nullable SessionState deferredState;
   private boolean closed;
 
   VenueSession(Venue venue, SessionOptions options, String token, Listener listener) {
@@ -53,11 +59,7 @@ final class VenueSession implements StateStore.Listener {
     this.token = token;
     this.listener = listener;
     SessionListener events = new GatewayEvents();
-    requests =
-        venue.openSession(
-            token,
-            ClientOptions.DEFAULT.withCancelOnDisconnect(options.cancelOnDisconnect()),
-            events);
+    requests = venue.openSession(token, ClientOptions.DEFAULT, events);
     reports = venue.openSession(token, ClientOptions.DEFAULT, events);
     submitter = new OrderSubmitter(venue, requests);
     store = new StateStore(venue.loop(), requests, options.name(), this);
@@ -132,6 +134,14 @@ final class VenueSession implements StateStore.Listener {
   @Override
   public void onLoad(SessionState state) {
     loadedState = options.resetsSequences() ? state.withSequencesReset() : state;
+    if (!options.resetsSequences()
+        && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
+      // The abandoned history may have used MsgSeqNums beyond the restored one.
+      loadedState =
+          loadedState.withNextOutboundSequence(
+              Math.min(state.nextOutboundSequence(), ActiveSession.MAX_SEQUENCE)
+                  + SEQUENCES_SKIPPED_AFTER_RESTORE);
+    }
     String problem = options.findSequenceProblem(loadedState);
     if (problem != null) {
       listener.onFailure(problem);
@@ -161,7 +171,15 @@ final class VenueSession implements StateStore.Listener {
 
   @Override
   public void onSave(SessionState state) {
-    listener.onSave(this, state);
+    CancelOnDisconnect cancelOnDisconnect = options.cancelOnDisconnect();
+    if (cancelOnDisconnect != null && !cancelsOnDisconnect) {
+      // Not before the takeover, or each refused Logon would restart the grace period.
+      cancelsOnDisconnect = true;
+      deferredState = state;
+      requests.enableCancelOnDisconnect(cancelOnDisconnect);
+    } else {
+      listener.onSave(this, state);
+    }
   }
 
   @Override
@@ -200,6 +218,11 @@ final class VenueSession implements StateStore.Listener {
   private final class GatewayEvents implements SessionListener {
     @Override
     public void onLogon(LogonAccepted logon) {
+      SessionState savedState = deferredState;
+      if (savedState != null && requests.isLoggedOn()) {
+        deferredState = null;
+        onSave(savedState);
+      }
       if (!firms.isEmpty() || !requests.isLoggedOn() || !reports.isLoggedOn()) {
         return;
       }

@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -19,6 +20,15 @@ class SessionStateTest {
     assertThat(state.nextOutboundSequence()).isEqualTo(9);
     assertThat(state.rewindTo(1).resumePoints().getReportSequences()).containsExactly(3, 4);
     assertThat(state.unconfirmedReports()).containsExactly(new SentReport(8, 1, 5));
+  }
+
+  @Test
+  void shouldRefuseReportOfUnknownShard() {
+    byte[] stored = HexFormat.of().parseHex("020501090702060801010205");
+    SessionState state = SessionState.readFrom(new ByteReader(stored));
+
+    assertThatThrownBy(() -> state.validateFields(2)).hasMessage("shard is out of range");
+    assertThatThrownBy(() -> state.validateFields(3)).hasMessage("resumePoints is out of range");
   }
 
   @Test

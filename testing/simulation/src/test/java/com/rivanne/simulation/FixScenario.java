@@ -56,15 +56,19 @@ abstract class FixScenario {
   }
 
   void closeFirstDay(boolean archives) {
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    runFor(10);
+    if (archives) {
+      proposeDayCommand(DayCommand.Type.ARCHIVE);
+      runFor(2);
+    }
+  }
+
+  void proposeDayCommand(DayCommand.Type type) {
     var session =
         new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
     var ledger = new LedgerClient(session, Duration.ofSeconds(10));
-    waitUntil(ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, 1, 0))::isDone);
-    runFor(10);
-    if (archives) {
-      waitUntil(ledger.proposeCommand(new DayCommand(DayCommand.Type.ARCHIVE, 1, 0))::isDone);
-      runFor(2);
-    }
+    waitUntil(ledger.proposeCommand(new DayCommand(type, 1, 0))::isDone);
   }
 
   void submitSell(String clientOrderId, String price, int quantity) {

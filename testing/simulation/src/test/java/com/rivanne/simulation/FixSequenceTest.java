@@ -196,6 +196,72 @@ class FixSequenceTest {
     assertMessages(initiator.logOn(gateway, logonField).subList(0, 1), "35=A|34=2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverFillWhoseSequenceCountedRefusalSkips(boolean usesNextExpected) {
+    int expectedSequence = missFill() + 1;
+    buyer.exchangeMessage("35=1|112=lost");
+    buyer.disconnect();
+    assertMessages(buyer.logOn(gateway, "7003=invalid"), "35=5");
+    buyer.messageObserver =
+        message -> {
+          if (!usesNextExpected && getField(message, 35).equals("A")) {
+            buyer.sendMessage("35=2|16=0|7=" + expectedSequence);
+          }
+        };
+
+    assertThat(buyer.logOn(gateway, usesNextExpected ? "789=" + expectedSequence : ""))
+        .map(message -> FixScenario.selectFields(message, "150=|97="))
+        .contains("150=F|97=Y");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "354=5|355=note|59=3",
+        "355=note",
+        "453=x",
+        "354=999|355=note",
+        "58=a|b",
+        "99999999999=1"
+      })
+  void shouldRejectIntactMessageWithUnparsableField(String fields) {
+    int sequence = buyer.nextSequence;
+
+    assertMessages(
+        buyer.exchangeMessage(ORDER.replace("11=a", "11=b") + "|" + fields), "35=3|45=" + sequence);
+    assertMessages(buyer.exchangeMessage("35=F|11=c|41=a|55=SIM0|54=1"), "150=4");
+  }
+
+  @Test
+  void shouldLogOutIfGapIsNeverFilled() {
+    buyer.nextSequence++;
+    for (int count = 0; count < 30; count++) {
+      buyer.exchangeMessage("35=0");
+    }
+
+    assertThat(buyer.isClosedByGateway()).isTrue();
+  }
+
+  @Test
+  void shouldCancelOnDisconnectDespiteRefusedLogons() {
+    var quoter = new ScriptedInitiator(run, "QUOTER", 1);
+    quoter.logOn(gateway, "7002=3000");
+    assertMessages(quoter.exchangeMessage(ORDER.replace("11=a", "11=b")), "150=0");
+    quoter.disconnect();
+
+    for (int count = 0; count < 6; count++) {
+      quoter.nextSequence = 2;
+      assertMessages(quoter.logOn(gateway, "7002=3000"), "35=5");
+    }
+
+    assertMessages(
+        buyer.exchangeMessage("35=H|11=b|55=SIM0|54=1"),
+        "150=0",
+        "150=4|58=disconnect",
+        "150=I|39=4");
+  }
+
   /** Returns the MsgSeqNum of a fill that the buyer has neither processed nor confirmed. */
   private int missFill() {
     int sequence = buyer.nextExpectedSequence;

@@ -238,7 +238,7 @@ class FixSessionTest extends FixScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 150=I|39=2|14=5", "true, 150=8|103=8|14=0"})
+  @CsvSource({"false, 150=I|39=2|14=5", "true, 35=j|379=a|58=unknown: trading_day_required"})
   void shouldNotExecutePossResendOfEarlierDay(boolean archives, String expected) {
     String order = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=5";
     submitSell("s1", "10", 5);
@@ -315,7 +315,8 @@ class FixSessionTest extends FixScenario {
     assertAnswers(other, "35=D|11=today|55=SIM0|54=1|40=2|44=10|38=5", "150=0");
     buyer.logonFields.put(7003, "NOW");
 
-    expectMessages(buyer, () -> buyer.setConnecting(true), "11=a|58=trading_day_archived");
+    expectMessages(
+        buyer, () -> buyer.setConnecting(true), "35=j|379=a|58=unknown: trading_day_archived");
     assertAnswers(other, "35=H|11=today|55=SIM0|54=1", "150=I|39=0");
   }
 

@@ -36,6 +36,7 @@ final class ScriptedInitiator {
   // Everything but TestRequests.
   private final List<Message> received = new ArrayList<>();
   private Link link;
+  private boolean closedByGateway;
 
   ScriptedInitiator(RunContext run, String sender, int firm) {
     this.run = run;
@@ -46,9 +47,14 @@ final class ScriptedInitiator {
   /** Connects to {@code gateway}, and sends a Logon with further {@code fields}. */
   List<Message> logOn(SimulatedNode gateway, String... fields) {
     link = new Link(gateway);
+    closedByGateway = false;
     return exchangeMessage(
         "35=A|98=0|108=600|554=%s|7001=%d|%s"
             .formatted(SimulatedCluster.TOKEN, firm, String.join("|", fields)));
+  }
+
+  boolean isClosedByGateway() {
+    return closedByGateway;
   }
 
   void disconnect() {
@@ -65,7 +71,11 @@ final class ScriptedInitiator {
 
   void sendMessage(String fields) {
     String header = "|34=%d|49=%s|56=RIVANNE|".formatted(nextSequence++, sender);
-    String body = fields + (fields.matches("35=[DFGq]\\|.*") ? "|60=20270101-00:00:00|" : "|");
+    String body =
+        fields
+            + (fields.matches("35=[DFGq]\\|.*")
+                ? "|60=" + SimulatedInitiator.TRANSACT_TIME + "|"
+                : "|");
     String text =
         FixText.encodeMessage(beginString, body.replace("||", "|").replaceFirst("\\|", header));
     Link current = link;
@@ -116,6 +126,8 @@ final class ScriptedInitiator {
     public void setReadingEnabled(boolean enabled) {}
 
     @Override
-    public void close() {}
+    public void close() {
+      closedByGateway = true;
+    }
   }
 }

@@ -29,7 +29,9 @@ import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
 import quickfix.field.Password;
 import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
@@ -41,6 +43,9 @@ import quickfix.field.TransactTime;
  * FixSession} on a simulated gateway. It reconnects to a random gateway.
  */
 final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseable {
+  /** Follows every SendingTime, so that a request is of the current day. */
+  static final String TRANSACT_TIME = "20990101-00:00:00";
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   final List<Message> received = new ArrayList<>();
@@ -48,11 +53,15 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   final Map<Integer, String> logonFields =
       new HashMap<>(Map.of(Password.FIELD, SimulatedCluster.TOKEN));
   final Session session;
+  // Null gives each connection its own limits.
+  SharedLimits limits;
   private final RunContext run;
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final List<Message> sentRejects = new ArrayList<>();
   private SimulatedLink link;
+  private int logonSequence;
+  private int gapFilledCount;
   private boolean connecting = true;
 
   /** {@code enabledSettings} are names of QuickFIX/J's boolean settings. */
@@ -91,8 +100,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       (tag == MsgType.FIELD || tag == PossResend.FIELD ? message.getHeader() : message)
           .setString(tag, parts[1]);
     }
-    if (fields.matches("35=[DFGq]\\|.*")) {
-      message.setString(TransactTime.FIELD, "20270101-00:00:00");
+    if (!message.isSetField(TransactTime.FIELD) && fields.matches("35=[DFGq]\\|.*")) {
+      message.setString(TransactTime.FIELD, TRANSACT_TIME);
     }
     return message;
   }
@@ -107,12 +116,13 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   }
 
   static Venue createVenue(RunContext run, SimulatedNode gateway) {
+    return createVenue(run, gateway, new SharedLimits(4 << 20));
+  }
+
+  static Venue createVenue(RunContext run, SimulatedNode gateway, SharedLimits limits) {
     EventLoop loop = gateway.getHost().getEventLoop(0);
     return new Venue(
-        loop,
-        new SessionGroup(loop),
-        run.simulator().getClientPort(gateway.getId()),
-        new SharedLimits(4 << 20));
+        loop, new SessionGroup(loop), run.simulator().getClientPort(gateway.getId()), limits);
   }
 
   /** While there is no connection, the engine stores the message for a resend. */
@@ -161,11 +171,21 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   @Override
   public void toAdmin(Message message, SessionID id) {
+    int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
+    if (getField(message, MsgType.FIELD).equals(MsgType.LOGON)) {
+      logonSequence = sequence;
+    }
     switch (getField(message, MsgType.FIELD)) {
       case MsgType.LOGON ->
           logonFields.forEach(
               (tag, value) ->
                   (tag == SendingTime.FIELD ? message.getHeader() : message).setString(tag, value));
+      case MsgType.SEQUENCE_RESET ->
+          gapFilledCount +=
+              Math.max(
+                  0,
+                  Math.min(logonSequence, Integer.parseInt(getField(message, NewSeqNo.FIELD)))
+                      - sequence);
       case MsgType.REJECT -> sentRejects.add(message);
       default -> {}
     }
@@ -189,6 +209,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   public void close() throws IOException {
     session.close();
     assertThat(sentRejects).as("messages that failed validation").isEmpty();
+  }
+
+  /** Returns how many MsgSeqNums before a Logon were gap-filled, as that of a refused Logon is. */
+  int getGapFilledCount() {
+    return gapFilledCount;
   }
 
   SimulatedNode getGateway() {
@@ -222,7 +247,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       gatewayId = gateway.getId();
       host = gateway.getHost();
       loop = host.getEventLoop(0);
-      Venue venue = createVenue(run, gateway);
+      Venue venue = limits == null ? createVenue(run, gateway) : createVenue(run, gateway, limits);
       loop.execute(() -> acceptor = new FixSession(venue, this));
     }
 

@@ -1,0 +1,130 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DayCommand;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resent and repeated FIX requests: across connections, and across the close of a day. */
+class FixRepeatTest extends FixScenario {
+  private static final String BUY = "|55=SIM0|54=1";
+  private static final String TERMS = BUY + "|40=2|44=10|38=10";
+  private static final String ORDER = "35=D|11=a" + TERMS;
+  private static final String OLD_TIME = "|60=20200101-00:00:00";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"35=G" + TERMS, "35=F" + BUY})
+  void shouldNotExecuteOriginalOfRejectedResendWithOrderId(String fields) {
+    String request = fields + "|11=c|41=b|37=" + enterOrder();
+    assertAnswers(buyer, request + "|97=Y", "35=9|11=c");
+    assertAnswers(buyer, "35=G|11=b|41=a" + TERMS, "150=5");
+
+    assertAnswers(buyer, request, "35=9|11=c|39=0");
+  }
+
+  @Test
+  void shouldNotRejectResendOfFirmThatSessionNoLongerHas() {
+    enterOrder();
+
+    assertAnswers(seller, ORDER + "|1=1|97=Y", "35=j");
+    assertThat(getField(seller.received.getLast(), 58)).startsWith("unknown");
+  }
+
+  @Test
+  void shouldStateLiveOrderBehindResentReplace() {
+    String live = "|39=0|37=" + enterOrder();
+    buyer.setConnecting(false);
+    buyer.dropConnection(true);
+    buyer.sendMessage("35=G|11=b|41=a" + TERMS);
+    buyer.sendMessage("35=F|11=c|41=b" + BUY);
+
+    expectMessages(buyer, () -> buyer.setConnecting(true), "35=9|11=b" + live, "35=9|11=c" + live);
+  }
+
+  @Test
+  void shouldStateLiveOrderBehindReplaceWithoutQuantity() {
+    String live = "|39=0|37=" + enterOrder();
+    assertAnswers(buyer, "35=G|11=b|41=a|40=2|44=10" + BUY, "35=j");
+
+    assertAnswers(buyer, "35=F|11=c|41=b" + BUY, "35=9" + live);
+  }
+
+  @Test
+  void shouldNotExecuteRepeatWithTransactTimeOfClosedDay() {
+    assertAnswers(buyer, "35=q|11=m|530=7" + OLD_TIME, "35=r|533=0");
+    assertAnswers(buyer, ORDER + OLD_TIME, "150=0");
+    closeFirstDay(false);
+
+    assertAnswers(buyer, ORDER + OLD_TIME, "150=I|39=C|58=trading_day 1");
+    assertAnswers(buyer, "35=D|11=z" + TERMS + OLD_TIME, "150=0");
+    assertAnswers(buyer, "35=q|11=m|530=7" + OLD_TIME, "35=r|533=0|58=trading_day 1");
+    assertAnswers(buyer, ORDER, "150=0");
+  }
+
+  @Test
+  void shouldExecuteYesterdaysOrderIdDirectlyAfterExpiry() {
+    enterOrder();
+    awaitExpiry();
+
+    assertAnswers(buyer, ORDER, "150=0");
+  }
+
+  @Test
+  void shouldExecuteYesterdaysMassCancelIdDirectlyAfterExpiry() {
+    assertAnswers(buyer, "35=q|11=m|530=7", "35=r|58=");
+    enterOrder();
+    awaitExpiry();
+
+    assertAnswers(buyer, "35=q|11=m|530=7", "35=r|58=");
+  }
+
+  @Test
+  void shouldNotNameYesterdaysRepeatedCancelInCancellation() {
+    enterOrder();
+    assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
+    assertAnswers(buyer, "35=F|97=Y|11=b|41=a" + BUY, "150=I");
+    closeFirstDay(false);
+    enterOrder();
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+
+    expectMessages(buyer, () -> other.sendMessage("35=F|11=c|41=a" + BUY), "150=4|11=a|41=");
+  }
+
+  @Test
+  void shouldResolveOrderThatDirectlyFollowsFirstLogonOfDay() {
+    buyer.setConnecting(false);
+    buyer.dropConnection(true);
+    closeFirstDay(true);
+    buyer.logonFields.put(7003, "NOW");
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    buyer.logonFields.remove(7003);
+    buyer.sendMessage("35=H|11=x" + BUY);
+    buyer.sendMessage(ORDER);
+    run.simulator().runFor(Duration.ofMillis(400));
+    buyer.dropConnection(true);
+
+    buyer.sendMessage("35=F|11=b|41=a" + BUY);
+    runFor(3);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "35=|150="))
+        .contains("35=8|150=4")
+        .doesNotContain("35=j|150=", "35=8|150=8");
+  }
+
+  private void awaitExpiry() {
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    waitUntil(() -> getField(buyer.received.getLast(), 150).equals("C"));
+  }
+
+  private String enterOrder() {
+    assertAnswers(buyer, ORDER, "150=0");
+    return getField(buyer.received.getLast(), 37);
+  }
+}
