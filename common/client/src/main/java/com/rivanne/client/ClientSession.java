@@ -223,7 +223,7 @@ public final class ClientSession {
   /** Delivers the reports after each shard's earlier {@link #getReportSequence} again. */
   public void rewindReports(long[] reportSequences) {
     requireSubscription().setReportSequences(reportSequences);
-    link.reconnect("rewinding the report stream");
+    link.repeatLogon("rewinding the report stream");
   }
 
   /** Replaces the instruments whose events reach {@link SessionListener#onMarketEvent}. */

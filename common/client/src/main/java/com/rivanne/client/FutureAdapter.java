@@ -210,7 +210,7 @@ final class FutureAdapter implements SessionListener {
     try {
       String symbol = getReferenceData().getSymbol(event.getInstrumentId());
       books.applyEvent(event, symbol, marketDataListener);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       failSession(new ClientException("market data listener failed: " + e, e));
     }
   }
@@ -272,7 +272,7 @@ final class FutureAdapter implements SessionListener {
     }
     try {
       call.accept(getSession().getCursor());
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       failSession(new ClientException("report listener failed: " + e, e));
     }
   }

@@ -197,6 +197,18 @@ final class GatewayLink {
 
   /** Drops the connection, if any, and connects to the next gateway after a jittered backoff. */
   void reconnect(String reason) {
+    reconnectTo(getNextGatewayIndex(), reason);
+  }
+
+  /**
+   * Replaces a working connection by a new one to the same gateway, since the next may be silent.
+   */
+  void repeatLogon(String reason) {
+    dropStandby();
+    reconnectTo(gatewayIndex, reason);
+  }
+
+  private void reconnectTo(int nextGatewayIndex, String reason) {
     if (attempt == null) {
       return;
     }
@@ -206,7 +218,7 @@ final class GatewayLink {
     if (returning) {
       dropStandby();
     }
-    gatewayIndex = returning ? 0 : getNextGatewayIndex();
+    gatewayIndex = returning ? 0 : nextGatewayIndex;
     dropConnection();
     if (standby != null) {
       resources.loop.execute(this::connect);

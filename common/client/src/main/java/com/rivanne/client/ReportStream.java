@@ -104,7 +104,7 @@ final class ReportStream {
       return;
     }
     // Nets come in epoch order, so the earlier epochs are complete.
-    onEpochSettled(net.getEpoch() - 1);
+    advanceEpoch(net.getEpoch() - 1);
     if (++receivedNetCount > deliveredNetCount) {
       deliveredNetCount = receivedNetCount;
       listener.onNet(net);
@@ -112,6 +112,17 @@ final class ReportStream {
   }
 
   void onEpochSettled(long epoch) {
+    if (isAfter(epoch, settledEpoch)) {
+      advanceEpoch(epoch);
+    }
+  }
+
+  /** A gateway announces 0 for "oldest" until it knows where the unarchived history starts. */
+  private static boolean isAfter(long announced, long position) {
+    return announced > (position == Subscribe.FROM_OLDEST ? 0 : position);
+  }
+
+  private void advanceEpoch(long epoch) {
     if (epoch > settledEpoch) {
       settledEpoch = epoch;
       deliveredNetCount = 0;
@@ -126,7 +137,7 @@ final class ReportStream {
     if (shard >= reportSequences.length) {
       throw new MalformedDataException("unknown shard " + shard);
     }
-    if (sequence <= reportSequences[shard]) {
+    if (!isAfter(sequence, reportSequences[shard])) {
       return false;
     }
     reportSequences[shard] = sequence;

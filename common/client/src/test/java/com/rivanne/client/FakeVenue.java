@@ -61,6 +61,9 @@ final class FakeVenue {
   /** The gateways send nothing to the sessions of these streams. */
   final Set<Long> silencedStreamIds = new HashSet<>();
 
+  /** A shard without a leader, which gives a subscription from now no position, or -1. */
+  int leaderlessShard = -1;
+
   int attemptCount;
   long lastReportSequence;
   long settledEpoch;
@@ -79,6 +82,10 @@ final class FakeVenue {
 
   List<Endpoint.ClientPort> getGateways() {
     return List.of(simulator.getClientPort(0), simulator.getClientPort(1));
+  }
+
+  SimulatedHost getGateway(int index) {
+    return hosts[index];
   }
 
   /** Returns the gateway that accepted the latest logon. */
@@ -198,11 +205,17 @@ final class FakeVenue {
     private void onSubscribe(Subscribe subscribe) {
       for (int shard : List.of(0, 1)) {
         long requested = subscribe.reportSequences()[shard];
-        reportSequences[shard] = requested == Subscribe.FROM_NOW ? lastReportSequence : requested;
+        reportSequences[shard] =
+            requested == Subscribe.FROM_NOW ? lastReportSequence : Math.max(0, requested);
+        if (shard == leaderlessShard && requested == Subscribe.FROM_NOW) {
+          continue;
+        }
         sendMessage(writer -> encoder.writeProgress(writer, shard, reportSequences[shard], 0));
       }
       long epoch =
-          subscribe.settledEpoch() == Subscribe.FROM_NOW ? settledEpoch : subscribe.settledEpoch();
+          subscribe.settledEpoch() == Subscribe.FROM_NOW
+              ? settledEpoch
+              : Math.max(0, subscribe.settledEpoch());
       sendMessage(writer -> encoder.writeEpochSettled(writer, epoch));
       sentNetCount = epoch * NETS_PER_EPOCH;
       streamTimer =
@@ -217,7 +230,7 @@ final class FakeVenue {
      */
     private void sendNextEvents() {
       for (int shard = 0; shard < SHARD_COUNT; shard++) {
-        if (reportSequences[shard] < lastReportSequence) {
+        if (reportSequences[shard] < lastReportSequence && shard != leaderlessShard) {
           long sequence = ++reportSequences[shard];
           ExecutionReport report = new ExecutionReport().setKind(ReportKind.FILL).setPrice(125_000);
           report.setInstrumentId(shard).setOrderId(OrderIds.createOrderId(shard, 1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportStreamTest {
   private static final Set<ReportTopic> ALL_TOPICS = EnumSet.allOf(ReportTopic.class);
@@ -85,6 +87,81 @@ class ReportStreamTest {
     fixture.runForMs(2_000);
 
     assertThat(recorder.numbersByAsset.values()).containsOnly(listRange(11, 20));
+  }
+
+  @Test
+  @ExpectedToFail("a cursor keeps 'now' for a shard that has given no position")
+  void shouldNotSkipFillsOfAShardThatHadNoLeaderWhenTheCursorWasStored() {
+    ClientFixture fixture = new ClientFixture(3);
+    fixture.venue.leaderlessShard = 1;
+    Recorder recorder = new Recorder(ReportCursor.NOW);
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    var subscribed = client.subscribe(FakeVenue.FIRMS, ALL_TOPICS, ReportCursor.NOW, recorder);
+    fixture.runForMs(100);
+    publishEvents(fixture, 1);
+    fixture.runForMs(500);
+    fixture.venue.leaderlessShard = -1;
+    fixture.venue.getCurrentGateway().killProcess();
+    fixture.awaitValue(subscribed);
+    client.close();
+
+    publishEvents(fixture, 2);
+    recorder.startClient(fixture);
+    fixture.runForMs(500);
+
+    assertThat(recorder.numbersByAsset.get("BBB")).contains(2L);
+  }
+
+  @Test
+  void shouldKeepOldestUntilAShardOrTheLedgerGivesAPosition() {
+    ClientFixture fixture = new ClientFixture(3);
+    fixture.venue.leaderlessShard = 1;
+    fixture.venue.lastReportSequence = 1;
+    Recorder recorder = new Recorder(ReportCursor.OLDEST);
+    recorder.startClient(fixture);
+    fixture.runUntil(() -> !recorder.numbersByAsset.get("AAA").isEmpty());
+
+    ReportCursor cursor = ReportCursor.parse(recorder.storedCursor);
+    assertThat(cursor.getReportSequences(2)).containsExactly(1, Subscribe.FROM_OLDEST);
+    assertThat(cursor.getSettledEpoch()).isEqualTo(Subscribe.FROM_OLDEST);
+  }
+
+  @Test
+  void shouldTerminateWhenAListenerThrowsAnError() {
+    ClientFixture fixture = new ClientFixture(3);
+    publishEvents(fixture, 2);
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    var listener =
+        new ReportListener() {
+          @Override
+          public void onReport(Report report, ReportCursor cursor) {
+            throw new LinkageError("listener");
+          }
+        };
+    fixture.awaitValue(
+        client.subscribe(FakeVenue.FIRMS, ALL_TOPICS, ReportCursor.BEGINNING, listener));
+    fixture.runForMs(500);
+
+    assertThat(client.getTermination()).isCompletedExceptionally();
+  }
+
+  @Test
+  void shouldStayOnItsGatewayWhenItSubscribesFromAStoredCursor() {
+    ClientFixture fixture = new ClientFixture(3);
+    publishEvents(fixture, 1);
+    Recorder recorder = new Recorder(ReportCursor.BEGINNING);
+    recorder.startClient(fixture);
+    fixture.runForMs(500);
+    fixture.venue.getGateway(1).pauseProcess();
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+
+    var subscribed =
+        client.subscribe(
+            FakeVenue.FIRMS, ALL_TOPICS, ReportCursor.parse(recorder.storedCursor), recorder);
+    // Simulated time, and half of the default grace period of cancel-on-disconnect.
+    fixture.runForMs(1_000);
+
+    assertThat(subscribed).isCompleted();
   }
 
   @Test
