@@ -211,3 +211,49 @@ test("marks the shard that settlement waits for", async () => {
   assert.deepEqual(await page.locator("#shards .blocking b").allTextContents(), ["2"]);
   await page.unrouteAll({ behavior: "wait" });
 });
+
+async function openOperatorPage(name) {
+  const token = issueToken(`${name} --firms all --read-only`);
+  return await openPage(`${signInUrl.origin}/#token=${token}`);
+}
+
+test("shows a dash for a count or a rate that is unknown", async () => {
+  const page = await openOperatorPage("totals");
+  let timeMs = Date.now();
+  await page.route("**/v1/status*", async (route) => {
+    const status = await (await route.fetch()).json();
+    status.shards[0].leader = null;
+    timeMs += 60_000;
+    await route.fulfill({ json: { ...status, time_ms: timeMs } });
+  });
+
+  await waitForText(page, "#summary", "– fills");
+  await waitForText(page, "#shards li", "–");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("lists live orders without the ledger, with the filter and the time", async () => {
+  const page = await openOperatorPage("orders");
+  await page.route("**/v1/statement*", (route) =>
+    route.fulfill({ status: 503, json: { error: "cannot read the ledger" } }),
+  );
+  submitOrder(4, "buy", "live-order");
+  await page.getByLabel("Instrument").fill("RV0001");
+  await submitLookup(page, "4");
+
+  await waitForText(page, "td", "live-order");
+  await waitForText(page, ".error", "Balances are unavailable");
+  await waitForText(page, "#lookup-result", /Firm 4, only RV0001, as of .*\d\d:\d\d:\d\d/);
+});
+
+test("names an order's trading day, and the archived days", async () => {
+  const page = await openOperatorPage("archive");
+  await submitLookup(page, "1", "private");
+  await waitForText(page, "th", "Trading day");
+
+  runCommand("day close 1");
+  runCommand("day archive 1", join(clusterDirectory, "archives"));
+  await submitLookup(page, "1", "private");
+
+  await waitForText(page, "#lookup-result", "days through 1 are archived, and were not searched");
+});

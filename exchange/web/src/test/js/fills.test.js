@@ -45,3 +45,21 @@ test("reports a timeout instead of an empty list", async () => {
 
   assert.ok(timeoutEpoch >= SETTLED_EPOCH);
 });
+
+test("selects and orders the fills of several shards by time", async () => {
+  // The first shard's fills are newer, although their epoch is earlier or equal.
+  const fills = [
+    [70, 300],
+    [77, 200],
+    [77, 100],
+  ].flatMap(([epoch, timeMs]) =>
+    createFills(epoch, 1, 60).map((fill) => ({
+      ...fill,
+      time: new Date(timeMs + fill.sequence).toISOString(),
+    })),
+  );
+
+  const latest = await findLatestFills(createPageReader(fills, 50), 1, SETTLED_EPOCH);
+
+  assert.deepEqual(latest.fills, [...fills.slice(80, 120), ...fills.slice(0, 60)].reverse());
+});

@@ -62,3 +62,14 @@ test("leaves a gap in every series after an unobserved interval", () => {
 test("groups the digits of an amount without rounding it", () => {
   assert.equal(groupDigits("-12345678901234567891.0001"), "-12,345,678,901,234,567,891.0001");
 });
+
+test("has no total if a shard or a gateway is missing from it", () => {
+  const [previous, current] = [0, 1000].map((timeMs) => createStatus(timeMs, 7, [0, 0, 0], 10));
+  previous.shards.push({ leader: "matching-2", fill_count: 5 });
+  current.shards.push({ leader: null, fill_count: 0 });
+  previous.gateways.push({ ...previous.gateways[0], name: "gateway-2" });
+
+  const sample = computeSample(previous, current);
+
+  assert.deepEqual([sample.fillRate, sample.requestRate], [null, null]);
+});

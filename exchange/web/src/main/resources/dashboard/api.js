@@ -39,7 +39,7 @@
  * @typedef {object} OtherResources
  * @property {Status} status
  * @property {{name: string, firms: string}} credential
- * @property {{orders: Row[]}} orders
+ * @property {{orders: Row[], archived_through_day: number | null}} orders
  * @property {{from_epoch: number, to_epoch: number, lines: Row[]}} statement
  * @property {{fills: Row[], next_cursor: string, has_more: boolean}} fills
  *

@@ -10,7 +10,7 @@ import {
   formatQuantity,
   formatShards,
 } from "./format.js";
-import { computeSample, sumValues } from "./rates.js";
+import { computeSample, hasAllLeaders, sumValues } from "./rates.js";
 
 /** @import {ClusterNode, Status} from "./api.js" */
 /** @import {Sample} from "./rates.js" */
@@ -93,7 +93,10 @@ function renderSummary(status) {
     renderHealth("up", "Healthy");
   }
   const upCount = status.nodes.filter((node) => node.state === "up").length;
-  const fillCount = sumValues(status.shards.map((shard) => shard.fill_count));
+  // The count of a shard without a leader can be too low.
+  const fillCount = hasAllLeaders(status)
+    ? sumValues(status.shards.map((shard) => shard.fill_count))
+    : null;
   getElement("summary").textContent =
     `${upCount} of ${status.nodes.length} nodes up · ${formatQuantity(fillCount, "fill")} · ${formatTime(status)}`;
   getElement("lag").textContent =
@@ -147,7 +150,7 @@ function renderShards(status, hues, requestRates) {
     cell.replaceChildren(
       createElement("b", "", String(shard)),
       createElement("small", "", leader === null ? "none" : abbreviateName(leader)),
-      formatCompact(rate),
+      shard < requestRates.length ? formatCompact(rate) : formatCount(null),
     );
   }
   getElement("blocking").textContent =

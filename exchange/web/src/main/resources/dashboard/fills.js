@@ -6,14 +6,16 @@
  * @typedef {(parameters: Record<string, string>) => Promise<Resources["fills"]>} PageReader
  *
  * @typedef {object} LatestFills
- * @property {Row[]} fills newest first, with no later fill missing
+ * @property {Row[]} fills newest first; no later fill is missing unless the search timed out
  * @property {number | null} timeoutEpoch if the search timed out, the last epoch that it left unread
  */
 
-const MAX_FILL_COUNT = 100;
+export const MAX_FILL_COUNT = 100;
 
 // Unsettled fills are at most 101 epochs ahead, and settlement advances during the search.
 const UNSETTLED_EPOCH_COUNT = 200;
+// Shards trade in different epochs at the same time, at most this far apart.
+const MAX_EPOCH_SKEW = 101;
 const INITIAL_SETTLED_EPOCH_COUNT = 10;
 const GROWTH_FACTOR = 4;
 const SEARCH_TIMEOUT_MS = 20_000;
@@ -36,15 +38,15 @@ export async function findLatestFills(
 ) {
   const deadlineMs = Date.now() + timeoutMs;
   /** @type {Row[]} */
-  const fills = [];
+  let fills = [];
   let toEpoch = settledEpoch + UNSETTLED_EPOCH_COUNT;
   let fromEpoch = Math.max(firstEpoch, settledEpoch - INITIAL_SETTLED_EPOCH_COUNT);
   // The epochs from this one on are known to have enough fills.
   let sufficientEpoch = 0;
   while (fills.length < MAX_FILL_COUNT && toEpoch >= firstEpoch) {
-    const range = await readRange(readPage, fromEpoch, toEpoch, deadlineMs);
+    const range = await readRange(readPage, fromEpoch, toEpoch, deadlineMs, fromEpoch < toEpoch);
     if (range.isComplete) {
-      fills.push(...range.fills.slice(-MAX_FILL_COUNT).reverse());
+      fills = selectLatest([...fills, ...range.fills]);
       toEpoch = fromEpoch - 1;
     } else if (Date.now() >= deadlineMs) {
       return { fills, timeoutEpoch: toEpoch };
@@ -56,7 +58,29 @@ export async function findLatestFills(
         ? Math.ceil((sufficientEpoch + toEpoch) / 2)
         : Math.max(firstEpoch, settledEpoch - GROWTH_FACTOR * (settledEpoch - toEpoch));
   }
-  return { fills: fills.slice(0, MAX_FILL_COUNT), timeoutEpoch: null };
+  if (toEpoch < firstEpoch) {
+    return { fills, timeoutEpoch: null };
+  }
+  fromEpoch = Math.max(firstEpoch, toEpoch - MAX_EPOCH_SKEW);
+  const earlier = await readRange(readPage, fromEpoch, toEpoch, deadlineMs, false);
+  return {
+    fills: selectLatest([...fills, ...earlier.fills]),
+    timeoutEpoch: earlier.isComplete ? null : toEpoch,
+  };
+}
+
+/**
+ * @param {Row[]} fills those with equal times and epochs keep their order
+ * @returns {Row[]} newest first
+ */
+function selectLatest(fills) {
+  return fills
+    .toSorted(
+      (left, right) =>
+        String(right.time ?? "").localeCompare(String(left.time ?? "")) ||
+        Number(right.epoch) - Number(left.epoch),
+    )
+    .slice(0, MAX_FILL_COUNT);
 }
 
 /**
@@ -66,24 +90,22 @@ export async function findLatestFills(
  * @param {number} fromEpoch
  * @param {number} toEpoch
  * @param {number} deadlineMs
- * @returns {Promise<{fills: Row[], isComplete: boolean}>} fills in epoch order
+ * @param {boolean} canSplit
+ * @returns {Promise<{fills: Row[], isComplete: boolean}>} the latest fills, newest first
  */
-async function readRange(readPage, fromEpoch, toEpoch, deadlineMs) {
+async function readRange(readPage, fromEpoch, toEpoch, deadlineMs, canSplit) {
   /** @type {Row[]} */
   let fills = [];
   let cursor = "";
-  while (Date.now() < deadlineMs && (fromEpoch === toEpoch || fills.length < MAX_FILL_COUNT)) {
+  while (Date.now() < deadlineMs && (!canSplit || fills.length < MAX_FILL_COUNT)) {
     const page = await readPage({
       from_epoch: String(fromEpoch),
       to_epoch: String(toEpoch),
       cursor,
     });
-    fills = fills.concat(page.fills);
+    fills = selectLatest([...page.fills.toReversed(), ...fills]);
     if (!page.has_more) {
-      return {
-        fills: fills.sort((left, right) => Number(left.epoch) - Number(right.epoch)),
-        isComplete: true,
-      };
+      return { fills, isComplete: true };
     }
     cursor = page.next_cursor;
   }

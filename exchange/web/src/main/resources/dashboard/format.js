@@ -43,7 +43,7 @@ export function groupDigits(decimal) {
 }
 
 /**
- * @param {number} count
+ * @param {number | null} count
  * @param {string} noun
  * @returns {string} such as "1 shard" or "2 shards"
  */

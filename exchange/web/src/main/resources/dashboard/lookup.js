@@ -2,7 +2,7 @@
 
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { findLatestFills } from "./fills.js";
+import { findLatestFills, MAX_FILL_COUNT } from "./fills.js";
 import { formatCount, groupDigits } from "./format.js";
 
 /** @import {Row} from "./api.js" */
@@ -29,13 +29,16 @@ export async function runLookup(values) {
   const query = { firm: values.firm.trim(), instrument: values.instrument.trim() };
   const ids = { client_order_id: values.client_order_id, order_id: values.order_id.trim() };
   output.replaceChildren(createElement("p", "", "Reading…"));
+  const scope = query.instrument ? `only ${query.instrument}` : "all instruments";
+  const time = new Date().toLocaleString("en-GB");
+  const caption = `Firm ${query.firm}, ${scope}, as of ${time}. Look up again to refresh.`;
   const lookup =
     ids.client_order_id || ids.order_id
       ? describeOrders({ ...query, ...ids })
-      : describeFirm(query);
+      : Promise.resolve(describeFirm(query));
   const elements = await lookup.catch((error) => [createErrorMessage(error)]);
   if (lookupNumber === latestLookupNumber) {
-    output.replaceChildren(...elements);
+    output.replaceChildren(createElement("p", "caption", caption), ...elements);
   }
 }
 
@@ -44,8 +47,9 @@ export async function runLookup(values) {
  * @returns {Promise<HTMLElement[]>}
  */
 async function describeOrders(query) {
-  const { orders } = await fetchResource("orders", query);
+  const { orders, archived_through_day } = await fetchResource("orders", query);
   const columns = {
+    trading_day: "Trading day",
     instrument: "Instrument",
     order_id: "Order ID",
     status: "Status",
@@ -59,6 +63,10 @@ async function describeOrders(query) {
   };
   const id = query.client_order_id || query.order_id;
   const table = createTable(`Order “${id}” of firm ${query.firm}`, columns, orders);
+  if (archived_through_day !== null) {
+    const notice = `The trading days through ${archived_through_day} are archived, and were not searched.`;
+    table.append(createElement("p", "", notice));
+  }
   if (id !== id.trim()) {
     table.append(
       createElement(
@@ -73,31 +81,38 @@ async function describeOrders(query) {
 
 /**
  * @param {{firm: string, instrument: string}} query
- * @returns {Promise<HTMLElement[]>}
+ * @returns {HTMLElement[]} sections that load and fail separately
  */
-async function describeFirm(query) {
-  const statement = await fetchResource("statement", { firm: query.firm });
-  const lines = statement.lines.filter(
-    ({ asset }) => !query.instrument || asset === query.instrument || asset === "CASH",
-  );
-  // Balances need only the ledger, so they do not wait for the shards.
-  const placeholder = createElement("p", "", "Reading fills…");
-  describeFills(query, statement)
-    .catch((error) => createErrorMessage(error, "Fills are unavailable: "))
-    .then((element) => placeholder.replaceWith(element));
-  const orderPlaceholder = createElement("p", "", "Reading live orders…");
-  describeLiveOrders(query)
-    .catch((error) => createErrorMessage(error, "Live orders are unavailable: "))
-    .then((element) => orderPlaceholder.replaceWith(element));
-  return [
+function describeFirm(query) {
+  const statement = fetchResource("statement", { firm: query.firm });
+  const balances = statement.then(({ to_epoch, lines }) =>
     createTable(
-      `Balances at epoch ${formatCount(statement.to_epoch)}`,
+      `Balances at epoch ${formatCount(to_epoch)}`,
       { asset: "Asset", closing: "Balance" },
-      lines,
+      lines.filter(
+        ({ asset }) => !query.instrument || asset === query.instrument || asset === "CASH",
+      ),
     ),
-    createElement("div", "", placeholder),
-    createElement("div", "", orderPlaceholder),
+  );
+  const fills = statement.then((range) => describeFills(query, range));
+  return [
+    createSection("Balances", balances),
+    createSection("Fills", fills),
+    createSection("Live orders", describeLiveOrders(query)),
   ];
+}
+
+/**
+ * @param {string} subject
+ * @param {Promise<HTMLElement>} content
+ * @returns {HTMLElement}
+ */
+function createSection(subject, content) {
+  const placeholder = createElement("p", "", `Reading ${subject.toLowerCase()}…`);
+  content
+    .catch((error) => createErrorMessage(error, `${subject} are unavailable: `))
+    .then((element) => placeholder.replaceWith(element));
+  return createElement("div", "", placeholder);
 }
 
 /**
@@ -143,7 +158,8 @@ async function describeFills(query, { from_epoch, to_epoch }) {
     to_epoch,
   );
   if (timeoutEpoch === null) {
-    return createTable(`Latest fills since epoch ${formatCount(from_epoch)}`, columns, fills);
+    const subject = fills.length < MAX_FILL_COUNT ? "All fills" : `Latest ${MAX_FILL_COUNT} fills`;
+    return createTable(`${subject} since epoch ${formatCount(from_epoch)}`, columns, fills);
   }
   const notice = createElement(
     "p",

@@ -5,8 +5,8 @@
 /**
  * @typedef {object} Sample
  * @property {number} timeMs
- * @property {number | null} requestRate null if no gateway process answered both times
- * @property {number | null} fillRate null if no shard had a leader both times
+ * @property {number | null} requestRate null unless the same gateway processes answered both times
+ * @property {number | null} fillRate null unless every shard had a leader both times
  * @property {number | null} refusalRate
  * @property {number[]} shardRequestRates
  * @property {number | null} p50Ms null if no request was answered
@@ -46,11 +46,12 @@ export function computeSample(previous, current) {
   );
   const latencyCounts = sumIncreases(previous, current, (gateway) => gateway.latency_counts);
   // Without a leader, the count can come from a replica that is replaying old fills.
-  const fillCounts = current.shards.flatMap((shard, index) =>
-    previous.shards[index].leader === null || shard.leader === null
-      ? []
-      : Math.max(0, shard.fill_count - previous.shards[index].fill_count),
-  );
+  const fillCounts =
+    hasAllLeaders(previous) && hasAllLeaders(current)
+      ? current.shards.map((shard, index) =>
+          Math.max(0, shard.fill_count - previous.shards[index].fill_count),
+        )
+      : [];
   return {
     timeMs: current.time_ms,
     requestRate: computeRate(requestCounts),
@@ -61,6 +62,14 @@ export function computeSample(previous, current) {
     p99Ms: estimateQuantileMs(0.99, latencyCounts, current.latency_bounds_us),
     lagEpochs: current.lag_epochs,
   };
+}
+
+/**
+ * @param {Status} status
+ * @returns {boolean}
+ */
+export function hasAllLeaders(status) {
+  return status.shards.every((shard) => shard.leader !== null);
 }
 
 /**
@@ -85,7 +94,7 @@ function estimateQuantileMs(quantile, counts, boundsUs) {
 }
 
 /**
- * Adds up, by index, how far the counters have risen in each process that answered both times.
+ * Adds up, by index, how far the counters have risen. Empty if a process answered only once.
  *
  * @param {Status} previous
  * @param {Status} current
@@ -95,12 +104,15 @@ function estimateQuantileMs(quantile, counts, boundsUs) {
 function sumIncreases(previous, current, getCounts) {
   /** @type {number[]} */
   const totals = [];
+  if (previous.gateways.length !== current.gateways.length) {
+    return [];
+  }
   for (const gateway of current.gateways) {
     const earlier = previous.gateways.find(
       (other) => other.name === gateway.name && other.process_id === gateway.process_id,
     );
     if (earlier === undefined) {
-      continue;
+      return [];
     }
     const earlierCounts = getCounts(earlier);
     for (const [index, count] of getCounts(gateway).entries()) {
