@@ -150,7 +150,7 @@ paths:
           schema: { $ref: "#/components/schemas/Count" }
         - name: cursor
           in: query
-          description: The `next_cursor` of the previous page, from any gateway. Overrides `from_epoch`.
+          description: The `next_cursor` of the previous page, from any gateway. Overrides `from_epoch` with that of the first page.
           schema: { type: string }
       responses:
         "200":

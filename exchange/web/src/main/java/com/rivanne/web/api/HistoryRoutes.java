@@ -1,7 +1,10 @@
 package com.rivanne.web.api;
 
+import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillSelection;
+import com.rivanne.cluster.history.ShardHead;
 import com.rivanne.gateway.Gateway;
+import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
@@ -11,6 +14,7 @@ import com.rivanne.operator.statement.Statement;
 import com.rivanne.operator.statement.StatementReader;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.web.server.SharedResult;
 import com.rivanne.web.server.WebException;
 import com.rivanne.web.server.WebResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +23,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's fills and statements. No response names a counterparty. Thread-safe. */
@@ -28,7 +35,9 @@ final class HistoryRoutes {
 
   private final ClusterHistory history;
   private final Gateway gateway;
-  private final ReadQueue reads = new ReadQueue();
+  private final ReadQueue fillReads = new ReadQueue();
+  private final ReadQueue statementReads = new ReadQueue();
+  private final List<SharedResult<ShardHead>> shardProbes;
 
   private record FillBody(
       long epoch,
@@ -49,28 +58,33 @@ final class HistoryRoutes {
   HistoryRoutes(OperatorSession peers, Gateway gateway) {
     this.gateway = gateway;
     history = new ClusterHistory(peers, READ_TIMEOUT);
+    shardProbes =
+        IntStream.range(0, history.getShardCount())
+            .mapToObj(history::getShard)
+            .map(shard -> SharedResult.createSerial(shard::readHead))
+            .toList();
   }
 
   CompletableFuture<WebResponse> readFills(Caller caller, Fields fields) {
     fields.allowFields(List.of("firm", "instrument", "from_epoch", "to_epoch", "cursor"));
     int firm = caller.getPermittedFirm(fields);
     int instrumentId = caller.findInstrument(fields).map(Instrument::id).orElse(FillSelection.ANY);
-    FillPager pager = new FillPager(history, new FillSelection(instrumentId, firm, true));
+    FillSelection selection = new FillSelection(instrumentId, firm, true);
+    FillPager pager = new FillPager(history, selection);
     FillCursors cursors =
         new FillCursors(
             history.getSession().getConfig(),
             firm,
             gateway.getAuthenticator().getAccess().historyId());
     List<FillLeg> legs = new ArrayList<>();
-    return reads
-        .submitRead(
-            caller.credential(),
-            () ->
-                seekPager(pager, cursors, fields)
-                    .thenCompose(
-                        _ ->
-                            pager.readPage(
-                                fill -> FillLeg.extractLegs(fill, firm, history, legs::add))))
+    Supplier<CompletableFuture<?>> seek = prepareSeek(pager, cursors, fields);
+    Consumer<Fill> collector = fill -> FillLeg.extractLegs(fill, firm, history, legs::add);
+    return waitForShards(selection)
+        .thenCompose(
+            _ ->
+                fillReads.submitRead(
+                    caller.credential(),
+                    () -> seek.get().thenCompose(_ -> pager.readPage(collector))))
         .thenApply(
             _ ->
                 WebResponse.ofJson(
@@ -87,7 +101,7 @@ final class HistoryRoutes {
             ? List.of("firm", "day")
             : List.of("firm", "from_epoch", "to_epoch", "day"));
     int firm = caller.getPermittedFirm(fields);
-    return reads
+    return statementReads
         .submitRead(
             caller.credential(),
             () ->
@@ -96,24 +110,33 @@ final class HistoryRoutes {
         .thenApply(statement -> WebResponse.ofJson(describeStatement(statement)));
   }
 
+  /** Precedes the queue, so that reads of an unavailable shard hold no permits. */
+  private CompletableFuture<?> waitForShards(FillSelection selection) {
+    return AsyncLoop.collectAll(
+        history
+            .selectShards(selection)
+            .mapToObj(shard -> shardProbes.get(shard).getResult())
+            .toList());
+  }
+
   /**
    * A cursor takes the place of {@code from_epoch}, so a client may repeat its first parameters.
    */
-  private CompletableFuture<?> seekPager(FillPager pager, FillCursors cursors, Fields fields) {
+  private Supplier<CompletableFuture<?>> prepareSeek(
+      FillPager pager, FillCursors cursors, Fields fields) {
     EpochRange range = parseRange(fields, new EpochRange(1, EpochRange.UNBOUNDED));
     if (fields.hasField("cursor")) {
-      return pager.seekToPosition(
-          cursors.parseCursor(fields.getString("cursor")), range.lastEpoch());
+      FillPager.Position position = cursors.parseCursor(fields.getString("cursor"));
+      return () -> pager.seekToPosition(position, range.lastEpoch());
     }
-    return fields.hasField("from_epoch")
-        ? pager.seekToRange(range)
-        : history
+    if (fields.hasField("from_epoch")) {
+      return () -> pager.seekToRange(range);
+    }
+    return () ->
+        history
             .readSettledRange()
-            .thenCompose(
-                retained ->
-                    pager.seekToRange(
-                        parseRange(
-                            fields, new EpochRange(retained.firstEpoch(), EpochRange.UNBOUNDED))));
+            .thenApply(retained -> new EpochRange(retained.firstEpoch(), EpochRange.UNBOUNDED))
+            .thenCompose(defaults -> pager.seekToRange(parseRange(fields, defaults)));
   }
 
   private List<FillBody> describeLegs(List<FillLeg> legs) {

@@ -37,7 +37,7 @@ public final class MonitoringRoutes {
       Supplier<FixMetrics> fix) {
     StatusCollector collector = new StatusCollector(peers, STATUS_TIMEOUT);
     SharedResult<NodeReport> report =
-        new SharedResult<>(
+        SharedResult.createSerial(
             () ->
                 collector
                     .sendRequests(List.of(node), StatusRequest.GET_STATUS)
@@ -45,7 +45,7 @@ public final class MonitoringRoutes {
     NodeMetrics metrics = new NodeMetrics(certificate, dataDirectory, fix);
     // Asynchronous, because reading the free space blocks while the disk is stalled.
     SharedResult<WebResponse> scrape =
-        new SharedResult<>(() -> report.getResult().thenApplyAsync(metrics::formatMetrics));
+        SharedResult.createSerial(() -> report.getResult().thenApplyAsync(metrics::formatMetrics));
 
     Router router = new Router();
     router.addRoute("GET", "/metrics", _ -> scrape.getResult());

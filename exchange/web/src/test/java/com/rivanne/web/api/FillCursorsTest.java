@@ -7,6 +7,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.operator.read.FillPager.Position;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,17 @@ class FillCursorsTest {
   private static final String FORMAT_ONE_CURSOR = "AfQDHvXMmw";
 
   @Test
+  void shouldKeepTheFirstEpochOfAShardThatHasNotStarted() {
+    FillCursors cursors = new FillCursors(CLUSTER, 7, 77);
+    Position position = new Position(6000, List.of(Position.NOT_STARTED));
+
+    assertThat(cursors.parseCursor(cursors.formatCursor(position))).isEqualTo(position);
+  }
+
+  @Test
   void shouldAcceptACursorOfFormatOneOnlyInTheInitialHistory() {
-    assertThat(new FillCursors(CLUSTER, 7, 0).parseCursor(FORMAT_ONE_CURSOR)).containsExactly(500);
+    assertThat(new FillCursors(CLUSTER, 7, 0).parseCursor(FORMAT_ONE_CURSOR))
+        .isEqualTo(new Position(1, List.of(500L)));
     assertThatThrownBy(() -> new FillCursors(CLUSTER, 7, 77).parseCursor(FORMAT_ONE_CURSOR))
         .hasMessageContaining("from ID 0 to 77");
   }

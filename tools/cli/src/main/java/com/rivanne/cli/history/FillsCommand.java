@@ -52,6 +52,9 @@ public final class FillsCommand extends ClusterCommand {
     if (follows && (rangeOptions.hasLastEpoch() || sourceOptions.archivePath != null)) {
       throw new InputException("--follow cannot be combined with --to-epoch, --day or --archive");
     }
+    if (follows) {
+      sourceOptions.enableListingRetries(description -> reportRetry(getErr(), description));
+    }
     sourceOptions.runTask(getClusterDirectory(), rangeOptions, this::printFills);
     return ExitCode.SUCCESS;
   }
@@ -85,23 +88,25 @@ public final class FillsCommand extends ClusterCommand {
                 "time");
     FillStream stream =
         new FillStream(source, selection, outputThread, new FillPrinter(source, rows, getErr()));
-    if (range != null) {
-      stream.readFills(range).join();
-    } else if (rangeOptions.fromEpoch != null) {
-      stream
-          .readFills(new EpochRange(Math.max(1, rangeOptions.fromEpoch), EpochRange.UNBOUNDED))
-          .join();
-    } else {
-      stream.readAcknowledgedFills().join();
+    if (range == null && rangeOptions.fromEpoch != null) {
+      range = new EpochRange(Math.max(1, rangeOptions.fromEpoch), EpochRange.UNBOUNDED);
     }
+    CompletableFuture<Void> read =
+        range == null ? stream.readAcknowledgedFills() : stream.readFills(range);
     if (follows && source instanceof ClusterHistory cluster) {
       CompletableFuture.anyOf(
-              stream.followFills(cluster.getSession().getEventLoop()),
+              stream.followRead(read, cluster.getSession().getEventLoop()),
               new AccessClient(cluster.getSession(), LEDGER_TIMEOUT).watchForClosure())
           .join();
+    } else {
+      read.join();
     }
     // Not closed after a failure, so that partial JSON does not parse as a complete list.
     rows.close();
+  }
+
+  private static void reportRetry(PrintWriter err, String description) {
+    err.println("Retrying: " + description);
   }
 
   private int getInstrumentId(List<InstrumentConfig> instruments) {
@@ -145,7 +150,7 @@ public final class FillsCommand extends ClusterCommand {
 
     @Override
     public void onShardUnreadable(String description) {
-      err.println("Retrying: " + description);
+      reportRetry(err, description);
     }
 
     private String readSymbol(int instrumentId) {

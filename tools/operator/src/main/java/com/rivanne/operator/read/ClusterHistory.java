@@ -16,12 +16,18 @@ public final class ClusterHistory implements HistorySource {
   private final OperatorSession session;
   private final Duration timeout;
   private final LedgerClient ledger;
+  // A client remembers the replica that answered, so only its first call waits for a silent one.
+  private final List<ShardClient> shards;
 
   /** {@code timeout} is how long a shard or the ledger may stay unreadable. */
   public ClusterHistory(OperatorSession session, Duration timeout) {
     this.session = session;
     this.timeout = timeout;
     ledger = new LedgerClient(session, timeout);
+    shards =
+        IntStream.range(0, session.getConfig().getShardCount())
+            .mapToObj(shard -> new ShardClient(session, shard, timeout))
+            .toList();
   }
 
   public OperatorSession getSession() {
@@ -68,7 +74,7 @@ public final class ClusterHistory implements HistorySource {
 
   @Override
   public ShardClient getShard(int shard) {
-    return new ShardClient(session, shard, timeout);
+    return shards.get(shard);
   }
 
   @Override

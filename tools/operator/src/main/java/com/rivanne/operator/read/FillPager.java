@@ -8,17 +8,17 @@ import com.rivanne.cluster.history.ShardHead;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.transport.EventLoop;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Reads a bounded part of the selected fills from all shards, for a reader that keeps its position
- * between requests. The position is one report sequence for each shard. Used once.
+ * between requests. Used once.
  */
 public final class FillPager {
   private static final int ROW_BYTES_PER_ROUND = 256 << 10;
@@ -32,28 +32,43 @@ public final class FillPager {
   // Written on the loop.
   private final long[] sequences;
   private final long[] endSequences;
+  private long firstEpoch;
   private int fillCount;
+
+  /**
+   * Where a read continues.
+   *
+   * @param sequences by shard, the last report sequence that was read, or {@link #NOT_STARTED}
+   */
+  public record Position(long firstEpoch, List<Long> sequences) {
+    /**
+     * The shard starts at {@code firstEpoch}: it was not selected, or had not opened that epoch.
+     */
+    public static final long NOT_STARTED = -1;
+  }
 
   public FillPager(ClusterHistory history, FillSelection selection) {
     this.selection = selection;
     loop = history.getSession().getEventLoop();
-    shards = IntStream.range(0, history.getShardCount()).mapToObj(history::getShard).toList();
-    sequences = new long[shards.size()];
-    endSequences = new long[shards.size()];
+    shards = history.selectShards(selection).mapToObj(history::getShard).toList();
+    sequences = new long[history.getShardCount()];
+    endSequences = new long[sequences.length];
   }
 
   /** Selects the fills of {@code range} that were acknowledged before this call. */
   public CompletableFuture<?> seekToRange(EpochRange range) {
-    return seekShards(
-        range.lastEpoch(),
-        (shard, head) ->
-            shard.findEpochEnd(range.firstEpoch() - 1, head).thenApply(ShardHead::lastSequence));
+    return seekToPosition(
+        new Position(
+            range.firstEpoch(), Collections.nCopies(sequences.length, Position.NOT_STARTED)),
+        range.lastEpoch());
   }
 
   /** As {@link #seekToRange}, starting at the result of an earlier {@link #getPosition}. */
-  public CompletableFuture<?> seekToPosition(long[] position, long lastEpoch) {
-    return seekShards(
-        lastEpoch, (shard, _) -> CompletableFuture.completedFuture(position[shard.getShard()]));
+  public CompletableFuture<?> seekToPosition(Position position, long lastEpoch) {
+    firstEpoch = position.firstEpoch();
+    Arrays.setAll(sequences, position.sequences()::get);
+    return callShards(
+        shards, shard -> shard.readHead().thenCompose(head -> seekShard(shard, head, lastEpoch)));
   }
 
   /** Passes the next fills to {@code consumer}, those of each shard in order. */
@@ -70,8 +85,8 @@ public final class FillPager {
                             && loop.getTimeNs() - startTimeNs < MAX_SCAN_NS));
   }
 
-  public long[] getPosition() {
-    return sequences.clone();
+  public Position getPosition() {
+    return new Position(firstEpoch, Arrays.stream(sequences).boxed().toList());
   }
 
   /** Returns whether a part of the selected history is still unread. */
@@ -79,23 +94,22 @@ public final class FillPager {
     return !listUnfinishedShards().isEmpty();
   }
 
-  private CompletableFuture<?> seekShards(
-      long lastEpoch, BiFunction<ShardClient, ShardHead, CompletableFuture<Long>> startFinder) {
-    return callShards(
-        shards,
-        shard ->
-            shard
-                .readHead()
-                .thenCompose(
-                    head ->
-                        startFinder
-                            .apply(shard, head)
-                            .thenAcceptBoth(
-                                shard.findEpochEnd(lastEpoch, head),
-                                (start, end) -> {
-                                  sequences[shard.getShard()] = start;
-                                  endSequences[shard.getShard()] = end.lastSequence();
-                                })));
+  private CompletableFuture<Void> seekShard(ShardClient shard, ShardHead head, long lastEpoch) {
+    return findStartSequence(shard, head)
+        .thenAcceptBoth(
+            shard.findEpochEnd(lastEpoch, head),
+            (start, end) -> {
+              sequences[shard.getShard()] = start;
+              endSequences[shard.getShard()] =
+                  start == Position.NOT_STARTED ? start : end.lastSequence();
+            });
+  }
+
+  private CompletableFuture<Long> findStartSequence(ShardClient shard, ShardHead head) {
+    long sequence = sequences[shard.getShard()];
+    return sequence == Position.NOT_STARTED && firstEpoch <= head.openEpoch()
+        ? shard.findEpochStart(firstEpoch).thenApply(ShardHead::lastSequence)
+        : CompletableFuture.completedFuture(sequence);
   }
 
   private CompletableFuture<?> readRound(Consumer<Fill> consumer) {

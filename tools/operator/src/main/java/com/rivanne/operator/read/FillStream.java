@@ -1,5 +1,7 @@
 package com.rivanne.operator.read;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.operator.ArchivedException;
@@ -13,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Streams the selected fills of all shards in bounded memory. Each instrument's are in order. */
 public final class FillStream {
@@ -22,6 +23,9 @@ public final class FillStream {
   private final List<FillCursor> cursors;
   private final Executor executor;
   private final Listener listener;
+  // The seeks that have not succeeded yet.
+  private final Map<FillCursor, Function<FillCursor, CompletableFuture<Void>>> pendingSeeks =
+      new ConcurrentHashMap<>();
   private long firstEpoch;
 
   /** Prepares the stream. {@code executor} runs the listener, and must run one task at a time. */
@@ -29,17 +33,14 @@ public final class FillStream {
       HistorySource source, FillSelection selection, Executor executor, Listener listener) {
     this.executor = executor;
     this.listener = listener;
-    IntStream shards =
-        selection.instrumentId() == FillSelection.ANY
-            ? IntStream.range(0, source.getShardCount())
-            : IntStream.of(source.getInstruments().get(selection.instrumentId()).shard());
     cursors =
-        shards
+        source
+            .selectShards(selection)
             .mapToObj(shard -> new FillCursor(source.getShard(shard), selection, executor))
             .toList();
   }
 
-  /** As {@link #readFills}, indefinitelyy epoch that is not archived. */
+  /** As {@link #readFills}, for every epoch that is not archived. */
   public CompletableFuture<Void> readAcknowledgedFills() {
     return deliverFills(FillCursor::seekToRetainedFills);
   }
@@ -50,6 +51,12 @@ public final class FillStream {
   public CompletableFuture<Void> readFills(EpochRange range) {
     firstEpoch = range.firstEpoch();
     return deliverFills(cursor -> cursor.seekToRange(range));
+  }
+
+  /** As {@link #followFills}, after {@code read}, which it completes if a shard was unreadable. */
+  public CompletableFuture<Void> followRead(CompletableFuture<Void> read, EventLoop timerLoop) {
+    return read.exceptionallyAsync(this::reportFailure, executor)
+        .thenCompose(_ -> followFills(timerLoop));
   }
 
   /**
@@ -65,10 +72,18 @@ public final class FillStream {
   }
 
   private CompletableFuture<Void> deliverFills(Function<FillCursor, CompletableFuture<Void>> seek) {
-    return AsyncLoop.collectAll(cursors.stream().map(seek).toList())
+    cursors.forEach(cursor -> pendingSeeks.put(cursor, seek));
+    return AsyncLoop.collectAll(cursors.stream().map(this::finishSeek).toList())
         .thenRun(() -> cursors.forEach(FillCursor::prefetchPage))
         .thenCompose(_ -> AsyncLoop.repeatStep(executor, this::readEarliestEpoch))
         .thenRunAsync(listener::onCaughtUp, executor);
+  }
+
+  private CompletableFuture<Void> finishSeek(FillCursor cursor) {
+    var seek = pendingSeeks.get(cursor);
+    return seek == null
+        ? CompletableFuture.completedFuture(null)
+        : seek.apply(cursor).thenRun(() -> pendingSeeks.remove(cursor));
   }
 
   private void deliverNewFill(Fill fill) {
@@ -95,6 +110,7 @@ public final class FillStream {
 
   private CompletableFuture<Void> pollShard(FillCursor cursor, EventLoop timerLoop) {
     return AsyncLoop.waitFor(timerLoop, POLL_INTERVAL)
+        .thenCompose(_ -> finishSeek(cursor))
         .thenCompose(_ -> cursor.updateHead())
         .thenCompose(_ -> cursor.readThroughEpoch(FillCursor.NO_EPOCH, this::deliverNewFill))
         .thenRunAsync(listener::onCaughtUp, executor)

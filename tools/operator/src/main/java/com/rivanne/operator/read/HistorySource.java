@@ -1,16 +1,25 @@
 package com.rivanne.operator.read;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.protocol.NetChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Where fills, nets and balances are read from: a running cluster or an archived day. */
 public interface HistorySource {
   int getShardCount();
+
+  /** Returns the shards that can hold fills of {@code selection}. */
+  default IntStream selectShards(FillSelection selection) {
+    return selection.instrumentId() == FillSelection.ANY
+        ? IntStream.range(0, getShardCount())
+        : IntStream.of(getInstruments().get(selection.instrumentId()).shard());
+  }
 
   int getFirmCount();
 

@@ -84,6 +84,24 @@ class FillStreamTest {
     assertThat(following).isNotDone();
   }
 
+  @Test
+  void shouldFollowFromTheFirstEpochAfterAnOutageAtTheStart() {
+    cluster.getNode(0).host.killProcess();
+    FillStream stream = createStream(1, FillSelection.ANY);
+    CompletableFuture<Void> following =
+        stream.followRead(
+            stream.readFills(new EpochRange(3, EpochRange.UNBOUNDED)),
+            cluster.session.getEventLoop());
+
+    cluster.simulator.runFor(ScriptedCluster.TIMEOUT.multipliedBy(2));
+    cluster.shardLeaderId = 2;
+    cluster.simulator.runFor(ScriptedCluster.TIMEOUT);
+
+    assertThat(fills).containsExactly("1:b2", "1:b3");
+    assertThat(warnings).isNotEmpty();
+    assertThat(following).isNotDone();
+  }
+
   private FillStream createStream(int instrumentId, int firm) {
     FillStream.Listener listener =
         new FillStream.Listener() {
