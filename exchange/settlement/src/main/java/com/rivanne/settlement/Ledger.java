@@ -83,6 +83,11 @@ public final class Ledger {
     return calendar.getCalendar();
   }
 
+  /** Includes a committed close that no settled epoch has published. Shards must not get it. */
+  public TradingCalendar getCalendarWithPendingClose() {
+    return calendar.getCalendarWithPendingClose();
+  }
+
   /** Returns whether applying {@code command} now would have an effect. */
   public boolean isApplicable(DayCommand command) {
     return calendar.isApplicable(command);

@@ -29,6 +29,15 @@ final class LedgerCalendar {
     return calendar;
   }
 
+  TradingCalendar getCalendarWithPendingClose() {
+    return new TradingCalendar(
+        calendar.closedDays(),
+        new DaySchedule(
+            nextSchedule.closingDay(),
+            nextSchedule.closeEpoch(),
+            calendar.schedule().archivedDay()));
+  }
+
   boolean isApplicable(DayCommand command) {
     int day = command.day();
     return switch (command.type()) {

@@ -12,6 +12,7 @@ import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.recovery.MajorityRecovery;
 import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.settlement.ShardEpochs;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -78,7 +79,14 @@ class AbandonedDayCloseTest {
 
     survivors.forEach(SimulatedNode::losePower);
     var _ = ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, 1, 0));
-    pollCalendar(scenario, ledger, response -> response.calendar().isClosing());
+    // The first epoch that settles after the command publishes the close.
+    pollCalendar(
+        scenario,
+        ledger,
+        response ->
+            response.calendar().isClosing()
+                && response.head().settledEpoch() + ShardEpochs.MAX_LAG_EPOCHS
+                    >= response.calendar().schedule().closeEpoch());
     scenario.partitionNodes(members, uninformed);
     scenario.runFor(Duration.ofMillis(500));
     lost.forEach(SimulatedNode::losePower);

@@ -4,7 +4,10 @@ import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
-/** The calendar of a replica, as of the settled epoch in {@code head}. */
+/**
+ * The calendar of a replica, as of the settled epoch in {@code head}, with any close that has been
+ * committed since.
+ */
 public record CalendarResponse(SettledEpochResponse head, TradingCalendar calendar)
     implements LedgerMessage {
   static final int TYPE = 8;

@@ -100,7 +100,7 @@ final class LedgerStateMachine implements StateMachine {
     }
     readSettledEpoch(
         request.requestId(),
-        head -> callback.accept(new CalendarResponse(head, ledger.getCalendar())));
+        head -> callback.accept(new CalendarResponse(head, ledger.getCalendarWithPendingClose())));
   }
 
   @Override

@@ -5,7 +5,11 @@ import static com.rivanne.node.ledger.SettlementCluster.NODE_COUNT;
 import static com.rivanne.node.ledger.SettlementCluster.SHARD_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.cluster.ledger.CalendarRequest;
+import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.settlement.DivergenceException;
 import com.rivanne.transport.WorkerKind;
 import java.time.Duration;
@@ -16,6 +20,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SettlementFaultTest {
   private static final List<Integer> FIRST_SHARD_NODES = SHARD_NODES.getFirst();
@@ -175,6 +180,36 @@ class SettlementFaultTest {
     FIRST_SHARD_NODES.forEach(cluster::startOnNewDisk);
 
     assertHalt(cluster, "shard 0 has lost committed state");
+  }
+
+  @Test
+  @ExpectedToFail("The ledger does not wait for equal reports from a shard's majority")
+  void shouldNotStopLedgerLeaderForOneDivergedShardReplica() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.awaitLeaderEpochs(0).addFill(0, 1, 2, 100, 5);
+
+    // The diverged replica may stop itself.
+    for (Throwable failure = catchThrowable(() -> cluster.runForMillis(3000));
+        failure != null;
+        failure = failure.getCause()) {
+      assertThat(failure.toString()).doesNotContain("shard 0 has two histories");
+    }
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldShowCommittedDayCloseWhileSettlementIsStalled() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    FIRST_SHARD_NODES.forEach(cluster::killNode);
+    cluster.runForMillis(5000);
+    int leaderId = cluster.awaitLeader(LEDGER_NODES);
+    cluster.awaitResponse(
+        leaderId, new CalendarRequest(1, new DayCommand(DayCommand.Type.CLOSE, 1, 0)));
+    cluster.runForMillis(1000);
+
+    var response = (CalendarResponse) cluster.awaitResponse(leaderId, new CalendarRequest(2, null));
+
+    assertThat(response.calendar().isClosing()).isTrue();
   }
 
   private static void assertRecovery(SettlementCluster cluster) {

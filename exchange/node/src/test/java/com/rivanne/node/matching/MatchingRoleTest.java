@@ -33,6 +33,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -43,12 +44,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MatchingRoleTest {
-  private static final ClusterConfig CLUSTER =
+  static final ClusterConfig CLUSTER =
       new ClusterConfig(
           new UUID(1, 2),
           List.of(
@@ -446,6 +450,88 @@ class MatchingRoleTest {
     commitEntries();
 
     assertThat(((MarketMessage.Feed) gateway.marketMessages.getLast()).data().eventCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("Each new leader restarts the grace period")
+  void shouldExpireSessionAlthoughLeadersChangeWithinItsGracePeriod() {
+    ByteWriter records = new ByteWriter();
+    new RequestRecord()
+        .readFrom(new ByteReader(encodeOrders(1, 10).toByteArray()))
+        .setSession(7, 5000)
+        .writeTo(records);
+    runOnHost(
+        gatewayHost,
+        () -> RequestBatch.send(gateway.connection, 0, getTenure(1), 1, 0, 1, records));
+    commitEntries();
+
+    for (long term = 2; term <= 20; term++) {
+      changeLeadership(term, true);
+      for (int pingCount = 0; pingCount < 20; pingCount++) {
+        runOnHost(gatewayHost, () -> Ping.send(gateway.connection));
+      }
+      commitEntries();
+    }
+
+    var request = new PageRequest(0, 1, 0, Integer.MAX_VALUE, FIRM_1);
+    runOnHost(gatewayHost, () -> request.send(gateway.connection));
+    assertThat(gateway.pages)
+        .flatMap(Reports::clientOrderIds)
+        .as("acceptance and cancellation")
+        .hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("A shard's time is the unbounded maximum of its entries' times")
+  void shouldReportRealTimeAfterOneEntryWithAFutureTime() {
+    commitEntries();
+    selectFirm1();
+    runOnHost(
+        matchingHost,
+        () -> {
+          long futureTimeUs =
+              matchingHost.getEventLoop(0).getWallTimeUs() + TimeUnit.DAYS.toMicros(1);
+          byte[] seal = ShardEntries.addTime(ShardEntries.encodeSealEpoch(1, 0), futureTimeUs);
+          replica.unappliedEntries.add(new ScriptedReplica.Entry(1, seal));
+        });
+    sendBatch(gateway, 1, 1, 1, 10);
+    commitEntries();
+
+    long ageUs = matchingHost.getEventLoop(0).getWallTimeUs() - gateway.lastReportTimeUs;
+    assertThat(Math.abs(ageUs)).isLessThan(TimeUnit.MINUTES.toMicros(1));
+  }
+
+  @Test
+  @ExpectedToFail("The configuration is proposed as one entry")
+  void shouldProposeALargeConfigurationWithinTheEntryLimit() {
+    List<InstrumentConfig> instruments =
+        IntStream.range(0, 40_000)
+            .mapToObj(id -> new InstrumentConfig(id, "A".repeat(26) + id, 1, 0))
+            .toList();
+    var cluster =
+        new ClusterConfig(
+            new UUID(1, 2), CLUSTER.nodes(), List.of(List.of(0)), instruments, 2, 1000);
+    matchingHost.killProcess();
+    SimulatedHost host = simulator.startNode(0, 1);
+    var newReplica = new ScriptedReplica(host);
+
+    runOnHost(
+        host,
+        () ->
+            new MatchingRole(
+                    host,
+                    0,
+                    cluster,
+                    cluster.getNode(0),
+                    MatchingConfig.SMALL,
+                    new OperatorServices(host, 1))
+                .restoreMachine(newReplica, new MemoryDisk(1).getRoot(), null)
+                .onStart());
+
+    assertThat(newReplica.unappliedEntries)
+        .map(entry -> entry.payload().length)
+        .isNotEmpty()
+        .allMatch(length -> length <= Replica.MAX_ENTRY_BYTES);
   }
 
   private static long getTenure(long term) {

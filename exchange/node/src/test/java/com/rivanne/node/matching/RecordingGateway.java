@@ -27,6 +27,7 @@ final class RecordingGateway implements ConnectionHandler {
   final List<MarketMessage> marketMessages = new ArrayList<>();
   Connection connection;
   boolean closed;
+  long lastReportTimeUs;
 
   /** A refusal has no {@code reasons}. */
   record Reply(long tenure, long batchNumber, List<Reason> reasons) {}
@@ -65,10 +66,12 @@ final class RecordingGateway implements ConnectionHandler {
     return new Reply(reply.getTenure(), reply.getBatchNumber(), reasons);
   }
 
-  private static Reports readReports(ReportReader reader) {
+  private Reports readReports(ReportReader reader) {
     List<Long> clientOrderIds = new ArrayList<>();
     while (reader.hasNextReport()) {
-      clientOrderIds.add(reader.readReport().getClientOrderId().getNumber());
+      var report = reader.readReport();
+      lastReportTimeUs = report.getTimeUs();
+      clientOrderIds.add(report.getClientOrderId().getNumber());
     }
     return new Reports(
         reader.getAfterSequence(),

@@ -1,0 +1,73 @@
+package com.rivanne.node.matching;
+
+import static com.rivanne.node.matching.MatchingRoleTest.CLUSTER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.node.sealing.SealableShard;
+import com.rivanne.node.sealing.Sealer;
+import com.rivanne.node.sealing.SettlementMessage.Cut;
+import com.rivanne.replication.Replica;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class StaleCutTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedHost matchingHost = simulator.startNode(0, 1);
+  private final SimulatedHost ledgerHost = simulator.startNode(2, 1);
+  private final Replica replica = new ScriptedReplica(matchingHost);
+  private final ShardEpochs epochs = new ShardEpochs();
+  private final List<DaySchedule> proposedSchedules = new ArrayList<>();
+
+  @Test
+  @ExpectedToFail("Cuts are fenced by their age, not by the ledger's term")
+  void shouldIgnoreDayCloseInADelayedCutOfASupersededLedgerLeader() {
+    epochs.sealEpochs(5, 0);
+    matchingHost
+        .getEventLoop(0)
+        .execute(
+            () ->
+                new Sealer(matchingHost, 0, CLUSTER, CLUSTER.getNode(0))
+                    .addShard(new RecordingShard()));
+    simulator.runFor(Duration.ofMillis(100));
+    Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 0);
+    Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 0);
+
+    sendOnNewConnection(recoveredLeaderCut);
+    sendOnNewConnection(lostLeaderCut);
+
+    assertThat(proposedSchedules).containsOnly(DaySchedule.NONE);
+  }
+
+  private void sendOnNewConnection(Cut cut) {
+    var loop = ledgerHost.getEventLoop(0);
+    var endpoint = CLUSTER.getEndpoint(0, 0, ServiceId.SETTLEMENT);
+    loop.execute(() -> cut.send(loop.connect(endpoint, (_, _) -> {})));
+    simulator.runFor(Duration.ofMillis(100));
+  }
+
+  private final class RecordingShard implements SealableShard {
+    @Override
+    public Replica getReplica() {
+      return replica;
+    }
+
+    @Override
+    public ShardEpochs getEpochs() {
+      return epochs;
+    }
+
+    @Override
+    public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
+      proposedSchedules.add(schedule);
+      return true;
+    }
+  }
+}
