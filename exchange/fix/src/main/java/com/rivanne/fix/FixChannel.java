@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.netty.StreamPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class FixChannel extends SimpleChannelInboundHandler<String> implements FixLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(FixChannel.class);
+  private static final String LOGON_TYPE_FIELD = "\u000135=A\u0001";
   private static final WriteBufferWaterMark OUTPUT_BYTES =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
@@ -27,6 +29,7 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
   private final FixSession session;
   private final FixCounters counters;
   private @Nullable ByteBuf output;
+  private boolean logonSent;
 
   FixChannel(Venue venue, Channel channel) {
     this.channel = channel;
@@ -67,6 +70,10 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
   @Override
   public void sendMessage(String message) {
     counters.addCount(FixCounters.Counter.SENT_MESSAGES, 1);
+    if (!logonSent && message.contains(LOGON_TYPE_FIELD)) {
+      logonSent = true;
+      StreamPort.markAuthenticated(channel);
+    }
     if (output == null) {
       output = channel.alloc().ioBuffer();
       flushTask.requestRun();

@@ -66,7 +66,8 @@ public final class Gateway {
   public static Gateway start(
       Host host, ClusterView view, Authenticator authenticator, GatewayLimits limits) {
     ClusterConfig cluster = view.getConfig();
-    FirmThrottle throttle = new FirmThrottle(host.getEventLoops().getFirst().getTimeNs());
+    FirmThrottle throttle =
+        new FirmThrottle(cluster.getShardCount(), host.getEventLoops().getFirst().getTimeNs());
     RateUsageExchange.start(host, cluster, throttle);
     Gateway gateway = new Gateway(host.getEventLoops().size(), authenticator);
     ConnectivityMonitor.start(

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.BatchReply;
+import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
 import com.rivanne.cluster.shard.QueryRequest;
@@ -20,11 +22,13 @@ import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Speaks the shard protocol, with leadership and faults under the test's control. */
@@ -40,7 +44,11 @@ final class FakeMatchingNode {
   final List<Integer> withheldRequestCounts = new ArrayList<>();
 
   boolean droppingFeedFrames;
+  final List<String> swapOwners = new ArrayList<>();
   final List<Integer> queryFirms = new ArrayList<>();
+
+  /** The positions of the requested market data pages, which are answered without progress. */
+  final List<Long> marketPageSequences = new ArrayList<>();
 
   private final List<FakeShard> shards;
   // Zero where this node does not lead.
@@ -65,6 +73,10 @@ final class FakeMatchingNode {
     LeadershipNotice notice = new LeadershipNotice(shard, ledTenures[shard], false);
     ledTenures[shard] = 0;
     links.forEach(link -> notice.send(link.connection));
+  }
+
+  void broadcastMessage(Consumer<Connection> sender) {
+    links.forEach(link -> sender.accept(link.connection));
   }
 
   void flushFeeds() {
@@ -112,6 +124,14 @@ final class FakeMatchingNode {
           QueryRequest request = QueryRequest.readFrom(frame);
           queryFirms.add(request.query().firm());
           shards.get(request.shard()).answerQuery(request.query()).send(connection);
+        }
+        case CHECKPOINT_REQUEST -> swapOwners.add(CheckpointRequest.readFrom(frame).owner());
+        case MARKET -> {
+          if (MarketMessage.readFrom(frame) instanceof MarketMessage.PageQuery query) {
+            marketPageSequences.add(query.afterSequence());
+            var data = MarketData.wrap(query.shard(), query.afterSequence(), new ByteWriter());
+            new MarketMessage.Page(query.shard(), query.pageId(), null, data).send(connection);
+          }
         }
         default -> throw new AssertionError("unexpected " + type);
       }

@@ -30,6 +30,7 @@ final class FakeShard {
   int pageCount;
   long maxPageSequence = Long.MAX_VALUE;
   Reason refusal = Reason.NONE;
+  List<QueryResult.Match> extraMatches = List.of();
 
   private final Map<ClientOrderId, Long> orderIds = new HashMap<>();
 
@@ -73,7 +74,7 @@ final class FakeShard {
   }
 
   QueryResponse answerQuery(Query query) {
-    List<QueryResult.Match> matches = new ArrayList<>();
+    List<QueryResult.Match> matches = new ArrayList<>(extraMatches);
     int firm = query.firm();
     for (ExecutionReport report : reports) {
       boolean hasId =

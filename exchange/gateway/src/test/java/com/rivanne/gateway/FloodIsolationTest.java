@@ -2,6 +2,11 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.FirmValues;
+import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.gateway.limits.CredentialLimits;
@@ -12,6 +17,11 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.protocol.wire.SubscribeMarketData;
+import com.rivanne.protocol.wire.SwapCheckpoint;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +65,90 @@ class FloodIsolationTest {
     fixture.logOn("bureau").sendOrders(3, 0, 1, 16_000);
     fixture.runForMs(10);
     assertThat(shard.appliedRequests).hasSize(16_000);
+  }
+
+  @Test
+  void shouldLowerWeightWhenFirmsAreAdded() {
+    fixture.announceControls(0, 1_000, FirmValues.EMPTY);
+    fixture.runForMs(10);
+    leader.droppingResults = true;
+
+    flooder.sendOrders(2, 0, 1, 3_000);
+    fixture.runForMs(10);
+
+    assertThat(shard.appliedRequests.size())
+        .isBetween(1, LIMITS.requestWindow() + RequestBatch.MAX_REQUEST_COUNT);
+  }
+
+  @Test
+  void shouldRequestMarketPageAheadOfFuturePositionsOfAnotherCredential() {
+    for (int count = 0; count < 50; count++) {
+      subscribeToMarketData(fixture.logOn("firm-2"), 1_000_000);
+    }
+    fixture.runForMs(10);
+
+    subscribeToMarketData(quiet, Subscribe.FROM_NOW);
+    fixture.runForMs(10);
+
+    assertThat(leader.marketPageSequences).contains(Subscribe.FROM_NOW);
+  }
+
+  private static void subscribeToMarketData(TestClient client, long reportSequence) {
+    var request = new SubscribeMarketData(0, reportSequence, BitSet.valueOf(new long[] {1}), true);
+    client.sendFrame(frame -> new MessageEncoder().writeSubscribeMarketData(frame, request));
+  }
+
+  @Test
+  void shouldForwardQuietSwapAheadOfBacklog() {
+    var swap = new SwapCheckpoint("state", SwapCheckpoint.READ_ONLY, new byte[0]);
+    for (int count = 0; count < 2_000; count++) {
+      flooder.sendFrame(frame -> new MessageEncoder().writeSwapCheckpoint(frame, swap));
+    }
+    fixture.runForMs(10);
+    quiet.sendFrame(frame -> new MessageEncoder().writeSwapCheckpoint(frame, swap));
+    fixture.runForMs(10);
+
+    assertThat(fixture.matchingNodes.stream().flatMap(node -> node.swapOwners.stream()))
+        .contains("firm-1")
+        .hasSize(33);
+  }
+
+  @Test
+  void shouldForwardNoQueuedRequestOfRevokedCredential() {
+    leader.host.pauseProcess();
+    flooder.sendOrders(2, 0, 1, 10);
+    quiet.sendOrder(1, 0, 20_000);
+    flooder.sendOrders(2, 0, 11, 10_000);
+    fixture.runForMs(10);
+
+    fixture
+        .gateway
+        .getAuthenticator()
+        .replaceCredentials(
+            List.of(Credential.forToken("firm-1", "firm-1", FirmSet.of(1))), Credential::name);
+    fixture.runForMs(10);
+    fixture.matchingNodes.get(1).startLeading(0);
+    fixture.runForMs(500);
+
+    assertThat(shard.appliedRequests)
+        .extracting(RequestRecord::getSequence)
+        .containsExactly(20_000L);
+    assertThat(quiet.getReasons()).containsExactly(Reason.NONE);
+  }
+
+  @Test
+  void shouldEnforceOrderRateWithoutNoticeOfShardZero() {
+    var command = new ShardCommand.SetFirmControl(FirmSet.of(2), FirmControl.MAX_ORDER_RATE, 5);
+    fixture.announceControls(
+        1,
+        GatewayFixture.FIRM_COUNT,
+        ShardControls.NONE.withFirmControl(command).getValues(FirmControl.MAX_ORDER_RATE));
+    fixture.runForMs(10);
+
+    flooder.sendOrders(2, 1, 1, 500);
+    fixture.runForMs(10);
+
+    assertThat(fixture.shards.get(1).appliedRequests).hasSize(5);
   }
 
   @Test

@@ -95,7 +95,7 @@ final class GatewayBenchmark {
             loop,
             cluster,
             new VenueListing(cluster, _ -> {}),
-            new FirmThrottle(0),
+            new FirmThrottle(cluster.getShardCount(), 0),
             GatewayLimits.DEFAULT,
             new Authenticator(List.of(credential)),
             new EpochTracker(),

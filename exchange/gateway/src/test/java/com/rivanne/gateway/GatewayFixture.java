@@ -4,7 +4,11 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.control.FirmValues;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.gateway.context.Authenticator;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ClientOrderId;
@@ -84,6 +88,19 @@ final class GatewayFixture {
   void startGateway(GatewayLimits limits) {
     gatewayHost = simulator.startNode(GATEWAY_ID, cluster.getNode(GATEWAY_ID).eventLoopCount());
     gateway = Gateway.start(gatewayHost, cluster, new Authenticator(credentials), limits);
+  }
+
+  void announceControls(int shard, int firmCount, FirmValues maxOrderRates) {
+    var listing =
+        new ShardListing(
+            shard,
+            firmCount,
+            List.of(cluster.instruments().get(shard)),
+            new Listing(firmCount, List.of()));
+    matchingNodes
+        .get(shard)
+        .broadcastMessage(
+            new ControlsNotice(shard, shards.get(shard).tenure, listing, maxOrderRates)::send);
   }
 
   TestClient connectClient() {

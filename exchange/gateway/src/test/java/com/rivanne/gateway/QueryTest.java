@@ -3,14 +3,22 @@ package com.rivanne.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.gateway.limits.GatewayLimits;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
+import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -99,6 +107,38 @@ class QueryTest {
     TestClient other = fixture.logOn("bureau");
     sendQuery(other, 1);
     assertThat(awaitResult(other).matches()).hasSize(1);
+  }
+
+  @Test
+  void shouldCountQueriesForAbsentShard() {
+    fixture.matchingNodes.get(0).host.pauseProcess();
+    int capacity = GatewayLimits.SMALL.maxShardQueries();
+    for (int count = 0; count < GatewayLimits.SMALL.credential().queryWindow(); count++) {
+      sendQuery(client, 0);
+    }
+    for (int count = 0; count < capacity; count++) {
+      client.sendQuery(
+          1, Query.ANY_INSTRUMENT, OrderIds.createOrderId(900, 1), new ClientOrderId());
+    }
+
+    assertThat(awaitResult(client).reason()).isEqualTo(Reason.GATEWAY_QUEUE_FULL);
+  }
+
+  /** The counts exceed a frame only when merged, and on one shard alone. */
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 65_000})
+  void shouldRefuseAnswerThatExceedsFrame(int matchesPerShard) {
+    String id = "x".repeat(64);
+    var details = new OrderDetails(id, id, Side.BUY, 1, 1, 0, BigInteger.ZERO, CancelCause.NONE, 1);
+    var match =
+        new QueryResult.Match(0, 1, OrderStatus.LIVE, Reason.NONE, 0, 1).withDetails(details);
+    fixture.shards.forEach(
+        shard -> shard.extraMatches = Collections.nCopies(matchesPerShard, match));
+    fixture.simulator.getNetwork().setSocketBufferBytes(16 << 20);
+
+    sendQuery(client, Query.ANY_INSTRUMENT);
+
+    assertThat(awaitResult(client).reason()).isEqualTo(Reason.CONFLICTING_OPTIONS);
   }
 
   private static void sendQuery(TestClient sender, int instrumentId) {

@@ -3,40 +3,69 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.SwapCheckpoint;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The small values that clients store in a shard, by credential and name. Loop-owned. */
 public final class CheckpointTable {
   static final int MAX_NAMES_PER_OWNER = 1024;
 
   private static final int MAX_NAMES = 16_384;
+  static final int MAX_BYTES = 64 << 20;
+  // An owner may store this much whatever the others hold.
+  static final int RESERVED_NAMES = 16;
+  private static final int RESERVED_BYTES = 64 << 10;
 
   // The key is the owner, a line feed and the name. Owners have no control characters.
   private final NavigableMap<String, Entry> entries = new TreeMap<>();
 
+  private final Map<String, Usage> usageByOwner = new HashMap<>();
+  private final RevocationTable revocations;
+  private final IntSupplier clusterVersion;
+  private long byteCount;
+
   private record Entry(String key, long version, byte[] value) {}
 
-  public Checkpoint getCheckpoint(String owner, String name) {
-    Entry entry = entries.get(toKey(owner, name));
-    if (entry != null) {
-      return new Checkpoint(name, entry.version(), false, entry.value());
-    }
-    int ownerCount = entries.subMap(toKey(owner, ""), owner + ' ').size();
-    return new Checkpoint(
-        name, 0, ownerCount >= MAX_NAMES_PER_OWNER || entries.size() >= MAX_NAMES, new byte[0]);
+  private record Usage(int nameCount, int byteCount) {
+    static final Usage NONE = new Usage(0, 0);
+  }
+
+  CheckpointTable(RevocationTable revocations, IntSupplier clusterVersion) {
+    this.revocations = revocations;
+    this.clusterVersion = clusterVersion;
+  }
+
+  /** Returns the answer to {@code request}, which has just been applied. */
+  public Checkpoint getCheckpoint(CheckpointRequest request) {
+    String name = request.swap().name();
+    Entry entry = entries.get(toKey(request.owner(), name));
+    boolean limitReached = exceedsOwnerLimit(request) || exceedsSharedLimit(request);
+    return entry == null
+        ? new Checkpoint(name, 0, limitReached, new byte[0])
+        : new Checkpoint(name, entry.version(), limitReached, entry.value());
   }
 
   void applySwap(CheckpointRequest request) {
+    revocations.markOwnerActive(request.owner());
+    while (!exceedsOwnerLimit(request) && exceedsSharedLimit(request)) {
+      String revokedOwner = revocations.pollRevokedOwner();
+      if (revokedOwner == null) {
+        break;
+      }
+      deleteEntries(revokedOwner);
+    }
     SwapCheckpoint swap = request.swap();
-    Checkpoint current = getCheckpoint(request.owner(), swap.name());
+    Checkpoint current = getCheckpoint(request);
     if (current.version() == swap.expectedVersion() && !current.limitReached()) {
-      String key = toKey(request.owner(), swap.name());
-      entries.put(key, new Entry(key, current.version() + 1, swap.value()));
+      putEntry(new Entry(toKey(request.owner(), swap.name()), current.version() + 1, swap.value()));
     }
   }
 
@@ -55,9 +84,52 @@ public final class CheckpointTable {
 
   void restoreState(ByteReader reader) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      Entry entry = new Entry(reader.readString(), reader.readVarLong(), reader.readByteArray());
-      entries.put(entry.key(), entry);
+      putEntry(new Entry(reader.readString(), reader.readVarLong(), reader.readByteArray()));
     }
+  }
+
+  private boolean exceedsOwnerLimit(CheckpointRequest request) {
+    return getUsage(request.owner()).nameCount() >= MAX_NAMES_PER_OWNER
+        && !entries.containsKey(toKey(request.owner(), request.swap().name()));
+  }
+
+  private boolean exceedsSharedLimit(CheckpointRequest request) {
+    SwapCheckpoint swap = request.swap();
+    Entry entry = entries.get(toKey(request.owner(), swap.name()));
+    boolean lacksName = entry == null && entries.size() >= MAX_NAMES;
+    if (clusterVersion.getAsInt() < ClusterVersions.V4) {
+      return lacksName;
+    }
+    if (entry != null && entry.version() != swap.expectedVersion()) {
+      return false;
+    }
+    Usage usage = getUsage(request.owner());
+    int addedBytes = swap.value().length - (entry == null ? 0 : entry.value().length);
+    return (lacksName && usage.nameCount() >= RESERVED_NAMES)
+        || (addedBytes > 0
+            && byteCount + addedBytes > MAX_BYTES
+            && usage.byteCount() + addedBytes > RESERVED_BYTES);
+  }
+
+  private Usage getUsage(String owner) {
+    return usageByOwner.getOrDefault(owner, Usage.NONE);
+  }
+
+  private void putEntry(Entry entry) {
+    Entry previous = entries.put(entry.key(), entry);
+    int addedBytes = entry.value().length - (previous == null ? 0 : previous.value().length);
+    String owner = entry.key().substring(0, entry.key().indexOf('\n'));
+    Usage usage = getUsage(owner);
+    usageByOwner.put(
+        owner,
+        new Usage(usage.nameCount() + (previous == null ? 1 : 0), usage.byteCount() + addedBytes));
+    byteCount += addedBytes;
+  }
+
+  private void deleteEntries(String owner) {
+    entries.subMap(toKey(owner, ""), owner + ' ').clear();
+    byteCount -= getUsage(owner).byteCount();
+    usageByOwner.remove(owner);
   }
 
   private static String toKey(String owner, String name) {

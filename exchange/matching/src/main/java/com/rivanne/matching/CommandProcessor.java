@@ -6,6 +6,7 @@ import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.RevokeTokens;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
@@ -32,10 +33,12 @@ public final class CommandProcessor {
   private final RiskChecker riskChecker;
   private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
+  private final RevocationTable revocations;
   private ShardControls controls = ShardControls.NONE;
   private Outcome lastOutcome;
 
-  CommandProcessor(int shard, Markets markets, MatchingEngine engine) {
+  CommandProcessor(int shard, Markets markets, MatchingEngine engine, RevocationTable revocations) {
+    this.revocations = revocations;
     this.shard = shard;
     this.markets = markets;
     this.bands = new PriceBands(markets);
@@ -96,6 +99,7 @@ public final class CommandProcessor {
           case SetFirmControl command -> setFirmControl(command);
           case ExtendListing command -> extendListing(command);
           case ExpireSessions command -> expireSessions(command);
+          case RevokeTokens command -> revokeTokens(command);
         };
     if (cancelledCount == BulkCanceller.SUSPENDED) {
       return false;
@@ -169,6 +173,11 @@ public final class CommandProcessor {
           listing.firmCount(),
           listing.instruments().stream().filter(added -> added.shard() == shard).toList());
     }
+    return 0;
+  }
+
+  private int revokeTokens(RevokeTokens command) {
+    revocations.applyCommand(command);
     return 0;
   }
 

@@ -35,7 +35,9 @@ public final class ShardState {
   private final ShardEpochs epochs;
   private final Markets markets;
   private final StreamTable streams;
-  private final CheckpointTable checkpoints = new CheckpointTable();
+  private final RevocationTable revocations = new RevocationTable();
+  private final CheckpointTable checkpoints =
+      new CheckpointTable(revocations, this::getClusterVersion);
   private final MatchingEngine engine;
   private final OrderQueries queries;
   private final CommandProcessor commands;
@@ -82,7 +84,7 @@ public final class ShardState {
     }
     queries = new OrderQueries(markets, history);
     engine = new MatchingEngine(markets, history, epochs, queries);
-    commands = new CommandProcessor(history.getShard(), markets, engine);
+    commands = new CommandProcessor(history.getShard(), markets, engine, revocations);
     sessions = commands.getSessions();
     days = new TradingDays(epochs, history, engine.getBulkCanceller());
     if (snapshot != null) {
@@ -90,6 +92,9 @@ public final class ShardState {
       days.restoreState(snapshot);
       if (clusterVersion >= ClusterVersions.V2) {
         commands.getBands().restoreState(snapshot);
+      }
+      if (clusterVersion >= ClusterVersions.V4) {
+        revocations.restoreState(snapshot);
       }
       if (clusterVersion >= ClusterVersions.V4) {
         enableVersion4();
@@ -138,6 +143,10 @@ public final class ShardState {
 
   public CommandProcessor getCommands() {
     return commands;
+  }
+
+  public RevocationTable getRevocations() {
+    return revocations;
   }
 
   public CheckpointTable getCheckpoints() {
@@ -230,6 +239,7 @@ public final class ShardState {
     ByteWriter capturedHashKey = new ByteWriter();
     history.writeHashKey(capturedHashKey);
     long requiredSealEpoch = days.getRequiredSealEpoch();
+    Consumer<ByteWriter> capturedRevocations = revocations.captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     return writer -> {
@@ -245,6 +255,9 @@ public final class ShardState {
       capturedDays.accept(writer);
       if (capturedClusterVersion >= ClusterVersions.V2) {
         capturedBands.accept(writer);
+      }
+      if (capturedClusterVersion >= ClusterVersions.V4) {
+        capturedRevocations.accept(writer);
       }
       if (capturedClusterVersion >= ClusterVersions.V4) {
         capturedPrematureRequests.accept(writer);

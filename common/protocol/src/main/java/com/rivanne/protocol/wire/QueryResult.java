@@ -19,6 +19,20 @@ public record QueryResult(
     List<Match> matches,
     int archivedDay,
     @Nullable ListPosition listPosition) {
+  /**
+   * The most that {@link #estimateMatchBytes} may be, so that the answer fits in a frame of 8 MiB.
+   */
+  public static final int MAX_MATCH_BYTES = (8 << 20) - 1024;
+
+  /**
+   * The final reason of a query whose answer exceeds {@link #MAX_MATCH_BYTES}. Every released
+   * client knows its code.
+   */
+  public static final Reason TOO_MANY_MATCHES = Reason.CONFLICTING_OPTIONS;
+
+  private static final int MATCH_BYTES = 64;
+  private static final int FIXED_DETAILS_BYTES = 64;
+
   public QueryResult {
     matches = List.copyOf(matches);
   }
@@ -29,6 +43,21 @@ public record QueryResult(
 
   public QueryResult(long queryId, Reason reason, List<Match> matches, int archivedDay) {
     this(queryId, reason, matches, archivedDay, null);
+  }
+
+  /** Returns an upper bound on the encoded size of the matches. */
+  public int estimateMatchBytes() {
+    int byteCount = matches.size() * MATCH_BYTES;
+    for (Match match : matches) {
+      OrderDetails details = match.details();
+      if (details != null) {
+        byteCount +=
+            FIXED_DETAILS_BYTES
+                + details.clientOrderId().length()
+                + details.cancelClientOrderId().length();
+      }
+    }
+    return byteCount;
   }
 
   /**

@@ -12,8 +12,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A listening socket that closes new connections beyond a limit. */
 @ChannelHandler.Sharable
@@ -22,12 +24,25 @@ final class PortListener extends ChannelInboundHandlerAdapter {
 
   private final PeerKind peerKind;
   private final PendingHandshakes pendingHandshakes;
-  private final Semaphore connectionPermits;
+  private final int maxConnectionCount;
+  private final Predicate<Channel> evictionCheck;
+  // In order of arrival.
+  private final Set<Channel> channels = new LinkedHashSet<>();
   private final Consumer<Channel> onAccept;
 
   PortListener(PeerKind peerKind, int maxConnectionCount, Consumer<Channel> onAccept) {
+    this(peerKind, maxConnectionCount, onAccept, channel -> false);
+  }
+
+  /** At the limit, a new channel replaces the oldest that passes {@code evictionCheck}. */
+  PortListener(
+      PeerKind peerKind,
+      int maxConnectionCount,
+      Consumer<Channel> onAccept,
+      Predicate<Channel> evictionCheck) {
+    this.evictionCheck = evictionCheck;
     this.peerKind = peerKind;
-    connectionPermits = new Semaphore(maxConnectionCount);
+    this.maxConnectionCount = maxConnectionCount;
     pendingHandshakes =
         new PendingHandshakes(maxConnectionCount / CONNECTIONS_PER_PENDING_HANDSHAKE);
     this.onAccept = onAccept;
@@ -60,13 +75,30 @@ final class PortListener extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     Channel channel = context.channel();
     context.pipeline().remove(this);
-    if (!connectionPermits.tryAcquire()) {
+    if (!tryAddChannel(channel)) {
       Sockets.closeChannel(channel);
       return;
     }
-    channel.closeFuture().addListener(closing -> connectionPermits.release());
+    channel.closeFuture().addListener(closing -> removeChannel(channel));
     Sockets.configureChannel(channel, peerKind);
     pendingHandshakes.addChannel(channel);
     onAccept.accept(channel);
+  }
+
+  private synchronized boolean tryAddChannel(Channel channel) {
+    if (channels.size() >= maxConnectionCount) {
+      Channel evicted = channels.stream().filter(evictionCheck).findFirst().orElse(null);
+      if (evicted == null) {
+        return false;
+      }
+      channels.remove(evicted);
+      Sockets.closeChannel(evicted);
+    }
+    channels.add(channel);
+    return true;
+  }
+
+  private synchronized void removeChannel(Channel channel) {
+    channels.remove(channel);
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StreamPort {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPort.class);
+  private static final AttributeKey<Boolean> AUTHENTICATED =
+      AttributeKey.valueOf(StreamPort.class, "authenticated");
 
   private final String name;
   private final int loopCount;
@@ -44,13 +47,22 @@ public final class StreamPort {
     tls = new ListenerTls(credentialSource);
   }
 
+  /** Until this call, a full port may close {@code channel} to accept another. */
+  public static void markAuthenticated(Channel channel) {
+    channel.attr(AUTHENTICATED).set(true);
+  }
+
   public void bind(InetSocketAddress address, int maxConnectionCount) throws IOException {
     var listenerThread =
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(name + "-listener", true),
             Sockets.createIoHandlerFactory());
-    new PortListener(PeerKind.CLIENT, maxConnectionCount, this::acceptChannel)
+    new PortListener(
+            PeerKind.CLIENT,
+            maxConnectionCount,
+            this::acceptChannel,
+            channel -> !channel.hasAttr(AUTHENTICATED))
         .bind(listenerThread, address);
   }
 

@@ -37,6 +37,8 @@ public sealed interface ShardCommand {
         case SetBand.TYPE ->
             new SetBand(
                 ListCodec.readList(reader, ByteReader::readVarInt), PriceBand.readNullable(reader));
+        case RevokeTokens.TYPE ->
+            new RevokeTokens(ListCodec.readList(reader, ByteReader::readLong), reader.readString());
         default -> throw new MalformedDataException("unknown shard command type " + type);
       };
     } catch (IllegalArgumentException e) {
@@ -101,6 +103,23 @@ public sealed interface ShardCommand {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       ListCodec.writeList(writer, sessionIds, (id, target) -> target.writeLong(id));
+    }
+  }
+
+  /**
+   * Records tokens whose revocation the ledger has committed. No request of theirs follows this
+   * entry.
+   *
+   * @param checkpointOwner whose checkpoints may be deleted from now on
+   */
+  record RevokeTokens(List<Long> tokenIds, String checkpointOwner) implements ShardCommand {
+    static final int TYPE = 6;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      ListCodec.writeList(writer, tokenIds, (id, target) -> target.writeLong(id));
+      writer.writeString(checkpointOwner);
     }
   }
 

@@ -57,6 +57,11 @@ public record Credential(String name, String tokenSha256, FirmSet firms, boolean
         .formatHex(Sha256.createDigest().digest(text.getBytes(StandardCharsets.UTF_8)));
   }
 
+  /** Returns the prefix of the hash by which shards know a revoked token. */
+  public long getTokenId() {
+    return HexFormat.fromHexDigitsToLong(tokenSha256, 0, 2 * Long.BYTES);
+  }
+
   /**
    * Maps a client's stream ID to the one that shards see. The result is equal on every gateway, and
    * no client can choose an ID that advances another credential's stream.

@@ -1,9 +1,11 @@
 package com.rivanne.cluster.credential;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ public final class CredentialTable {
   private final List<CredentialChange> changes = new ArrayList<>();
   private final Map<String, CredentialChange> latestChangesByHash = new LinkedHashMap<>();
   private final Map<String, Credential> validCredentialsByName = new LinkedHashMap<>();
+  private final Map<String, Credential> latestCredentialsByName = new HashMap<>();
+  private final Map<String, String> checkpointOwnersByHash = new HashMap<>();
   private int issuedBytes;
 
   /** Returns whether applying {@code change} now would have an effect. */
@@ -50,6 +54,7 @@ public final class CredentialTable {
     } else {
       validCredentialsByName.put(credential.name(), credential);
       issuedBytes += change.computeEncodedBytes();
+      assignCheckpointOwner(credential);
     }
   }
 
@@ -69,6 +74,26 @@ public final class CredentialTable {
   /** Returns the last change of each token, in order of issue. */
   public List<CredentialChange> getLatestChanges() {
     return List.copyOf(latestChangesByHash.values());
+  }
+
+  /**
+   * Returns the key of an issued credential's checkpoints. It inherits that of its name's previous
+   * credential only if it has all of that one's firms.
+   */
+  public String getCheckpointOwner(Credential credential) {
+    return Objects.requireNonNull(checkpointOwnersByHash.get(credential.tokenSha256()));
+  }
+
+  private void assignCheckpointOwner(Credential credential) {
+    Credential previous = latestCredentialsByName.put(credential.name(), credential);
+    String owner = credential.name();
+    if (previous != null) {
+      owner =
+          credential.firms().containsAll(previous.firms())
+              ? getCheckpointOwner(previous)
+              : owner + '#' + Long.toHexString(credential.getTokenId());
+    }
+    checkpointOwnersByHash.put(credential.tokenSha256(), owner);
   }
 
   public int getChangeCount() {

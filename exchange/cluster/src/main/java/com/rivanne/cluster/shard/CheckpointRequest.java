@@ -6,8 +6,11 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.Connection;
 
-/** Asks the leader of {@code shard} to apply a swap of the credential named {@code owner}. */
-public record CheckpointRequest(int shard, long sessionId, String owner, SwapCheckpoint swap) {
+/**
+ * Asks the leader of {@code shard} to apply a swap of the credential whose checkpoint owner is
+ * {@code owner}.
+ */
+public record CheckpointRequest(int shard, long swapId, String owner, SwapCheckpoint swap) {
   public static CheckpointRequest readFrom(ByteReader reader) {
     try {
       return new CheckpointRequest(
@@ -23,7 +26,7 @@ public record CheckpointRequest(int shard, long sessionId, String owner, SwapChe
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(shard);
-    writer.writeVarLong(sessionId);
+    writer.writeVarLong(swapId);
     writer.writeString(owner);
     writer.writeString(swap.name());
     writer.writeSignedVarLong(swap.expectedVersion());

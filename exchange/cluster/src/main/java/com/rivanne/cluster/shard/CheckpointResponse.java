@@ -6,7 +6,7 @@ import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.transport.Connection;
 
 /** The answer to a {@link CheckpointRequest}, once that is committed and applied. */
-public record CheckpointResponse(long sessionId, Checkpoint checkpoint) {
+public record CheckpointResponse(long swapId, Checkpoint checkpoint) {
   public static CheckpointResponse readFrom(ByteReader frame) {
     return new CheckpointResponse(
         frame.readVarLong(),
@@ -16,7 +16,7 @@ public record CheckpointResponse(long sessionId, Checkpoint checkpoint) {
 
   public void send(Connection connection) {
     ByteWriter frame = ShardMessageType.CHECKPOINT_RESPONSE.beginFrame(connection);
-    frame.writeVarLong(sessionId);
+    frame.writeVarLong(swapId);
     frame.writeString(checkpoint.name());
     frame.writeVarLong(checkpoint.version());
     frame.writeBoolean(checkpoint.limitReached());

@@ -11,19 +11,12 @@ import com.rivanne.transport.Connection;
 /**
  * The controls that gateways need. A leader sends it before its {@link LeadershipNotice}, and after
  * each change.
- *
- * @param maxOrderRates empty unless {@code shard} is {@link #RATE_SHARD}
  */
 public record ControlsNotice(
     int shard, long tenure, ShardListing listing, FirmValues maxOrderRates) {
-  /** Every shard holds the rate limits, and gateways follow this one's. */
-  public static final int RATE_SHARD = 0;
-
   public static ControlsNotice of(long tenure, ShardListing listing, ShardControls controls) {
-    int shard = listing.shard();
-    FirmValues rates =
-        shard == RATE_SHARD ? controls.getValues(FirmControl.MAX_ORDER_RATE) : FirmValues.EMPTY;
-    return new ControlsNotice(shard, tenure, listing, rates);
+    return new ControlsNotice(
+        listing.shard(), tenure, listing, controls.getValues(FirmControl.MAX_ORDER_RATE));
   }
 
   public static ControlsNotice readFrom(ByteReader frame) {

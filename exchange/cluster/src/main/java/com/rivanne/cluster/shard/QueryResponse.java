@@ -13,6 +13,7 @@ import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.transport.Connection;
+import java.util.List;
 
 /**
  * One shard's answer to a {@link QueryRequest}. The gateway repeats the request if the result's
@@ -21,6 +22,8 @@ import com.rivanne.transport.Connection;
  * @param firm the owner of the matches, by which the gateway authorizes a query that names no firm
  */
 public record QueryResponse(int shard, int firm, QueryResult result) {
+  private static final int MAX_SMALL_ANSWER_BYTES = 4 << 10;
+
   public static QueryResponse readFrom(ByteReader frame) {
     return new QueryResponse(
         frame.readVarInt(),
@@ -33,7 +36,27 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
             ListPosition.readNullable(frame)));
   }
 
+  /**
+   * Sends a refusal instead if the matches exceed a frame, or are large while {@code connection}
+   * has a backlog.
+   */
   public void send(Connection connection) {
+    int matchBytes = result.estimateMatchBytes();
+    if (matchBytes > QueryResult.MAX_MATCH_BYTES) {
+      createRefusal(QueryResult.TOO_MANY_MATCHES).writeFrame(connection);
+    } else if (matchBytes > MAX_SMALL_ANSWER_BYTES
+        && connection.getQueuedBytes() > Connection.MAX_FRAME_BYTES) {
+      createRefusal(Reason.SHARD_QUEUE_FULL).writeFrame(connection);
+    } else {
+      writeFrame(connection);
+    }
+  }
+
+  private QueryResponse createRefusal(Reason reason) {
+    return new QueryResponse(shard, firm, new QueryResult(result.queryId(), reason, List.of()));
+  }
+
+  private void writeFrame(Connection connection) {
     ByteWriter frame = ShardMessageType.QUERY_RESPONSE.beginFrame(connection);
     frame.writeVarInt(shard);
     frame.writeVarInt(firm);

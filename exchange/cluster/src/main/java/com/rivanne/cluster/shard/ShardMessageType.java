@@ -41,7 +41,9 @@ public enum ShardMessageType {
   /** To the gateway: {@link DayNotice}. */
   DAY,
   /** To every matching loop: {@link PresenceUpdate}. */
-  PRESENCE;
+  PRESENCE,
+  /** Either direction: {@link FenceMessage}. */
+  FENCE;
 
   private static final ShardMessageType[] BY_CODE = values();
 

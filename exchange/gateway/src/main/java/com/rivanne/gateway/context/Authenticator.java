@@ -5,8 +5,12 @@ import com.rivanne.cluster.recovery.ClientAccess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,9 @@ public final class Authenticator {
       "this gateway has not read the credentials from the ledger's leader since it started, or since a shard was recovered";
 
   private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
+  // Announced by shards, which a gateway can reach while it is cut off from the ledger.
+  private final Set<Long> revokedTokenIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> checkpointOwnersByHash = new ConcurrentHashMap<>();
   private volatile Map<String, Credential> credentialsByHash = Map.of();
   private volatile boolean ready;
   private volatile ClientAccess access = ClientAccess.INITIAL;
@@ -32,13 +39,15 @@ public final class Authenticator {
   public Authenticator() {}
 
   public Authenticator(List<Credential> credentials) {
-    replaceCredentials(credentials);
+    replaceCredentials(credentials, Credential::name);
   }
 
   /** Makes {@code credentials} the only valid ones. Sessions of any other credential end. */
-  public void replaceCredentials(List<Credential> credentials) {
+  public void replaceCredentials(
+      List<Credential> credentials, Function<Credential, String> checkpointOwnerGetter) {
     Map<String, Credential> replacement = new HashMap<>();
     for (Credential credential : credentials) {
+      checkpointOwnersByHash.put(credential.tokenSha256(), checkpointOwnerGetter.apply(credential));
       Credential other = replacement.put(credential.tokenSha256(), credential);
       if (other != null) {
         throw new IllegalArgumentException(
@@ -95,11 +104,28 @@ public final class Authenticator {
 
   /** Compares hashes only, so the time taken reveals nothing about a valid token. */
   public @Nullable Credential findCredential(String token) {
-    return credentialsByHash.get(Credential.hashText(token));
+    Credential credential = credentialsByHash.get(Credential.hashText(token));
+    return credential != null && isValid(credential) ? credential : null;
   }
 
   public boolean isValid(Credential credential) {
-    return credentialsByHash.containsKey(credential.tokenSha256());
+    return credentialsByHash.containsKey(credential.tokenSha256())
+        && !revokedTokenIds.contains(credential.getTokenId());
+  }
+
+  /**
+   * Invalidates tokens for good, and returns the number of all that this method has invalidated.
+   */
+  public synchronized int revokeTokens(List<Long> tokenIds) {
+    if (revokedTokenIds.addAll(tokenIds)) {
+      changeListeners.forEach(Runnable::run);
+    }
+    return revokedTokenIds.size();
+  }
+
+  /** {@code credential} must have been valid at some time. */
+  public String getCheckpointOwner(Credential credential) {
+    return Objects.requireNonNull(checkpointOwnersByHash.get(credential.tokenSha256()));
   }
 
   /** {@code listener} runs on the thread that makes a change. */

@@ -308,7 +308,7 @@ public final class SessionProtocol {
         return;
       }
       Reason refusal = readOnly ? Reason.NOT_AUTHORIZED : authorizeFirm(request.getFirm());
-      if (refusal == Reason.NONE && !permits.tryAdmitRequest(request)) {
+      if (refusal == Reason.NONE && !permits.tryAdmitRequest(shard, request)) {
         refusal = Reason.RATE_LIMITED;
       }
       if (refusal == Reason.NONE) {

@@ -11,6 +11,7 @@ import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.QueryResponse;
@@ -94,7 +95,7 @@ public final class ShardRouter implements MatchingLink.Listener {
     requestQueues = Arrays.stream(shards).map(Shard::requests).toArray(RequestQueue[]::new);
     updateLinks();
     queries = new QueryRouter(context, Arrays.stream(shards).map(Shard::leader).toList());
-    checkpoints = new CheckpointRouter(Arrays.stream(shards).map(Shard::leader).toList());
+    checkpoints = new CheckpointRouter(loop, Arrays.stream(shards).map(Shard::leader).toList());
     subscriptions =
         new SubscriptionManager(
             context,
@@ -174,6 +175,7 @@ public final class ShardRouter implements MatchingLink.Listener {
       shard.market().onTick();
     }
     queries.onTick();
+    checkpoints.onTick();
     subscriptions.onTick();
   }
 
@@ -205,6 +207,7 @@ public final class ShardRouter implements MatchingLink.Listener {
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
       case DISK_FULL ->
           getShard(DiskFullNotice.readFrom(frame).shard()).requests().onDiskFull(source);
+      case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
       case CONTROLS -> applyControls(ControlsNotice.readFrom(frame));
       case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));
       default -> throw new MalformedDataException("unexpected " + type + " from a matching node");
@@ -252,7 +255,17 @@ public final class ShardRouter implements MatchingLink.Listener {
     }
   }
 
+  private void applyFence(MatchingLink source, FenceMessage message) {
+    registry.revokeTokens(message.revokedTokenIds());
+    Connection connection = source.getConnection();
+    if (connection != null) {
+      new FenceMessage(message.shard(), message.fenceId(), List.of()).send(connection);
+    }
+  }
+
   private void applyControls(ControlsNotice notice) {
+    var _ = getShard(notice.shard());
+    int previousFirmCount = listing.getFirmCount();
     if (listing.addListing(notice.listing())) {
       for (Session session : registry.getSessions()) {
         session.closeWithError(
@@ -260,6 +273,9 @@ public final class ShardRouter implements MatchingLink.Listener {
       }
     }
     throttle.applyNotice(notice);
+    if (listing.getFirmCount() != previousFirmCount) {
+      registry.updateWeights();
+    }
   }
 
   private void applyNotice(MatchingLink source, LeadershipNotice notice) {

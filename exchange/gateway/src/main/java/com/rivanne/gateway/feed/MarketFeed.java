@@ -15,9 +15,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +30,7 @@ public final class MarketFeed {
   private final LeaderTracker leader;
   private final DeferredTask sendTask;
   private final Map<Session, MarketSubscription> subscriptions = new LinkedHashMap<>();
-  // The one that has waited longest for a page comes first.
-  private final SequencedSet<MarketSubscription> pageQueue = new LinkedHashSet<>();
+  private final MarketPageQueue pageQueue = new MarketPageQueue();
   private final Map<Integer, Integer> subscriberCountByInstrument = new HashMap<>();
   private final MarketEvent view = new MarketEvent();
   private final ByteWriter buffer = new ByteWriter();
@@ -65,7 +62,7 @@ public final class MarketFeed {
     MarketSubscription subscription = subscriptions.remove(session);
     if (subscription != null) {
       abandonPage(subscription);
-      pageQueue.remove(subscription);
+      pageQueue.removeSubscription(subscription);
       addSubscriberCounts(subscription, -1);
     }
   }
@@ -80,6 +77,7 @@ public final class MarketFeed {
     if (pageOwner != null && ++pageAgeTicks >= PAGE_TIMEOUT_TICKS) {
       startLagging(pageOwner);
     }
+    pageQueue.addDeferredSubscriptions();
     if (filterChanged || !pageQueue.isEmpty()) {
       sendTask.requestRun();
     }
@@ -114,17 +112,19 @@ public final class MarketFeed {
     // A leader that cannot serve the page answers with no progress, and is asked at the next tick.
     if (page.nextPosition() != null || page.data().reportSequence() > owner.getCursor()) {
       owner.deliverPage(page);
-      sendTask.requestRun();
+      if (owner.needsPage()) {
+        pageQueue.addSubscription(owner);
+      }
+    } else {
+      pageQueue.deferSubscription(owner);
     }
-    if (owner.needsPage()) {
-      pageQueue.add(owner);
-    }
+    sendTask.requestRun();
   }
 
   private void startLagging(MarketSubscription subscription) {
     subscription.startLagging();
     abandonPage(subscription);
-    pageQueue.add(subscription);
+    pageQueue.addSubscription(subscription);
   }
 
   private void abandonPage(MarketSubscription subscription) {
@@ -153,10 +153,8 @@ public final class MarketFeed {
       new MarketMessage.Filter(shard, filter).send(connection);
     }
     if (pageOwner == null) {
-      pageOwner =
-          pageQueue.stream().filter(MarketSubscription::canReceive).findFirst().orElse(null);
+      pageOwner = pageQueue.pollSubscription();
       if (pageOwner != null) {
-        pageQueue.remove(pageOwner);
         pageAgeTicks = 0;
         pageOwner.createQuery(shard, ++pageId).send(connection);
       }

@@ -3,6 +3,7 @@ package com.rivanne.gateway.feed;
 import com.rivanne.cluster.shard.BookPosition;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.wire.MarketData;
@@ -35,6 +36,10 @@ final class MarketSubscription {
     instrumentIds = request.instrumentIds();
     acceptsStates = request.acceptsStates();
     this.cursor = cursor;
+  }
+
+  CredentialUsage getUsage() {
+    return session.getUsage();
   }
 
   BitSet getInstrumentIds() {

@@ -81,7 +81,8 @@ public final class CredentialPoller {
       authenticator.replaceAccess(response.access());
     }
     if (response.firstIndex() == 0 || !response.changes().isEmpty()) {
-      authenticator.replaceCredentials(copy.getTable().getValidCredentials());
+      authenticator.replaceCredentials(
+          copy.getTable().getValidCredentials(), copy.getTable()::getCheckpointOwner);
     }
     authenticator.replaceAccess(response.access());
     authenticator.markRoundsCovered(roundCount);

@@ -5,6 +5,7 @@ import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.transport.RateLimiter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,33 +23,46 @@ public final class FirmThrottle {
 
   private final long originNs;
   private final AtomicInteger highestActiveFirm = new AtomicInteger();
-  private volatile FirmValues maxRates = FirmValues.EMPTY;
+  private final long[] tenuresByShard;
+  // By shard, or empty while no shard has a limit.
+  private volatile List<FirmValues> maxRates = List.of();
+  private final FirmValues[] ratesByShard;
   // Two adjacent values for each firm. Written before maxRates.
   private AtomicLongArray buckets = new AtomicLongArray(0);
-  private long tenure;
 
   /** The cost of the orders of {@code firm} that a gateway has admitted. */
   public record Usage(int firm, long costNs) {}
 
-  public FirmThrottle(long nowNs) {
+  public FirmThrottle(int shardCount, long nowNs) {
+    tenuresByShard = new long[shardCount];
+    ratesByShard = new FirmValues[shardCount];
+    Arrays.fill(ratesByShard, FirmValues.EMPTY);
     originNs = nowNs;
   }
 
   /** Each loop gets each notice, so the last one to apply a notice applies the latest. */
   public synchronized void applyNotice(ControlsNotice notice) {
-    if (notice.shard() != ControlsNotice.RATE_SHARD || notice.tenure() < tenure) {
+    if (notice.tenure() < tenuresByShard[notice.shard()]) {
       return;
     }
-    tenure = notice.tenure();
+    tenuresByShard[notice.shard()] = notice.tenure();
+    for (int shard = 0; shard < ratesByShard.length; shard++) {
+      // Requests can wait for a shard that has sent no notice yet.
+      if (shard == notice.shard() || tenuresByShard[shard] == 0) {
+        ratesByShard[shard] = notice.maxOrderRates();
+      }
+    }
     if (buckets.length() == 0 && !notice.maxOrderRates().isEmpty()) {
       buckets = new AtomicLongArray(getFullTimeIndex(ClusterConfig.MAX_FIRM_COUNT + 1));
     }
-    maxRates = notice.maxOrderRates();
+    maxRates =
+        Arrays.stream(ratesByShard).allMatch(FirmValues::isEmpty)
+            ? List.of()
+            : List.of(ratesByShard);
   }
 
   /** Takes a millisecond's orders, but from 1 to {@code maxCount}. Returns their number, or 0. */
-  int acquirePermits(int firm, int maxCount, long timeNs) {
-    long rate = maxRates.getValue(firm);
+  int acquirePermits(int firm, long rate, int maxCount, long timeNs) {
     if (rate == 0) {
       return maxCount;
     }
@@ -71,7 +85,8 @@ public final class FirmThrottle {
     return permitCount;
   }
 
-  public FirmValues getMaxRates() {
+  /** Returns the rates by shard, or an empty list if no shard has a limit. */
+  public List<FirmValues> getMaxRates() {
     return maxRates;
   }
 
@@ -88,7 +103,12 @@ public final class FirmThrottle {
 
   /** Charges another gateway's {@code usage}, which can overdraw the bucket. */
   public void chargeUsage(Usage usage, long timeNs, int gatewayCount, long reportIntervalNs) {
-    long rate = maxRates.getValue(usage.firm());
+    long rate =
+        maxRates.stream()
+            .mapToLong(rates -> rates.getValue(usage.firm()))
+            .filter(value -> value != 0)
+            .findFirst()
+            .orElse(0);
     if (rate != 0) {
       // What all can admit between two reports. More would come from reports that were delayed.
       long maxDebtNs = gatewayCount * Math.max(reportIntervalNs, BURST_NS / rate);

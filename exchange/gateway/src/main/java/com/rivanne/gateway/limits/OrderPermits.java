@@ -3,6 +3,7 @@ package com.rivanne.gateway.limits;
 import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.transport.EventLoop;
+import java.util.List;
 
 /**
  * The orders that one loop has acquired from the {@link FirmThrottle} and not yet admitted. They
@@ -12,7 +13,7 @@ public final class OrderPermits {
   private final FirmThrottle throttle;
   private final EventLoop loop;
   // The limits under which the permits were acquired.
-  private FirmValues maxRates = FirmValues.EMPTY;
+  private List<FirmValues> maxRates = List.of();
   private byte[] permitsByFirm = {};
 
   public OrderPermits(FirmThrottle throttle, EventLoop loop) {
@@ -24,8 +25,8 @@ public final class OrderPermits {
    * Counts {@code request}, or returns false if it exceeds its firm's rate. Cancels always pass.
    */
   @SuppressWarnings("ReferenceEquality") // Each notice brings a new object.
-  public boolean tryAdmitRequest(OrderRequest request) {
-    FirmValues currentRates = throttle.getMaxRates();
+  public boolean tryAdmitRequest(int shard, OrderRequest request) {
+    List<FirmValues> currentRates = throttle.getMaxRates();
     if (currentRates.isEmpty() || !request.hasTerms()) {
       return true;
     }
@@ -35,7 +36,10 @@ public final class OrderPermits {
       permitsByFirm = new byte[Math.max(permitsByFirm.length, 2 * Integer.highestOneBit(firm))];
     }
     if (permitsByFirm[firm] == 0) {
-      permitsByFirm[firm] = (byte) throttle.acquirePermits(firm, Byte.MAX_VALUE, loop.getTimeNs());
+      permitsByFirm[firm] =
+          (byte)
+              throttle.acquirePermits(
+                  firm, currentRates.get(shard).getValue(firm), Byte.MAX_VALUE, loop.getTimeNs());
       if (permitsByFirm[firm] == 0) {
         return false;
       }

@@ -30,6 +30,10 @@ public final class BatchPool {
     requestCount++;
   }
 
+  void uncountRequests(int removedCount) {
+    requestCount -= removedCount;
+  }
+
   PendingBatch acquireBatch(int shard, long tick) {
     PendingBatch batch =
         freeBatches.isEmpty() ? new PendingBatch(context, sessions) : freeBatches.removeLast();

@@ -2,50 +2,142 @@ package com.rivanne.gateway.request;
 
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.CheckpointResponse;
+import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.gateway.link.LeaderTracker;
+import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.RateLimiter;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Forwards checkpoint swaps to the shard that stores a credential's checkpoints. It never retries,
- * because the client repeats an unanswered one. Loop-owned.
+ * Forwards checkpoint swaps to the shard that stores a credential's checkpoints. Swaps beyond a
+ * credential's window or byte rate wait here. It never retries, because the client repeats an
+ * unanswered swap. Loop-owned.
  */
 public final class CheckpointRouter {
   // A swap is a log entry of its own.
   private static final int WORK_UNITS_PER_SWAP = 20;
+  private static final int OVERHEAD_BYTES_PER_SWAP = 512;
+  private static final int MAX_FORWARDED_SWAPS_PER_CREDENTIAL = 32;
+  private static final int MAX_WAITING_BYTES = 64 << 20;
+  private static final int BYTES_PER_SECOND = 8 << 20;
+  private static final long BURST_NS = 2 * LoopContext.TICK_NS;
+  private static final int WINDOW_TIMEOUT_TICKS = 10;
+  private static final int WAIT_TIMEOUT_TICKS = 50;
 
+  private final EventLoop loop;
   private final List<LeaderTracker> leaders;
-  private final Map<Long, Session> sessionsById = new HashMap<>();
-  private final Map<Session, Long> idsBySession = new HashMap<>();
-  private long lastSessionId;
+  private final SharedPool<CredentialUsage> waitingBytes = new SharedPool<>(MAX_WAITING_BYTES);
+  private final Map<CredentialUsage, SwapQueue> queues = new LinkedHashMap<>();
+  // The high half of a swap's ID is that of its session, so that a late answer is delivered too.
+  private final Map<Integer, Session> sessionsById = new HashMap<>();
+  private final Map<Session, Integer> idsBySession = new HashMap<>();
+  private int lastSessionId;
+  private int lastSwapNumber;
+  private long tick;
 
-  public CheckpointRouter(List<LeaderTracker> leaders) {
+  private record WaitingSwap(int sessionId, SwapCheckpoint swap, long arrivalTick) {
+    int getByteCount() {
+      return OVERHEAD_BYTES_PER_SWAP + swap.value().length;
+    }
+  }
+
+  public CheckpointRouter(EventLoop loop, List<LeaderTracker> leaders) {
+    this.loop = loop;
     this.leaders = leaders;
   }
 
   public void forwardSwap(Session session, String credentialName, SwapCheckpoint swap) {
     session.chargeWork(WORK_UNITS_PER_SWAP);
-    long sessionId = idsBySession.computeIfAbsent(session, _ -> ++lastSessionId);
+    int sessionId = idsBySession.computeIfAbsent(session, _ -> ++lastSessionId);
     sessionsById.put(sessionId, session);
-    int shard = Math.floorMod(credentialName.hashCode(), leaders.size());
-    Connection connection = leaders.get(shard).getConnection();
-    if (connection != null) {
-      new CheckpointRequest(shard, sessionId, credentialName, swap).send(connection);
+    var waiting = new WaitingSwap(sessionId, swap, tick);
+    if (waitingBytes.tryAcquire(session.getUsage(), waiting.getByteCount())) {
+      int shard = Math.floorMod(credentialName.hashCode(), leaders.size());
+      SwapQueue queue =
+          queues.computeIfAbsent(session.getUsage(), usage -> new SwapQueue(usage, shard));
+      queue.waitingSwaps.addLast(waiting);
+      queue.forwardSwaps();
     }
   }
 
   public void onResponse(CheckpointResponse response) {
-    Session session = sessionsById.get(response.sessionId());
-    if (session != null) {
-      session.sendCheckpoint(response.checkpoint());
+    Session session = sessionsById.get((int) (response.swapId() >>> Integer.SIZE));
+    if (session == null) {
+      return;
     }
+    session.sendCheckpoint(response.checkpoint());
+    SwapQueue queue = queues.get(session.getUsage());
+    if (queue != null) {
+      queue.sendTicksBySwapId.remove(response.swapId());
+      queue.byteLimiter.acquireUnits(response.checkpoint().value().length, loop.getTimeNs());
+      queue.forwardSwaps();
+    }
+  }
+
+  public void onTick() {
+    tick++;
+    for (SwapQueue queue : queues.values()) {
+      queue.sendTicksBySwapId.values().removeIf(sendTick -> tick - sendTick > WINDOW_TIMEOUT_TICKS);
+      queue.forwardSwaps();
+    }
+    queues.values().removeIf(SwapQueue::isIdle);
   }
 
   public void removeSession(Session session) {
     sessionsById.remove(idsBySession.remove(session));
+  }
+
+  /** The unanswered swaps of one credential. */
+  private final class SwapQueue {
+    private final CredentialUsage usage;
+    private final int shard;
+    private final ArrayDeque<WaitingSwap> waitingSwaps = new ArrayDeque<>();
+    private final Map<Long, Long> sendTicksBySwapId = new HashMap<>();
+    private final RateLimiter byteLimiter =
+        new RateLimiter(BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
+
+    SwapQueue(CredentialUsage usage, int shard) {
+      this.usage = usage;
+      this.shard = shard;
+    }
+
+    boolean isIdle() {
+      return waitingSwaps.isEmpty()
+          && sendTicksBySwapId.isEmpty()
+          && byteLimiter.getDelayNs(loop.getTimeNs() - BURST_NS) == 0;
+    }
+
+    void forwardSwaps() {
+      Connection connection = usage.isRevoked() ? null : leaders.get(shard).getConnection();
+      while (!waitingSwaps.isEmpty()) {
+        WaitingSwap waiting = waitingSwaps.getFirst();
+        if (connection != null && tick - waiting.arrivalTick() <= WAIT_TIMEOUT_TICKS) {
+          if (sendTicksBySwapId.size() >= MAX_FORWARDED_SWAPS_PER_CREDENTIAL
+              || byteLimiter.getDelayNs(loop.getTimeNs()) > 0) {
+            return;
+          }
+          sendSwap(connection, waiting);
+        }
+        waitingBytes.addAmount(usage, -waitingSwaps.removeFirst().getByteCount());
+      }
+    }
+
+    private void sendSwap(Connection connection, WaitingSwap waiting) {
+      long swapId =
+          ((long) waiting.sessionId() << Integer.SIZE) | Integer.toUnsignedLong(++lastSwapNumber);
+      sendTicksBySwapId.put(swapId, tick);
+      byteLimiter.acquireUnits(waiting.getByteCount(), loop.getTimeNs());
+      new CheckpointRequest(shard, swapId, usage.getCheckpointOwner(), waiting.swap())
+          .send(connection);
+    }
   }
 }

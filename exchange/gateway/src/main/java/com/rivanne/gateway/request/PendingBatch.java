@@ -3,6 +3,7 @@ package com.rivanne.gateway.request;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.cluster.status.Hop;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.session.AnswerBuffers;
@@ -116,6 +117,31 @@ final class PendingBatch {
       sessions.getSession(slot).sendResult(shard, sequence, sentReason, orderId, tradingDay);
     }
     sessions.addRequestCount(slot, shard, -1);
+  }
+
+  /**
+   * Removes the requests of revoked credentials, whose sessions are closed, and returns their
+   * number. No request may be answered yet.
+   */
+  int removeRevokedRequests() {
+    byte[] source = records.toByteArray();
+    ByteReader reader = new ByteReader(source);
+    RequestRecord request = new RequestRecord();
+    int previousCount = requestCount;
+    records.clear();
+    requestCount = 0;
+    for (int index = 0; index < previousCount; index++) {
+      int recordOffset = reader.getPosition();
+      request.readFrom(reader);
+      int slot = (int) senders[2 * index];
+      if (sessions.getSession(slot).getUsage().isRevoked()) {
+        sessions.addRequestCount(slot, shard, -1);
+      } else {
+        records.writeBytes(source, recordOffset, reader.getPosition() - recordOffset);
+        System.arraycopy(senders, 2 * index, senders, 2 * requestCount++, 2);
+      }
+    }
+    return previousCount - requestCount;
   }
 
   void recordSendTime() {

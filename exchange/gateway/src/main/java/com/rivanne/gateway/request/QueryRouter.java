@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.context.VenueListing;
 import com.rivanne.gateway.limits.FairShare;
+import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.gateway.link.LeaderTracker;
 import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
@@ -35,12 +36,15 @@ public final class QueryRouter {
   private static final int NOT_SENT = 0;
   private static final int WORK_UNITS_PER_SHARD = 4;
   private static final int WORK_UNITS_PER_LIST_PAGE = 64;
+  private static final int MAX_RETAINED_MATCH_BYTES = 32 << 20;
 
   private final VenueListing listing;
   private final int maxShardQueries;
   private final List<LeaderTracker> leaders;
   private final Map<Long, PendingQuery> pendingQueries = new LinkedHashMap<>();
   private final Map<CredentialUsage, ArrayDeque<PendingQuery>> backlogs = new LinkedHashMap<>();
+  private final SharedPool<CredentialUsage> matchBuffers =
+      new SharedPool<>(MAX_RETAINED_MATCH_BYTES);
   private final DeferredTask drainTask;
   private long lastQueryId;
   private int shardQueryCount;
@@ -123,6 +127,7 @@ public final class QueryRouter {
     // For each shard that has not answered, the generation of the leader that was asked.
     private final Map<Integer, Integer> queriedGenerations = new TreeMap<>();
     private final List<QueryResult.Match> matches = new ArrayList<>();
+    private int matchBytes;
     private int archivedDay;
     private @Nullable ListPosition listPosition;
     private int ageTicks;
@@ -133,7 +138,8 @@ public final class QueryRouter {
       clientQueryId = original.queryId();
       query = original.withQueryId(queryId);
       selectShards(query).forEach(shard -> queriedGenerations.put(shard, NOT_SENT));
-      shardCount = queriedGenerations.size();
+      // A query for a nonexistent shard also occupies the backlog.
+      shardCount = Math.max(1, queriedGenerations.size());
     }
 
     void forwardUnlessExpired() {
@@ -165,24 +171,42 @@ public final class QueryRouter {
     }
 
     void addResponse(QueryResponse response) {
-      if (response.result().reason() == Reason.TRADING_DAY_ARCHIVED) {
-        finishQuery(Reason.TRADING_DAY_ARCHIVED);
-      } else if (response.result().reason() != Reason.NONE) {
+      Reason reason = response.result().reason();
+      if (reason == Reason.TRADING_DAY_ARCHIVED || reason == QueryResult.TOO_MANY_MATCHES) {
+        finishQuery(reason);
+      } else if (reason != Reason.NONE) {
         queriedGenerations.replace(response.shard(), NOT_SENT);
       } else if (queriedGenerations.remove(response.shard()) != null) {
         archivedDay = Math.max(archivedDay, response.result().archivedDay());
         listPosition = response.result().listPosition();
         // Another firm's order must look exactly like one that does not exist.
-        if (session.getPermittedFirms().contains(response.firm())) {
-          matches.addAll(response.result().matches());
+        if (!session.getPermittedFirms().contains(response.firm())
+            || tryAddMatches(response.result())) {
+          finishIfAnswered();
         }
-        finishIfAnswered();
       }
+    }
+
+    /** Finishes the query and returns false if the matches of {@code result} exceed a limit. */
+    private boolean tryAddMatches(QueryResult result) {
+      int byteCount = result.estimateMatchBytes();
+      if (matchBytes + byteCount > QueryResult.MAX_MATCH_BYTES) {
+        finishQuery(QueryResult.TOO_MANY_MATCHES);
+        return false;
+      }
+      if (!matchBuffers.tryAcquire(session.getUsage(), byteCount)) {
+        finishQuery(Reason.GATEWAY_QUEUE_FULL);
+        return false;
+      }
+      matchBytes += byteCount;
+      matches.addAll(result.matches());
+      return true;
     }
 
     void finishQuery(Reason reason) {
       pendingQueries.remove(query.queryId());
       shardQueryCount -= shardCount;
+      matchBuffers.addAmount(session.getUsage(), -matchBytes);
       session.addShardQueryCount(-shardCount);
       if (forwarded) {
         session.getUsage().addForwardedQueryCount(-1);

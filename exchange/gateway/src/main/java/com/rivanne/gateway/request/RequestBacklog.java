@@ -29,11 +29,13 @@ final class RequestBacklog {
 
   /**
    * Moves whole batches to {@code target} while the window has space. Batches created through
-   * {@code expiredTick} move in any case, for the caller to refuse.
+   * {@code expiredTick}, and those of a revoked credential, move in any case, for the caller to
+   * refuse.
    */
   void moveBatches(ArrayDeque<PendingBatch> target, long expiredTick) {
     while (!batches.isEmpty()
         && (usage.getRequestCount(shard) - requestCount < usage.getRequestWindow()
+            || usage.isRevoked()
             || batches.getFirst().getCreationTick() <= expiredTick)) {
       requestCount -= batches.getFirst().getRequestCount();
       target.addLast(batches.removeFirst());

@@ -276,6 +276,13 @@ public final class RequestQueue {
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();
+      if (sessions.mayHaveRevokedRequests()) {
+        removeRevokedRequests(batch);
+        if (batch.getRequestCount() == 0) {
+          releaseBatch(batch);
+          continue;
+        }
+      }
       batch.recordSendTime();
       inFlightBatches.addLast(batch);
       inFlightRequestCount += batch.getRequestCount();
@@ -288,6 +295,12 @@ public final class RequestQueue {
           batch.getRequestCount(),
           batch.getRecords());
     }
+  }
+
+  private void removeRevokedRequests(PendingBatch batch) {
+    int removedCount = batch.removeRevokedRequests();
+    requestCount -= removedCount;
+    pool.uncountRequests(removedCount);
   }
 
   private boolean hasWindowSpace() {

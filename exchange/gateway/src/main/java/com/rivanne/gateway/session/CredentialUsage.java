@@ -4,6 +4,7 @@ import com.rivanne.cluster.credential.Credential;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.limits.CredentialLimits;
 import com.rivanne.transport.RateLimiter;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,32 +20,28 @@ public final class CredentialUsage {
 
   private final Credential credential;
   private final int[] requestCounts;
-  private final int requestWindow;
-  private final int queryWindow;
-  private final RateLimiter workLimiter;
-  private final RateLimiter logonLimiter;
-  private final RateLimiter marketEventLimiter;
-  private final RateLimiter reportLimiter;
+  private final LoopContext context;
+  private final String checkpointOwner;
+  private Allowance allowance;
+  private boolean revoked;
   private int forwardedQueryCount;
   private int sessionCount;
   private int shardQueryCount;
 
   CredentialUsage(LoopContext context, Credential credential) {
     this.credential = credential;
-    CredentialLimits limits = context.limits().credential();
-    int weight =
-        limits.computeWeight(credential.firms().getFirmCount(), context.cluster().firmCount());
-    long nowNs = context.loop().getTimeNs();
+    this.context = context;
+    checkpointOwner = context.authenticator().getCheckpointOwner(credential);
     requestCounts = new int[context.cluster().getShardCount()];
-    requestWindow = weight * limits.requestWindow();
-    queryWindow = weight * limits.queryWindow();
-    marketEventLimiter =
-        new RateLimiter(weight * MARKET_EVENTS_PER_SECOND, MARKET_EVENT_BURST_NS, nowNs);
-    workLimiter =
-        new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs);
-    logonLimiter = new RateLimiter((long) weight * limits.logonsPerSecond(), LOGON_BURST_NS, nowNs);
-    reportLimiter =
-        new RateLimiter((long) weight * limits.reportsPerSecond(), REPORT_BURST_NS, nowNs);
+    allowance = Allowance.create(context, computeWeight(context, credential));
+  }
+
+  /** Call when the number of listed firms has changed. */
+  void updateWeight() {
+    int weight = computeWeight(context, credential);
+    if (weight != allowance.weight()) {
+      allowance = Allowance.create(context, weight);
+    }
   }
 
   public Credential getCredential() {
@@ -52,27 +49,27 @@ public final class CredentialUsage {
   }
 
   public int getRequestWindow() {
-    return requestWindow;
+    return allowance.requestWindow();
   }
 
   RateLimiter getWorkLimiter() {
-    return workLimiter;
+    return allowance.workLimiter();
   }
 
   RateLimiter getMarketEventLimiter() {
-    return marketEventLimiter;
+    return allowance.marketEventLimiter();
   }
 
   RateLimiter getLogonLimiter() {
-    return logonLimiter;
+    return allowance.logonLimiter();
   }
 
   RateLimiter getReportLimiter() {
-    return reportLimiter;
+    return allowance.reportLimiter();
   }
 
   public boolean canForwardQuery() {
-    return forwardedQueryCount < queryWindow;
+    return forwardedQueryCount < allowance.queryWindow();
   }
 
   public void addForwardedQueryCount(int change) {
@@ -101,5 +98,50 @@ public final class CredentialUsage {
 
   void addShardQueryCount(int change) {
     shardQueryCount += change;
+  }
+
+  public String getCheckpointOwner() {
+    return checkpointOwner;
+  }
+
+  public boolean isRevoked() {
+    return revoked;
+  }
+
+  void markRevoked() {
+    revoked = true;
+  }
+
+  boolean hasRequests() {
+    return Arrays.stream(requestCounts).anyMatch(count -> count > 0);
+  }
+
+  private static int computeWeight(LoopContext context, Credential credential) {
+    return context
+        .limits()
+        .credential()
+        .computeWeight(credential.firms().getFirmCount(), context.listing().getFirmCount());
+  }
+
+  private record Allowance(
+      int weight,
+      int requestWindow,
+      int queryWindow,
+      RateLimiter workLimiter,
+      RateLimiter logonLimiter,
+      RateLimiter marketEventLimiter,
+      RateLimiter reportLimiter) {
+    static Allowance create(LoopContext context, int weight) {
+      CredentialLimits limits = context.limits().credential();
+      long nowNs = context.loop().getTimeNs();
+      return new Allowance(
+          weight,
+          weight * limits.requestWindow(),
+          weight * limits.queryWindow(),
+          new RateLimiter((long) weight * limits.workUnitsPerSecond(), WORK_BURST_NS, nowNs),
+          new RateLimiter((long) weight * limits.logonsPerSecond(), LOGON_BURST_NS, nowNs),
+          new RateLimiter(weight * MARKET_EVENTS_PER_SECOND, MARKET_EVENT_BURST_NS, nowNs),
+          new RateLimiter((long) weight * limits.reportsPerSecond(), REPORT_BURST_NS, nowNs));
+    }
   }
 }

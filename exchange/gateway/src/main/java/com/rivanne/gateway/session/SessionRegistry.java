@@ -34,6 +34,7 @@ public final class SessionRegistry {
   private final SequencedSet<Session> sessions = new LinkedHashSet<>();
   private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
 
+  private int revokedTokenCount;
   private boolean draining;
   private long historyId;
   private Connectivity connectivity = Connectivity.NORMAL;
@@ -101,6 +102,11 @@ public final class SessionRegistry {
     return usage;
   }
 
+  /** Call when the number of listed firms has changed. */
+  public void updateWeights() {
+    usageByTokenHash.values().forEach(CredentialUsage::updateWeight);
+  }
+
   public void removeSession(Session session) {
     pendingLogons.remove(session);
     if (sessions.remove(session)) {
@@ -144,8 +150,23 @@ public final class SessionRegistry {
     return refusal != null;
   }
 
+  /** After this call, this loop forwards no request of {@code tokenIds}. */
+  public void revokeTokens(List<Long> tokenIds) {
+    int previousCount = revokedTokenCount;
+    revokedTokenCount = context.authenticator().revokeTokens(tokenIds);
+    if (revokedTokenCount != previousCount) {
+      closeUnauthorizedSessions();
+    }
+  }
+
   /** Ends the sessions that a change of the {@code Authenticator} no longer allows. */
   public void closeUnauthorizedSessions() {
+    for (CredentialUsage usage : usageByTokenHash.values()) {
+      if (!context.authenticator().isValid(usage.getCredential())) {
+        table.markRevoked(usage);
+      }
+    }
+    usageByTokenHash.values().removeIf(CredentialUsage::isRevoked);
     long previousHistoryId = historyId;
     historyId = context.authenticator().getAccess().historyId();
     for (Session session : sessions) {

@@ -20,6 +20,7 @@ public final class SessionTable {
   private final IntArrayList freeSlots = new IntArrayList();
   // These keep their slots while batches name them.
   private final List<Session> closedSessions = new ArrayList<>();
+  private final List<CredentialUsage> revokedUsages = new ArrayList<>();
   private final int[] holderCountByShard;
   private @Nullable Session[] sessions = new Session[1];
   private @Nullable CredentialUsage[] usages = new CredentialUsage[1];
@@ -59,6 +60,17 @@ public final class SessionTable {
 
   void releaseIdleSlots() {
     closedSessions.removeIf(this::tryReleaseSlot);
+    revokedUsages.removeIf(usage -> !usage.hasRequests());
+  }
+
+  void markRevoked(CredentialUsage usage) {
+    usage.markRevoked();
+    revokedUsages.add(usage);
+  }
+
+  /** Returns false if no unanswered request belongs to a revoked credential. */
+  public boolean mayHaveRevokedRequests() {
+    return !revokedUsages.isEmpty();
   }
 
   int getRequestCount(int slot, int shard) {

@@ -3,13 +3,16 @@ package com.rivanne.node.control;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
+import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Requester;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,9 +28,14 @@ public final class CommandProposer {
   private final Replica replica;
   private final ShardState state;
   private final long term;
-  private final Map<Long, Requester> requestersByLogIndex = new LinkedHashMap<>();
+  private final GatewayFence fence;
+  private final Map<Long, PendingCommand> commandsByLogIndex = new LinkedHashMap<>();
+  private final List<Requester> requestersAwaitingFence = new ArrayList<>();
 
-  public CommandProposer(EventLoop loop, Replica replica, ShardState state) {
+  private record PendingCommand(Requester requester, ShardCommand command) {}
+
+  public CommandProposer(EventLoop loop, Replica replica, ShardState state, GatewayFence fence) {
+    this.fence = fence;
     this.loop = loop;
     this.replica = replica;
     this.state = state;
@@ -35,19 +43,29 @@ public final class CommandProposer {
   }
 
   public void onEntryApplied(long index, long entryTerm) {
-    Requester requester =
-        requestersByLogIndex.isEmpty() ? null : requestersByLogIndex.remove(index);
-    if (requester != null) {
-      ControlService.sendResponse(
-          requester, entryTerm == term ? state.getCommands().getLastOutcome() : NOT_LEADER);
+    PendingCommand pending = commandsByLogIndex.isEmpty() ? null : commandsByLogIndex.remove(index);
+    if (pending == null) {
+      return;
+    }
+    ControlResponse response =
+        entryTerm == term ? state.getCommands().getLastOutcome() : NOT_LEADER;
+    Runnable sender = () -> ControlService.sendResponse(pending.requester(), response);
+    // Gateways enforce this control, not the shard.
+    if (pending.command() instanceof ShardCommand.SetFirmControl command
+        && command.control() == FirmControl.MAX_ORDER_RATE) {
+      fence.awaitNotices(trackRequester(pending.requester(), sender));
+    } else {
+      sender.run();
     }
   }
 
   public void stop() {
-    requestersByLogIndex
+    commandsByLogIndex
         .values()
-        .forEach(waiting -> ControlService.sendResponse(waiting, NOT_LEADER));
-    requestersByLogIndex.clear();
+        .forEach(pending -> ControlService.sendResponse(pending.requester(), NOT_LEADER));
+    commandsByLogIndex.clear();
+    requestersAwaitingFence.forEach(waiting -> ControlService.sendResponse(waiting, NOT_LEADER));
+    requestersAwaitingFence.clear();
   }
 
   void serveRequest(Requester requester, ControlRequest request) {
@@ -57,28 +75,46 @@ public final class CommandProposer {
     } else if (command == null) {
       replica.confirmRead(
           confirmed -> ControlService.sendResponse(requester, readControls(confirmed)));
+    } else if (commandsByLogIndex.size() + requestersAwaitingFence.size() >= MAX_PENDING_COMMANDS) {
+      ControlService.sendResponse(
+          requester, new Refusal(MAX_PENDING_COMMANDS + " commands are pending already"));
+    } else if (command instanceof ShardCommand.RevokeTokens revocation) {
+      fence.revokeTokens(
+          revocation.tokenIds(),
+          trackRequester(
+              requester, () -> proposeEntry(requester, request.expectedRevision(), revocation)));
     } else {
-      byte[] payload = ShardEntries.encodeCommand(request.expectedRevision(), command);
-      proposeEntry(requester, ShardEntries.addTime(payload, loop.getWallTimeUs()));
+      proposeEntry(requester, request.expectedRevision(), command);
     }
+  }
+
+  /** Returns {@code action}, until whose run {@link #stop} answers {@code requester}. */
+  private Runnable trackRequester(Requester requester, Runnable action) {
+    requestersAwaitingFence.add(requester);
+    return () -> {
+      requestersAwaitingFence.remove(requester);
+      action.run();
+    };
   }
 
   private ControlResponse readControls(boolean confirmed) {
     return confirmed ? state.getCommands().describeState() : NOT_LEADER;
   }
 
-  private void proposeEntry(Requester requester, byte[] payload) {
+  private void proposeEntry(Requester requester, long expectedRevision, ShardCommand command) {
+    byte[] payload =
+        ShardEntries.addTime(
+            ShardEntries.encodeCommand(expectedRevision, command), loop.getWallTimeUs());
     Refusal refusal = NOT_LEADER;
     if (payload.length > Replica.MAX_ENTRY_BYTES) {
       refusal =
           new Refusal(
               "the command has " + payload.length + " bytes, above " + Replica.MAX_ENTRY_BYTES);
-    } else if (requestersByLogIndex.size() >= MAX_PENDING_COMMANDS) {
-      refusal = new Refusal(MAX_PENDING_COMMANDS + " commands are pending already");
+
     } else if (replica.getTerm() == term) {
       long index = replica.proposeEntry(payload);
       if (index != Replica.NOT_PROPOSED) {
-        requestersByLogIndex.put(index, requester);
+        commandsByLogIndex.put(index, new PendingCommand(requester, command));
         return;
       }
     }

@@ -9,6 +9,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,12 @@ final class GatewayChannel {
     leader.getPipeline().addBatch(this, batchRecords, batch.getRequestCount());
     nextBatchNumber++;
     return true;
+  }
+
+  /** Returns a condition that holds once every batch accepted so far is answered. */
+  BooleanSupplier captureBacklog() {
+    long acceptedBatchCount = nextBatchNumber - 1;
+    return () -> answeredBatchCount >= acceptedBatchCount;
   }
 
   RecordQueue getRecords() {

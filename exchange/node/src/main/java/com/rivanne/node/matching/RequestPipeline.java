@@ -56,6 +56,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private final ArrayDeque<GatewayChannel> runChannels = new ArrayDeque<>();
   private final IntArrayQueue runLengths = new IntArrayQueue();
   private int pendingRequestCount;
+  private long answeredRequestCount;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
@@ -101,6 +102,12 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return !proposals.isEmpty()
         && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
         && replica.isDiskSpaceLow();
+  }
+
+  /** Returns a condition that holds once every request admitted so far is answered. */
+  BooleanSupplier captureBacklog() {
+    long admittedRequestCount = answeredRequestCount + pendingRequestCount;
+    return () -> answeredRequestCount >= admittedRequestCount;
   }
 
   BatchAdmission getAdmission() {
@@ -172,6 +179,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
       runLengths.removeInt();
       appliedRequestCount += resultCount;
       pendingRequestCount -= resultCount;
+      answeredRequestCount += resultCount;
       resultCount = 0;
     }
   }

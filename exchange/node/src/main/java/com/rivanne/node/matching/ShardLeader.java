@@ -9,6 +9,7 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.node.control.CommandProposer;
 import com.rivanne.node.control.ControlsPublisher;
 import com.rivanne.node.control.DisconnectWatcher;
+import com.rivanne.node.control.GatewayFence;
 import com.rivanne.node.marketdata.MarketPublisher;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
@@ -32,6 +33,7 @@ final class ShardLeader {
   private final DayPublisher dayPublisher;
   private final CheckpointProposer checkpoints;
   private final MarketPublisher marketPublisher;
+  private final GatewayFence fence;
   private final CommandProposer commands;
   private final ControlsPublisher controlsPublisher;
   private final DisconnectWatcher disconnects;
@@ -54,11 +56,14 @@ final class ShardLeader {
         new RequestPipeline(
             loop, context.activity(), replica, context.sealer()::isLedgerSpaceLow, state, config);
     this.feeds = new ReportFeeds(state, config, context.shardService().getReportRouter());
-    this.checkpoints = new CheckpointProposer(replica, state.getCheckpoints());
+    this.checkpoints = new CheckpointProposer(loop, replica, state.getCheckpoints());
     this.marketPublisher =
         new MarketPublisher(
             replica, state, config.reportFrameBytes(), config.maxLinkBacklogBytes());
-    this.commands = new CommandProposer(loop, replica, state);
+    this.fence =
+        new GatewayFence(
+            loop, shard, state.getRevocations().getTokenIds(), pipeline::captureBacklog);
+    this.commands = new CommandProposer(loop, replica, state, fence);
     this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands(), shardConfig);
     this.disconnects = new DisconnectWatcher(loop, replica, state.getCommands().getSessions());
     this.reads = new ShardReads(loop, replica, state);
@@ -89,6 +94,10 @@ final class ShardLeader {
     return marketPublisher;
   }
 
+  GatewayFence getFence() {
+    return fence;
+  }
+
   CommandProposer getCommands() {
     return commands;
   }
@@ -112,6 +121,7 @@ final class ShardLeader {
   GatewayChannel openChannel(Connection connection, int linkIndex) {
     // The day comes first, because a new gateway accepts logons once it has the controls.
     dayPublisher.addConnection(connection);
+    fence.addConnection(connection);
     controlsPublisher.addConnection(connection);
     new LeadershipNotice(shard, tenure, true).send(connection);
     return new GatewayChannel(this, connection, feeds.openFeed(shard, connection, linkIndex));
@@ -119,6 +129,7 @@ final class ShardLeader {
 
   void closeChannel(GatewayChannel channel) {
     pipeline.getAdmission().removeChannel(channel);
+    fence.removeConnection(channel.getConnection());
     feeds.closeFeed(channel.getFeed());
     controlsPublisher.removeConnection(channel.getConnection());
     dayPublisher.removeConnection(channel.getConnection());
@@ -153,6 +164,7 @@ final class ShardLeader {
 
   void stop() {
     pipeline.stop();
+    fence.stop();
     commands.stop();
     disconnects.stop();
     reads.stop();

@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
@@ -129,6 +130,7 @@ final class ShardService implements Acceptor {
       switch (type) {
         case BATCH -> onBatch(frame);
         case PING -> onPing(frame);
+        case FENCE -> onFenceMessage(FenceMessage.readFrom(frame));
         case CHECKPOINT_REQUEST -> onCheckpointRequest(CheckpointRequest.readFrom(frame));
         case MARKET -> onMarketMessage(MarketMessage.readFrom(frame));
         case PRESENCE -> presence.applyUpdate(PresenceUpdate.readFrom(frame));
@@ -174,6 +176,16 @@ final class ShardService implements Acceptor {
         if (leader.getPipeline().isBlockedByFullDisk()) {
           new DiskFullNotice(leader.getShard()).send(connection);
         }
+      }
+    }
+
+    private void onFenceMessage(FenceMessage message) {
+      GatewayChannel channel = findChannel(message.shard());
+      if (channel != null) {
+        channel
+            .getLeader()
+            .getFence()
+            .onAcknowledgement(connection, message.fenceId(), channel::captureBacklog);
       }
     }
 

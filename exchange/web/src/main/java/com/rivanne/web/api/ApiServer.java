@@ -95,8 +95,11 @@ public final class ApiServer {
     ApiServer api = new ApiServer(gateway, peers, clientPort, loops);
     WebServer server = new WebServer(api.router, ServerLimits.API);
     server.enableTls(certificate);
-    server.setAuthenticationCheck(
-        request -> api.authenticator.findCredential(getToken(request)) != null);
+    server.setOwnerResolver(
+        authorization -> {
+          Credential credential = api.authenticator.findCredential(getToken(authorization));
+          return credential == null ? null : credential.tokenSha256();
+        });
     server.bind(loops.createServerBootstrap(), bindAddress);
   }
 
@@ -116,7 +119,7 @@ public final class ApiServer {
     if (impairment != null) {
       throw new WebException(HttpResponseStatus.SERVICE_UNAVAILABLE, impairment);
     }
-    String token = getToken(request);
+    String token = getToken(request.authorization());
     Credential credential = authenticator.findCredential(token);
     if (credential == null) {
       String problem =
@@ -179,9 +182,8 @@ public final class ApiServer {
     return Fields.parseBody(request.body());
   }
 
-  /** Returns an empty string if {@code request} has no bearer token. */
-  private static String getToken(WebRequest request) {
-    String header = request.authorization();
+  /** Returns an empty string if {@code header} has no bearer token. */
+  private static String getToken(String header) {
     return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
         ? header.substring(BEARER_PREFIX.length()).strip()
         : "";

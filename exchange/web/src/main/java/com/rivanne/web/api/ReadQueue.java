@@ -1,30 +1,34 @@
 package com.rivanne.web.api;
 
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.web.server.WebException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a few reads of history at a time, because they use the nodes' disks. Thread-safe. */
 final class ReadQueue {
-  static final int MAX_RUNNING_READS = 4;
+  static final int MAX_RUNNING_READS = 8;
   static final int MAX_READS_PER_CREDENTIAL = 8;
   private static final int MAX_WAITING_READS = 128;
 
-  private final Deque<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
+  private final SharedPool<Credential> runningReads = new SharedPool<>(MAX_RUNNING_READS);
+  private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
   private final Map<Credential, Integer> readCounts = new HashMap<>();
-  private int runningCount;
+
+  private record WaitingRead(Credential credential, CompletableFuture<Boolean> permit) {}
 
   <T> CompletableFuture<T> submitRead(Credential credential, Supplier<CompletableFuture<T>> read) {
     return acquirePermit(credential)
         .thenCompose(_ -> read.get())
-        .whenComplete((_, _) -> releasePermit(credential).ifPresent(next -> next.complete(true)));
+        .whenComplete((_, _) -> releasePermit(credential).forEach(next -> next.complete(true)));
   }
 
   private synchronized CompletableFuture<Boolean> acquirePermit(Credential credential) {
@@ -39,22 +43,27 @@ final class ReadQueue {
               + " waiting");
     }
     readCounts.merge(credential, 1, Integer::sum);
-    if (runningCount < MAX_RUNNING_READS) {
-      runningCount++;
+    if (runningReads.tryAcquire(credential, 1)) {
       return CompletableFuture.completedFuture(true);
     }
-    waitingReads.addLast(new CompletableFuture<>());
-    return waitingReads.getLast();
+    waitingReads.addLast(new WaitingRead(credential, new CompletableFuture<>()));
+    return waitingReads.getLast().permit();
   }
 
-  /** Returns the read that gets the permit. */
-  private synchronized Optional<CompletableFuture<Boolean>> releasePermit(Credential credential) {
+  /** Returns the permits of the reads that start now. */
+  private synchronized List<CompletableFuture<Boolean>> releasePermit(Credential credential) {
     if (readCounts.merge(credential, -1, Integer::sum) == 0) {
       readCounts.remove(credential);
     }
-    if (waitingReads.isEmpty()) {
-      runningCount--;
+    runningReads.addAmount(credential, -1);
+    List<CompletableFuture<Boolean>> permits = new ArrayList<>();
+    for (var iterator = waitingReads.iterator(); iterator.hasNext(); ) {
+      WaitingRead waiting = iterator.next();
+      if (runningReads.tryAcquire(waiting.credential(), 1)) {
+        iterator.remove();
+        permits.add(waiting.permit());
+      }
     }
-    return Optional.ofNullable(waitingReads.pollFirst());
+    return permits;
   }
 }

@@ -6,7 +6,11 @@ import io.netty.handler.codec.http.HttpVersion;
 sealed interface Exchange {
   /** A request, whose {@code bufferRelease} must run once it is answered. */
   record Accepted(
-      WebRequest request, HttpVersion version, boolean keepAlive, Runnable bufferRelease)
+      String owner,
+      WebRequest request,
+      HttpVersion version,
+      boolean keepAlive,
+      Runnable bufferRelease)
       implements Exchange {}
 
   /** Input that cannot be read. The connection closes after the response. */

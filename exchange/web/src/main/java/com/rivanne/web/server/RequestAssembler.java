@@ -1,7 +1,9 @@
 package com.rivanne.web.server;
 
+import com.rivanne.gateway.limits.SharedPool;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
@@ -15,8 +17,9 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +29,40 @@ import org.jspecify.annotations.Nullable;
 final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
 
+  private static final int MAX_HEADER_COUNT = 128;
+  // The limits on connections and pipelining bound heads of this size.
+  private static final int UNMETERED_HEAD_BYTES = 1024;
+  private static final int BYTES_PER_PARAMETER = 128;
+
   private final int maxBodyBytes;
-  private final Semaphore bufferPermits;
+  private final SharedPool<String> requestBuffers;
+  private final ConnectionOwner connectionOwner;
+  // Of the current request and of those that are not answered yet.
+  private final List<Reservation> reservations = new ArrayList<>();
+  private Reservation reservation = new Reservation(ConnectionTable.ANONYMOUS);
   private @Nullable HttpRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
-  // Of the current request and of those that are not answered yet.
-  private int bufferedBytes;
+  private int headerCount;
   private boolean refused;
 
-  RequestAssembler(int maxBodyBytes, Semaphore bufferPermits) {
+  RequestAssembler(
+      int maxBodyBytes, SharedPool<String> requestBuffers, ConnectionOwner connectionOwner) {
     this.maxBodyBytes = maxBodyBytes;
-    this.bufferPermits = bufferPermits;
+    this.requestBuffers = requestBuffers;
+    this.connectionOwner = connectionOwner;
+  }
+
+  /**
+   * Limits the number of headers during decoding, because each takes far more memory than input.
+   */
+  DefaultHttpHeadersFactory limitHeaderCount(DefaultHttpHeadersFactory factory) {
+    return factory.withNameValidator(
+        name -> {
+          if (++headerCount > MAX_HEADER_COUNT) {
+            throw new TooLongHttpHeaderException("more than " + MAX_HEADER_COUNT + " headers");
+          }
+          factory.getNameValidator().validateName(name);
+        });
   }
 
   @Override
@@ -53,7 +79,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    releaseBytes(bufferedBytes);
+    List.copyOf(reservations).forEach(Reservation::releaseBytes);
   }
 
   private void readPart(ChannelHandlerContext context, HttpObject part) throws IOException {
@@ -69,12 +95,21 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof HttpRequest request) {
       head = request;
+      String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+      reservation = new Reservation(connectionOwner.identifyRequest(authorization));
+      reservations.add(reservation);
+      int separatorCount =
+          (int) request.uri().chars().filter(character -> character == '&').count();
+      int headBytes =
+          authorization.length() + request.uri().length() + separatorCount * BYTES_PER_PARAMETER;
+      reservation.acquireBytes(Math.max(0, headBytes - UNMETERED_HEAD_BYTES));
     }
     if (part instanceof HttpContent content) {
-      acquireBytes(content.content().readableBytes());
+      acquireBodyBytes(content.content().readableBytes());
       content.content().readBytes(body, content.content().readableBytes());
     }
     if (part instanceof LastHttpContent) {
+      headerCount = 0;
       byte[] bytes = body.toByteArray();
       body = new ByteArrayOutputStream();
       context.fireChannelRead(createExchange(Objects.requireNonNull(head), bytes));
@@ -97,36 +132,54 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
           QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
       String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
       return new Exchange.Accepted(
+          reservation.owner,
           new WebRequest(
               request.method().name(), uri.rawPath(), uri.parameters(), authorization, bytes),
           request.protocolVersion(),
           HttpUtil.isKeepAlive(request),
-          () -> releaseBytes(bytes.length));
+          reservation::releaseBytes);
     } catch (IllegalArgumentException exception) {
       throw WebException.ofBadRequest("malformed URL: " + exception.getMessage());
     }
   }
 
-  private void acquireBytes(int byteCount) {
+  private void acquireBodyBytes(int byteCount) {
+    int bufferedBytes = reservations.stream().mapToInt(unanswered -> unanswered.bodyBytes).sum();
     if (bufferedBytes + byteCount > maxBodyBytes) {
       throw new WebException(
           HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
           "the unanswered request bodies of this connection exceed " + maxBodyBytes + " bytes");
     }
-    if (!bufferPermits.tryAcquire(byteCount)) {
-      throw new WebException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "the server's request buffers are full, and have no space for "
-              + byteCount
-              + " more bytes");
-    }
-    bufferedBytes += byteCount;
+    reservation.acquireBytes(byteCount);
+    reservation.bodyBytes += byteCount;
   }
 
-  /** A request can be answered after its connection has released everything. */
-  private void releaseBytes(int byteCount) {
-    int releasedBytes = Math.min(byteCount, bufferedBytes);
-    bufferedBytes -= releasedBytes;
-    bufferPermits.release(releasedBytes);
+  /** What one request holds of {@link #requestBuffers}. */
+  private final class Reservation {
+    private final String owner;
+    private int acquiredBytes;
+    private int bodyBytes;
+
+    Reservation(String owner) {
+      this.owner = owner;
+    }
+
+    void acquireBytes(int byteCount) {
+      if (byteCount > 0 && !requestBuffers.tryAcquire(owner, byteCount)) {
+        throw new WebException(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            "this credential's share of the request buffers has no space for "
+                + byteCount
+                + " more bytes");
+      }
+      acquiredBytes += byteCount;
+    }
+
+    /** A request can be answered after its connection has released everything. */
+    void releaseBytes() {
+      if (reservations.remove(this) && acquiredBytes > 0) {
+        requestBuffers.addAmount(owner, -acquiredBytes);
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.web.server;
 
+import com.rivanne.gateway.limits.SharedPool;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
@@ -17,8 +19,8 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,25 +31,29 @@ import org.slf4j.LoggerFactory;
 final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseSequencer.class);
   private static final int MAX_PIPELINED_REQUESTS = 16;
+  private static final int MAX_SMALL_RESPONSE_BYTES = 4 << 10;
+  private static final WebResponse BUFFERS_FULL =
+      WebResponse.ofError(
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "unread responses fill this credential's share of the response buffers");
 
   private final Router router;
-  private final ConnectionTable connections;
-  private final Predicate<WebRequest> authenticationCheck;
+  private final SharedPool<String> responseBuffers;
+  private final ConnectionOwner connectionOwner;
   private final long idleTimeoutNs;
   // The first one is being answered.
   private final Deque<Exchange> exchanges = new ArrayDeque<>();
   private long idleSinceNs = System.nanoTime();
-  private boolean authenticated;
   private boolean inputClosed;
 
   ResponseSequencer(
       Router router,
-      ConnectionTable connections,
-      Predicate<WebRequest> authenticationCheck,
+      SharedPool<String> responseBuffers,
+      ConnectionOwner connectionOwner,
       Duration idleTimeout) {
     this.router = router;
-    this.connections = connections;
-    this.authenticationCheck = authenticationCheck;
+    this.responseBuffers = responseBuffers;
+    this.connectionOwner = connectionOwner;
     idleTimeoutNs = idleTimeout.toNanos();
   }
 
@@ -58,7 +64,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
         context
             .executor()
             .scheduleWithFixedDelay(
-                () -> closeIfIdle(context), intervalNs, intervalNs, TimeUnit.NANOSECONDS);
+                () -> closeIfIdleOrRevoked(context), intervalNs, intervalNs, TimeUnit.NANOSECONDS);
     context.channel().closeFuture().addListener(_ -> timer.cancel(false));
   }
 
@@ -88,8 +94,8 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
     var _ = context.close();
   }
 
-  private void closeIfIdle(ChannelHandlerContext context) {
-    if (System.nanoTime() - idleSinceNs > idleTimeoutNs) {
+  private void closeIfIdleOrRevoked(ChannelHandlerContext context) {
+    if (System.nanoTime() - idleSinceNs > idleTimeoutNs || connectionOwner.isRevoked()) {
       var _ = context.close();
     }
   }
@@ -104,27 +110,45 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
               .writeAndFlush(encodeResponse(refused.response(), HttpVersion.HTTP_1_1, false))
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       case Exchange.Accepted accepted -> {
-        if (!authenticated && authenticationCheck.test(accepted.request())) {
-          authenticated = true;
-          connections.markAuthenticated(context.channel());
-        }
+        CompletableFuture<WebResponse> result =
+            responseBuffers.isShareExhausted(accepted.owner())
+                ? CompletableFuture.completedFuture(BUFFERS_FULL)
+                : router.handleRequest(accepted.request());
         var _ =
-            router
-                .handleRequest(accepted.request())
-                .thenAcceptAsync(
-                    response -> sendResponse(context, accepted, response), context.executor());
+            result.thenAcceptAsync(
+                response -> sendResponse(context, accepted, response), context.executor());
       }
     }
   }
 
+  /**
+   * Returns the response to send. That of a POST is never replaced, because it may have had an
+   * effect.
+   */
+  private WebResponse reserveResponse(Exchange.Accepted exchange, WebResponse result) {
+    WebResponse response = result;
+    if (result.body().length > MAX_SMALL_RESPONSE_BYTES
+        && !exchange.request().method().equals("POST")) {
+      if (responseBuffers.tryAcquire(exchange.owner(), result.body().length)) {
+        return result;
+      }
+      response = BUFFERS_FULL;
+    }
+    responseBuffers.addAmount(exchange.owner(), response.body().length);
+    return response;
+  }
+
   private void sendResponse(
-      ChannelHandlerContext context, Exchange.Accepted exchange, WebResponse response) {
+      ChannelHandlerContext context, Exchange.Accepted exchange, WebResponse result) {
+    WebResponse response = reserveResponse(exchange, result);
+    int bodyBytes = response.body().length;
     idleSinceNs = System.nanoTime();
     exchange.bufferRelease().run();
     context
         .writeAndFlush(encodeResponse(response, exchange.version(), exchange.keepAlive()))
         .addListener(
             write -> {
+              responseBuffers.addAmount(exchange.owner(), -bodyBytes);
               exchanges.removeFirst();
               if (!write.isSuccess()
                   || !exchange.keepAlive()

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param maxConnections beyond which a new connection is closed
  * @param maxAnonymousConnections connections that have sent no valid token; the oldest is closed
- * @param maxBufferedBytes request bodies of all connections that are not answered yet
+ * @param maxBufferedBytes of all unanswered requests, and separately of all unsent responses
  * @param idleTimeout the time to read a response and send the next complete request
  */
 public record ServerLimits(
@@ -16,10 +16,14 @@ public record ServerLimits(
     int maxBodyBytes,
     int maxBufferedBytes,
     Duration idleTimeout) {
-  /** Anonymous connections can hold at most half of the buffered bytes. */
   public static final ServerLimits API =
-      new ServerLimits(8_192, 512, 256 << 10, 256 << 20, Duration.ofSeconds(75));
+      new ServerLimits(
+          8_192,
+          512,
+          256 << 10,
+          (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
+          Duration.ofSeconds(75));
 
   public static final ServerLimits MONITORING =
-      new ServerLimits(128, 64, 0, 0, Duration.ofSeconds(75));
+      new ServerLimits(128, 64, 0, 32 << 20, Duration.ofSeconds(75));
 }

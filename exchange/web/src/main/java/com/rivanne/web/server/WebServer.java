@@ -1,19 +1,19 @@
 package com.rivanne.web.server;
 
+import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.transport.netty.NodeCredential;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +26,26 @@ public final class WebServer {
   private final Router router;
   private final ServerLimits limits;
   private final ConnectionTable connections;
-  private final Semaphore bufferPermits;
-  private Predicate<WebRequest> authenticationCheck = _ -> false;
+  private final SharedPool<String> requestBuffers;
+  private final SharedPool<String> responseBuffers;
+  private OwnerResolver ownerResolver = _ -> null;
   private @Nullable ServerTls tls;
+
+  /** Identifies the credentials that share the server's limits. */
+  @FunctionalInterface
+  public interface OwnerResolver {
+    /**
+     * Returns a nonempty key of the credential, or null if {@code authorization} is not valid now.
+     */
+    @Nullable String findOwner(String authorization);
+  }
 
   public WebServer(Router router, ServerLimits limits) {
     this.router = router;
     this.limits = limits;
     connections = new ConnectionTable(limits);
-    bufferPermits = new Semaphore(limits.maxBufferedBytes());
+    requestBuffers = new SharedPool<>(limits.maxBufferedBytes());
+    responseBuffers = new SharedPool<>(limits.maxBufferedBytes());
   }
 
   /** Call before {@link #bind}. */
@@ -42,9 +53,9 @@ public final class WebServer {
     tls = new ServerTls(certificate);
   }
 
-  /** Sets which requests end their connection's anonymity. Call before {@link #bind}. */
-  public void setAuthenticationCheck(Predicate<WebRequest> isAuthenticated) {
-    authenticationCheck = isAuthenticated;
+  /** Call before {@link #bind}. */
+  public void setOwnerResolver(OwnerResolver resolver) {
+    ownerResolver = resolver;
   }
 
   /** Serves on the threads of {@code bootstrap} until they stop, and returns the bound address. */
@@ -85,8 +96,14 @@ public final class WebServer {
     if (tls != null) {
       channel.pipeline().addLast(tls.createHandler(channel, bindAddress));
     }
+    var owner = new ConnectionOwner(channel, connections, ownerResolver);
+    var assembler = new RequestAssembler(limits.maxBodyBytes(), requestBuffers, owner);
     var decoding =
         new HttpDecoderConfig()
+            .setHeadersFactory(
+                assembler.limitHeaderCount(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(
+                assembler.limitHeaderCount(DefaultHttpHeadersFactory.trailersFactory()))
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES);
     channel
@@ -94,7 +111,7 @@ public final class WebServer {
         .addLast(
             new HttpServerCodec(decoding),
             new HttpServerExpectContinueHandler(),
-            new RequestAssembler(limits.maxBodyBytes(), bufferPermits),
-            new ResponseSequencer(router, connections, authenticationCheck, limits.idleTimeout()));
+            assembler,
+            new ResponseSequencer(router, responseBuffers, owner, limits.idleTimeout()));
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReadQueueTest {
+  private static final int SHARE = 4;
   private static final Credential FIRST = Credential.forToken("first", "1", FirmSet.of(1));
   private static final Credential SECOND = Credential.forToken("second", "2", FirmSet.of(2));
 
@@ -19,12 +20,12 @@ class ReadQueueTest {
 
   @Test
   void shouldStartWaitingReadWhenAnotherFails() {
-    submitReads(FIRST, ReadQueue.MAX_RUNNING_READS + 2);
-    assertThat(startedReads).hasSize(ReadQueue.MAX_RUNNING_READS);
+    submitReads(FIRST, SHARE + 2);
+    assertThat(startedReads).hasSize(SHARE);
 
     startedReads.getFirst().completeExceptionally(new IllegalStateException("planted"));
 
-    assertThat(startedReads).hasSize(ReadQueue.MAX_RUNNING_READS + 1);
+    assertThat(startedReads).hasSize(SHARE + 1);
   }
 
   @Test
@@ -35,6 +36,15 @@ class ReadQueueTest {
     submitReads(FIRST, 1);
 
     assertThatThrownBy(() -> submitReads(FIRST, 1)).hasMessageContaining("too many reads");
+  }
+
+  @Test
+  void shouldStartReadWhileAnotherCredentialIsAtItsLimit() {
+    submitReads(FIRST, ReadQueue.MAX_READS_PER_CREDENTIAL);
+
+    submitReads(SECOND, 1);
+
+    assertThat(startedReads).hasSize(SHARE + 1);
   }
 
   private void submitReads(Credential credential, int readCount) {

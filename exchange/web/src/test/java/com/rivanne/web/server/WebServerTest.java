@@ -17,7 +17,9 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -27,12 +29,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WebServerTest {
   private static final int MAX_BODY_BYTES = 100;
+  // Exceeds the socket buffers.
+  private static final int LARGE_BODY_BYTES = 32 << 20;
   private static final String GET = "GET /fast HTTP/1.1\r\nHost: a\r\n\r\n";
   private static final String LAST_GET =
       "GET /fast HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
 
   private final CompletableFuture<WebResponse> slowResponse = new CompletableFuture<>();
   private final Semaphore slowRequests = new Semaphore(0);
+  private final Set<String> invalidTokens = new CopyOnWriteArraySet<>(Set.of(""));
   private final List<Socket> sockets = new ArrayList<>();
   private final EventLoopGroup thread =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -153,8 +158,78 @@ class WebServerTest {
     assertThat(readUntilClosed(sendText("GET /fast HTTP/1.1\r\nHost:"))).isEmpty();
   }
 
+  @Test
+  void shouldLeaveConnectionsForOtherCredentials() throws IOException {
+    startServer(Duration.ofMinutes(1));
+    for (int count = 0; count < 4; count++) {
+      assertThat(readStatusLine(sendText(addToken(GET, "a")))).contains("200");
+    }
+
+    assertThat(readStatusLine(sendText(addToken(GET, "a")))).contains("429");
+    assertThat(readStatusLine(sendText(addToken(GET, "b")))).contains("200");
+  }
+
+  @Test
+  void shouldLeaveRequestBuffersForOtherCredentials() throws Exception {
+    startServer(new ServerLimits(16, 2, MAX_BODY_BYTES, 2 * MAX_BODY_BYTES, Duration.ofMinutes(1)));
+    String fullPost = formatPost("/slow", "x".repeat(MAX_BODY_BYTES));
+    sendText(fullPost);
+    slowRequests.acquire();
+
+    String answeredPost = fullPost.replace("slow", "fast");
+    assertThat(readStatusLine(sendText(answeredPost))).contains("503");
+    assertThat(readStatusLine(sendText(answeredPost.replace("poster", "b")))).contains("405");
+  }
+
+  @Test
+  void shouldBoundUnreadResponsesOfOneCredential() throws IOException {
+    startServer(new ServerLimits(16, 2, 0, 2 * LARGE_BODY_BYTES, Duration.ofMinutes(1)));
+    String largeGet = GET.replace("fast", "large");
+    assertThat(readStatusLine(sendText(addToken(largeGet, "a")))).contains("200");
+
+    assertThat(readStatusLine(sendText(addToken(largeGet, "a")))).contains("429");
+    assertThat(readStatusLine(sendText(addToken(largeGet, "b")))).contains("200");
+  }
+
+  @Test
+  void shouldCloseConnectionsOfRevokedCredential() throws IOException {
+    startServer(Duration.ofMinutes(1));
+    Socket socket = sendText(addToken(GET, "a"));
+    assertThat(readStatusLine(socket)).contains("200");
+
+    invalidTokens.add("a");
+
+    assertThat(readUntilClosed(socket)).doesNotContain("HTTP");
+  }
+
+  @Test
+  void shouldBoundHeaderCountAndBufferedUrls() throws Exception {
+    startServer(Duration.ofMinutes(1));
+
+    assertThat(readStatusLine(sendText(GET.replace(": a", ": a" + "\r\nb:".repeat(200)))))
+        .contains("431");
+    String longPost = formatPost("/slow?" + "a&".repeat(500), "");
+    sendText(longPost);
+    slowRequests.acquire();
+    assertThat(readStatusLine(sendText(longPost))).contains("503");
+  }
+
+  private static String addToken(String request, String token) {
+    return request.replace("Host:", "Authorization: " + token + "\r\nHost:");
+  }
+
   private void startServer(Duration idleTimeout) throws IOException {
+    startServer(new ServerLimits(8, 2, MAX_BODY_BYTES, MAX_BODY_BYTES, idleTimeout));
+  }
+
+  private void startServer(ServerLimits limits) throws IOException {
     Router router = new Router();
+    router.addRoute(
+        "GET",
+        "/large",
+        _ ->
+            CompletableFuture.completedFuture(
+                WebResponse.ofContent("text/plain", new byte[LARGE_BODY_BYTES])));
     router.addRoute(
         "GET", "/fast", _ -> CompletableFuture.completedFuture(WebResponse.ofJson("fast")));
     router.addRoute(
@@ -168,9 +243,8 @@ class WebServerTest {
           slowRequests.release();
           return slowResponse;
         });
-    WebServer server =
-        new WebServer(router, new ServerLimits(8, 2, MAX_BODY_BYTES, MAX_BODY_BYTES, idleTimeout));
-    server.setAuthenticationCheck(request -> request.method().equals("POST"));
+    WebServer server = new WebServer(router, limits);
+    server.setOwnerResolver(token -> invalidTokens.contains(token) ? null : token);
     address =
         server.bind(
             new ServerBootstrap().group(thread).channel(NioServerSocketChannel.class),
@@ -188,7 +262,7 @@ class WebServerTest {
   private static String formatPost(String path, String body) {
     return "POST "
         + path
-        + " HTTP/1.1\r\nHost: a\r\nContent-Length: "
+        + " HTTP/1.1\r\nHost: a\r\nAuthorization: poster\r\nContent-Length: "
         + body.length()
         + "\r\n\r\n"
         + body;

@@ -11,6 +11,7 @@ import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,9 @@ public final class RevokeCommand extends ClusterCommand {
       if (credential != null) {
         client.submitChange(new CredentialChange(credential, true)).join();
       }
+      CompletableFuture<Void> fence = client.fenceRevokedTokens(name);
       CredentialOptions.refreshGateways(client, getErr());
+      fence.join();
     } catch (CompletionException exception) {
       throw new CommandException(
           "the revocation is not confirmed, so repeat this command; "

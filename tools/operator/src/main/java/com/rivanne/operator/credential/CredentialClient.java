@@ -3,6 +3,8 @@ package com.rivanne.operator.credential;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.credential.CredentialTable;
 import com.rivanne.cluster.ledger.CredentialsCopy;
@@ -10,6 +12,7 @@ import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
@@ -54,6 +57,29 @@ public final class CredentialClient {
                         isPending(change)
                             ? AsyncLoop.waitFor(loop, POLL_INTERVAL).thenApply(_ -> true)
                             : CompletableFuture.completedFuture(false)));
+  }
+
+  /**
+   * Completes once no shard can apply a request of a revoked token of client {@code name}, from any
+   * gateway. It needs every shard, and a read of the credentials that includes the revocation.
+   */
+  public CompletableFuture<Void> fenceRevokedTokens(String name) {
+    CredentialTable table = copy.getTable();
+    List<Credential> revoked =
+        table.getLatestChanges().stream()
+            .filter(change -> change.revokes() && change.credential().name().equals(name))
+            .map(CredentialChange::credential)
+            .toList();
+    var command =
+        new ShardCommand.RevokeTokens(
+            revoked.stream().map(Credential::getTokenId).toList(),
+            table.getCheckpointOwner(revoked.getLast()));
+    return new VenueControls(session, timeout)
+        .submitCommand(command)
+        .thenAccept(
+            answers ->
+                answers.requireAll(
+                    "the ledger has revoked the token, but its requests may still execute on those shards"));
   }
 
   /** Has each gateway apply all committed changes, and returns those that did not confirm it. */
