@@ -169,7 +169,7 @@ public final class ClientSession {
   /** Logs on again with {@code value} in place of the cancel-on-disconnect of the options. */
   public void enableCancelOnDisconnect(CancelOnDisconnect value) {
     cancelOnDisconnect = value;
-    link.reconnect("logging on again with cancel-on-disconnect");
+    link.repeatLogon("logging on again with cancel-on-disconnect");
   }
 
   /** Pauses or resumes all input, results included. Frames already read are still delivered. */
@@ -214,7 +214,7 @@ public final class ClientSession {
       resources.loop.defer(() -> listener.onFailure(error));
     } else if (cursor.getHighestFillEpoch() > 0 || (cursor.hasHistory() && !historyAnnounced)) {
       // Only a logon carries the epoch that keeps new orders from settling before known fills.
-      link.reconnect("logging on again with the fill epoch and history ID of the cursor");
+      link.repeatLogon("logging on again with the fill epoch and history ID of the cursor");
     } else {
       resumeReports();
     }
