@@ -101,6 +101,59 @@ Start with the [baseline](baseline.md).
 - [Recovery while a replica is down](unattended-recovery.md)
 - [The shared write-ahead log](write-ahead-log.md)
 
+## Bugs
+
+- [`nets` and `statement` failed on an instrument that was added while they waited](addition-during-a-read.md)
+- [One ambiguous number vouched for the next](ambiguous-numbers.md)
+- [A topology command removed an appended gateway](appended-gateway-removed.md)
+- [`day verify` passed an empty `SHA256SUMS`](archive-checksum-lines.md)
+- [An archiving during a read gave wrong answers](archive-during-a-read.md)
+- [An archive without the added firms and instruments](archive-listing.md)
+- [Market data skipped archived trades silently](archived-public-trades.md)
+- [`audit` skipped the replicas of a moving shard](audit-during-a-move.md)
+- [A backup could destroy the previous one and exit with 0](backup-verification.md)
+- [Backups blocked each other, and waited forever on a full disk](concurrent-backups.md)
+- [A refused replacement started a second process](conflicting-replacements.md)
+- [A halt or band that was confirmed and discarded](control-before-opening.md)
+- [The dashboard did not mention archived days](dashboard-archived-orders.md)
+- ["Latest fills" omitted newer fills](dashboard-latest-fills.md)
+- [The dashboard hid live orders](dashboard-live-orders.md)
+- [The dashboard showed partial sums as totals](dashboard-partial-sums.md)
+- [A data directory without its identity file](data-directory-owner.md)
+- [A fill-or-kill order was killed although it could fill](deep-fill-or-kill.md)
+- [A failed stat hid a file](failed-stat.md)
+- [A fill cursor returned fills before its `from_epoch`](fills-before-a-future-epoch.md)
+- [The fills of one instrument needed every shard](fills-of-one-instrument.md)
+- [`fills --follow` exited if it began during an outage](following-fills-from-an-outage.md)
+- [A cursor of another cluster skipped reports or hung the client](foreign-cursors.md)
+- [The rest of a damaged gzip file was dropped](gzip-members.md)
+- [Readers stalled on an idle shard after an archiving](idle-shard-after-an-archive.md)
+- [An instrument file that contradicts the cluster](instrument-file-mismatch.md)
+- [Clients could compute collisions in the ID index](keyed-index-hash.md)
+- [A late cancel or replace changed a later day's order](late-change-of-a-later-order.md)
+- [A listener's `Error` skipped a report](listener-errors.md)
+- [`subscribe` from a stored cursor left a working gateway](logon-for-a-stored-cursor.md)
+- [An unopened instrument stopped its shard's market data](market-data-of-an-unopened-instrument.md)
+- [A subscription from `OLDEST` handed out a cursor inside an archived day](oldest-cursor.md)
+- [`GET /v1/instruments` showed outdated halts](outdated-halts-over-http.md)
+- [A committed close that `day` did not show](pending-day-close.md)
+- [A replica that pins the write-ahead log](pinned-wal.md)
+- [One query blocked the matching loops](query-without-an-instrument.md)
+- [One paused node delayed all HTTP reads](reads-behind-a-silent-node.md)
+- [A forced recovery moved a shard's day close](recovery-during-a-day-close.md)
+- [A request that was rejected for a future day executed later](rejection-of-a-future-day.md)
+- [`replay` omitted rows after a revocation](replay-after-revocation.md)
+- [`replay` ran cancels ahead of undecided rows, and never finished under a rate limit](replay-order.md)
+- [Two restores were indistinguishable](restore-identity.md)
+- [`day close` did not name a silent gateway](silent-gateway-at-close.md)
+- [The cut last row of a CSV file was executed](truncated-rows.md)
+- [Two voters and an old disk](two-voters.md)
+- [Refusals for an archived day were called rejections](undecidable-requests.md)
+- [A topology command from an outdated directory removed a node](unpublished-revisions.md)
+- [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)
+- [A payload read as a WAL batch header](wal-payload-as-header.md)
+- [Three wrong answers of queries](wrong-query-answers.md)
+
 ## Past runs
 
 Measurements of commits up to release 0.1.0, with the worse runs.
