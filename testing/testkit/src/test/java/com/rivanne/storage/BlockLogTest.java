@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockLogTest {
   private final MemoryDisk disk = new MemoryDisk(1);
@@ -82,6 +83,26 @@ class BlockLogTest {
                 CorruptDataException.class,
                 e -> assertThat(e.getFileName()).isEqualTo(file.name()));
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("An index entry's checksum does not cover its position in the index file")
+  void shouldDetectAMisdirectedWriteOfIndexEntries() {
+    for (long key = 0; key < 8; key++) {
+      log.appendBlock(key, new byte[] {(byte) key});
+    }
+    log.syncFiles();
+    String indexFileName = BlockSegment.createEmpty("events", 0).getIndexFileName();
+    int entryBytes = BlockSegment.INDEX_ENTRY_BYTES;
+    try (StorageFile indexFile = disk.getRoot().openFile(indexFileName)) {
+      // Entries 4 and 5 overwrite entries 0 and 1.
+      byte[] entries = indexFile.readBytes(4L * entryBytes, 2 * entryBytes);
+      indexFile.write(0, entries, 0, entries.length);
+    }
+
+    try (BlockReader reader = log.openReader(0)) {
+      assertThatThrownBy(reader::readNextBlock).isInstanceOf(CorruptDataException.class);
     }
   }
 
