@@ -265,6 +265,24 @@ class MatchingRoleTest {
   }
 
   @Test
+  @ExpectedToFail("A disk_full refusal is a log entry, so retries use up the disk reserve")
+  void shouldNotAppendLogEntriesForRetriesWhileDiskSpaceIsLow() {
+    replica.diskSpaceLow = true;
+    sendBatch(gateway, 1, 1, 1, 10);
+    commitEntries();
+
+    int retryEntryCount = 0;
+    for (int batchNumber = 2; batchNumber <= 5; batchNumber++) {
+      sendBatch(gateway, 1, batchNumber, 1, 10);
+      retryEntryCount += replica.unappliedEntries.size();
+      commitEntries();
+    }
+
+    assertThat(gateway.replies).endsWith(new Reply(getTenure(1), 5, List.of(Reason.DISK_FULL)));
+    assertThat(retryEntryCount).as("log entries of refused retries").isZero();
+  }
+
+  @Test
   void shouldFeedSelectedFirmsInAdjacentRangesAndAnnounceSeals() {
     selectFirm1();
     sendBatch(gateway, 1, 1, 1, LongStream.rangeClosed(1, 100).toArray());
