@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases of docs/matching.md and docs/controls.md that the comparison with a model omits. */
 class ControlsTest {
@@ -251,6 +252,20 @@ class ControlsTest {
   }
 
   @Test
+  @ExpectedToFail("An unknown_instrument rejection does not record the client order ID")
+  void shouldNotExecuteARejectedRequestAfterItsInstrumentIsAdded() {
+    assertRejectionSurvivesListingExtension(
+        createBuy("order", 1, 100).setInstrumentId(3), Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @Test
+  @ExpectedToFail("An unknown_firm rejection does not record the client order ID")
+  void shouldNotExecuteARejectedRequestAfterItsFirmIsAdded() {
+    assertRejectionSurvivesListingExtension(
+        createBuy("order", 1, 100).setFirm(6), Reason.UNKNOWN_FIRM);
+  }
+
+  @Test
   void shouldApplyCommandsWithExtremeValues() {
     FirmSet allFirms = FirmSet.ofRange(1, ClusterConfig.MAX_FIRM_COUNT);
     shard.submitRequests(List.of(createSell("ask", 5, Limits.MAX_PRICE), createBuy("bid", 5, 1)));
@@ -264,6 +279,16 @@ class ControlsTest {
     assertThat(getReason(createMarketBuy("sell", 1).setSide(Side.SELL))).isEqualTo(Reason.NONE);
     assertThat(getReason(createBuy("order", 1, 1).setInstrumentId(TestShard.ALL_INSTRUMENTS)))
         .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  private void assertRejectionSurvivesListingExtension(OrderRequest order, Reason expectedReason) {
+    var listing = new Listing(6, List.of(new InstrumentConfig(3, "NEW", 10, TestShard.SHARD)));
+    assertThat(getReason(order)).isEqualTo(expectedReason);
+
+    shard.applyCommand(new ExtendListing(listing, false));
+    shard.applyCommand(new ExtendListing(listing, true));
+
+    assertThat(getReason(order)).as("reason of the resent request").isEqualTo(expectedReason);
   }
 
   private static OrderRequest createProtectedFillOrKill(String id, long quantity) {
