@@ -41,7 +41,10 @@ final class FutureAdapter implements SessionListener {
   private final Map<Long, Submission> submissionsById = new HashMap<>();
   private final OrderRequest reusedRequest = new OrderRequest();
   private volatile @Nullable LogonAccepted latestLogon;
+  // A mass cancel that only some shards executed is unknown, although no shard's result is.
+  private final UnknownRequests unknownMassCancels = new UnknownRequests();
   private @Nullable ClientSession session;
+  private @Nullable UnlistedRequests unlistedRequests;
   private ReportListener reportListener = new ReportListener() {};
   private CompletableFuture<ReportCursor> subscribed = new CompletableFuture<>();
   private final BookBuilder books = new BookBuilder();
@@ -58,13 +61,23 @@ final class FutureAdapter implements SessionListener {
   void openSession(
       SessionGroup group, List<Endpoint.ClientPort> gateways, String token, ClientOptions options) {
     session = group.openSession(gateways, token, options, this);
+    unlistedRequests = new UnlistedRequests(session, options.maxPendingPerShard());
     group.getLoop().schedule(options.requestTimeout().toNanos(), () -> connectTimedOut = true);
   }
 
   void submitRequest(Request request, int tradingDay, CompletableFuture<Result> future) {
     Instrument instrument = getReferenceData().findInstrument(request.instrument());
     if (instrument == null) {
-      future.complete(new Result(request, Reason.UNKNOWN_INSTRUMENT, OrderIds.NONE));
+      getUnlistedRequests()
+          .addRequest(
+              request.instrument(),
+              reason -> {
+                if (reason == Reason.NONE) {
+                  submitRequest(request, tradingDay, future);
+                } else {
+                  future.complete(new Result(request, reason, OrderIds.NONE));
+                }
+              });
     } else {
       sendRequest(
           request.copyTo(reusedRequest, instrument.id()),
@@ -74,8 +87,19 @@ final class FutureAdapter implements SessionListener {
   }
 
   CompletableFuture<MassCancelResult> cancelOrders(MassCancel request, int tradingDay) {
+    List<OrderRequest> shardRequests = request.toShardRequests(getReferenceData());
+    if (shardRequests.isEmpty()) {
+      CompletableFuture<Reason> listed = new CompletableFuture<>();
+      getUnlistedRequests()
+          .addRequest(Objects.requireNonNull(request.instrument()), listed::complete);
+      return listed.thenCompose(
+          reason ->
+              reason == Reason.NONE
+                  ? cancelOrders(request, tradingDay)
+                  : CompletableFuture.completedFuture(new MassCancelResult(request, reason, 0)));
+    }
     List<CompletableFuture<MassCancelResult>> shardResults = new ArrayList<>();
-    for (OrderRequest shardRequest : request.toShardRequests(getReferenceData())) {
+    for (OrderRequest shardRequest : shardRequests) {
       CompletableFuture<MassCancelResult> shardResult = new CompletableFuture<>();
       shardResults.add(shardResult);
       sendRequest(
@@ -86,9 +110,14 @@ final class FutureAdapter implements SessionListener {
     }
     return shardResults.stream()
         .reduce((left, right) -> left.thenCombine(right, MassCancelResult::mergeWith))
-        .orElse(
-            CompletableFuture.completedFuture(
-                new MassCancelResult(request, Reason.UNKNOWN_INSTRUMENT, 0)));
+        .orElseThrow()
+        .thenApply(
+            merged ->
+                new MassCancelResult(
+                    request,
+                    unknownMassCancels.recordResult(shardRequests.get(0), merged.reason()),
+                    merged.cancelledOrderCount(),
+                    merged.tradingDay()));
   }
 
   void searchOrders(OrderQuery query, CompletableFuture<OrderMatches> future) {
@@ -157,13 +186,14 @@ final class FutureAdapter implements SessionListener {
 
   @Override
   public void onLogon(LogonAccepted logon) {
-    latestLogon = logon;
+    onListingChange(logon);
     firstLogon.complete(logon);
   }
 
   @Override
   public void onListingChange(LogonAccepted logon) {
     latestLogon = logon;
+    getUnlistedRequests().onListingChange();
   }
 
   @Override
@@ -280,6 +310,10 @@ final class FutureAdapter implements SessionListener {
   private void failSession(ClientException failure) {
     getSession().close();
     termination.completeExceptionally(failure);
+  }
+
+  private UnlistedRequests getUnlistedRequests() {
+    return Objects.requireNonNull(unlistedRequests, "session is not open");
   }
 
   private ClientSession getSession() {

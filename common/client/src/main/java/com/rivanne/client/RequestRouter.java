@@ -117,7 +117,7 @@ final class RequestRouter implements PackedResults.Handler {
       removeSenderIfSteady(shard, sender);
       return;
     }
-    if (!unknownRequests.isEmpty()) {
+    if (!unknownRequests.isEmpty() || reason.isUndecidable()) {
       unknownRequests.recordResult(inFlight.copyFirst(queue).request, reason);
     }
     int tradingDay =

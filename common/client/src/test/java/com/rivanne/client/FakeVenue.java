@@ -55,6 +55,9 @@ final class FakeVenue {
   /** Returns the reason to refuse an attempt before duplicate detection, or {@link Reason#NONE}. */
   Function<OrderRequest, Reason> refusalPolicy = _ -> Reason.NONE;
 
+  /** The gateways announce it before the answer to a query. */
+  ReferenceData shardListing = REFERENCE_DATA;
+
   Reason queryReason = Reason.NONE;
   boolean resultsDropped;
 
@@ -115,6 +118,7 @@ final class FakeVenue {
     private final long[] reportSequences = new long[SHARD_COUNT];
     private long streamId;
     private long sentNetCount;
+    private int announcedCount = REFERENCE_DATA.getInstruments().size();
     private EventLoop.Timer streamTimer = () -> {};
 
     Session(int nodeId, Connection connection) {
@@ -169,12 +173,12 @@ final class FakeVenue {
         sendMessage(
             writer ->
                 encoder.writeResult(
-                    writer, request.getInstrumentId(), sequence, reason, orderId, 0));
+                    writer, shardListing.findShard(request), sequence, reason, orderId, 0));
       }
     }
 
     private Reason applyRequest(OrderRequest request, long sequence) {
-      int shard = request.getInstrumentId();
+      int shard = shardListing.findShard(request);
       String id = request.getClientOrderId().toString();
       List<Long> stream = List.of(streamId, (long) shard);
       long highestSequence = highestSequenceByStream.getOrDefault(stream, 0L);
@@ -189,6 +193,11 @@ final class FakeVenue {
     }
 
     private void onQuery(Query query) {
+      if (queryReason == Reason.NONE && shardListing.getInstruments().size() > announcedCount) {
+        var update = new LogonAccepted(1, FIRMS, shardListing);
+        sendMessage(writer -> encoder.writeLogonUpdate(writer, update, announcedCount));
+        announcedCount = shardListing.getInstruments().size();
+      }
       Long orderId = orderIdsByClientId.get(query.clientOrderId().toString());
       List<QueryResult.Match> matches =
           orderId == null

@@ -34,7 +34,7 @@ class RivanneClientTest {
 
     assertThatThrownBy(() -> caller.submitRequest(request).getNow(null))
         .hasMessageContaining("not sent");
-    blocked.awaitValue(futures.getLast());
+    futures.forEach(blocked::awaitValue);
     assertThat(blocked.awaitValue(caller.submitRequest(request)).isFinal()).isTrue();
   }
 
