@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Firm 2 floods and firm 1 is quiet. Simulated work takes no time, so the tests count work. */
 class FloodIsolationTest {
@@ -93,6 +94,15 @@ class FloodIsolationTest {
     assertThat(leader.marketPageSequences).contains(Subscribe.FROM_NOW);
   }
 
+  private static void limitOrderRate(GatewayFixture target) {
+    var command = new ShardCommand.SetFirmControl(FirmSet.of(2), FirmControl.MAX_ORDER_RATE, 5);
+    target.announceControls(
+        1,
+        GatewayFixture.FIRM_COUNT,
+        ShardControls.NONE.withFirmControl(command).getValues(FirmControl.MAX_ORDER_RATE));
+    target.runForMs(10);
+  }
+
   private static void subscribeToMarketData(TestClient client, long reportSequence) {
     var request = new SubscribeMarketData(0, reportSequence, BitSet.valueOf(new long[] {1}), true);
     client.sendFrame(frame -> new MessageEncoder().writeSubscribeMarketData(frame, request));
@@ -138,17 +148,48 @@ class FloodIsolationTest {
 
   @Test
   void shouldEnforceOrderRateWithoutNoticeOfShardZero() {
-    var command = new ShardCommand.SetFirmControl(FirmSet.of(2), FirmControl.MAX_ORDER_RATE, 5);
-    fixture.announceControls(
-        1,
-        GatewayFixture.FIRM_COUNT,
-        ShardControls.NONE.withFirmControl(command).getValues(FirmControl.MAX_ORDER_RATE));
-    fixture.runForMs(10);
+    limitOrderRate(fixture);
 
     flooder.sendOrders(2, 1, 1, 500);
     fixture.runForMs(10);
 
     assertThat(fixture.shards.get(1).appliedRequests).hasSize(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each gateway has a full bucket of its own",
+      withExceptions = AssertionError.class)
+  void shouldAdmitOneBurstOverAllGateways() {
+    int admittedCount = 0;
+    for (GatewayFixture partitioned : List.of(new GatewayFixture(), new GatewayFixture())) {
+      limitOrderRate(partitioned);
+      partitioned.logOn("firm-2").sendOrders(2, 1, 1, 50);
+      partitioned.runForMs(10);
+      admittedCount += partitioned.shards.get(1).appliedRequests.size();
+    }
+
+    assertThat(admittedCount).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each credential takes half of the free queue space",
+      withExceptions = AssertionError.class)
+  void shouldQueueQuietRequestWhileManyCredentialsFloodStalledShard() {
+    GatewayFixture small = new GatewayFixture();
+    small.matchingNodes.get(0).host.pauseProcess();
+    small.logOn("bureau").sendOrders(2, 0, 1, 100);
+    for (int firm = 2; firm <= GatewayFixture.FIRM_COUNT; firm++) {
+      small.logOn("firm-" + firm).sendOrders(firm, 0, 1, 100);
+      small.runForMs(5);
+    }
+
+    TestClient victim = small.logOn("firm-1");
+    victim.sendOrder(1, 0, 1);
+    small.runForMs(5);
+
+    assertThat(victim.getReasons()).doesNotContain(Reason.GATEWAY_QUEUE_FULL);
   }
 
   @Test
