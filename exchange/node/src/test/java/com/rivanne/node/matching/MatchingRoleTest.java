@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
-import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.Role;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
-import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
@@ -34,11 +30,8 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.replication.Replica;
-import com.rivanne.replication.StateMachine;
 import com.rivanne.testkit.SimulatedHost;
-import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
-import com.rivanne.transport.Endpoint;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,51 +40,10 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class MatchingRoleTest {
-  static final ClusterConfig CLUSTER =
-      new ClusterConfig(
-          new UUID(1, 2),
-          List.of(
-              new NodeConfig(0, "matching", Role.MATCHING, 1),
-              new NodeConfig(1, "gateway", Role.GATEWAY, 1),
-              new NodeConfig(2, "ledger", Role.LEDGER, 1)),
-          List.of(List.of(0)),
-          List.of(new InstrumentConfig(0, "A", 1, 0)),
-          2,
-          1000);
-  private static final ReportSelection FIRM_1 = new ReportSelection(FirmSet.of(1), FirmSet.of(1));
-
-  private final Simulator simulator = new Simulator(1);
-  private final SimulatedHost matchingHost = simulator.startNode(0, 1);
-  private final SimulatedHost gatewayHost = simulator.startNode(1, 1);
-  private final ScriptedReplica replica = new ScriptedReplica(matchingHost);
-  private MatchingRole role;
-  private StateMachine machine;
-  private RecordingGateway gateway;
-
-  @BeforeEach
-  void startLeader() {
-    runOnHost(
-        matchingHost,
-        () -> {
-          role =
-              new MatchingRole(
-                  matchingHost,
-                  0,
-                  CLUSTER,
-                  CLUSTER.getNode(0),
-                  MatchingConfig.SMALL,
-                  new OperatorServices(matchingHost, CLUSTER.getShardCount()));
-          machine = role.restoreMachine(replica, new MemoryDisk(1).getRoot(), null);
-          machine.onStart();
-        });
-    gateway = openLink(gatewayHost);
-  }
-
+class MatchingRoleTest extends MatchingRoleFixture {
   @Test
   void shouldCountEveryRequestOnceInEachHopOfTheLeader() {
     runOnHost(matchingHost, () -> replica.applyEntries(machine));
@@ -355,10 +307,6 @@ class MatchingRoleTest {
             listIds(6, 20), listIds(4, 20), listIds(1, 20), listIds(1, 580), listIds(436, 580));
   }
 
-  private static List<Long> listIds(long firstId, long lastId) {
-    return LongStream.rangeClosed(firstId, lastId).boxed().toList();
-  }
-
   @Test
   void shouldAnswerQueryOnlyAfterLeadershipIsConfirmed() {
     sendBatch(gateway, 1, 1, 1, 10);
@@ -381,18 +329,6 @@ class MatchingRoleTest {
     assertThat(gateway.queryResults)
         .map(QueryResult::reason)
         .containsExactly(Reason.SHARD_QUEUE_FULL);
-  }
-
-  private static void assertCoversOrders(List<Reports> frames, int orderCount) {
-    long cursor = 0;
-    for (Reports frame : frames) {
-      assertThat(frame.afterSequence()).isEqualTo(cursor);
-      assertThat(frame.clientOrderIds()).hasSizeLessThan(orderCount);
-      cursor = frame.throughSequence();
-    }
-    assertThat(frames)
-        .flatMap(Reports::clientOrderIds)
-        .isEqualTo(LongStream.rangeClosed(1, orderCount).boxed().toList());
   }
 
   @Test
@@ -550,84 +486,5 @@ class MatchingRoleTest {
         .map(entry -> entry.payload().length)
         .isNotEmpty()
         .allMatch(length -> length <= Replica.MAX_ENTRY_BYTES);
-  }
-
-  private static long getTenure(long term) {
-    return LeadershipNotice.getNextTenure(term, 0);
-  }
-
-  private static Reply createAcceptance(long term, long batchNumber) {
-    return new Reply(getTenure(term), batchNumber, List.of(Reason.NONE));
-  }
-
-  /** Encodes resting orders whose client order IDs are also their stream sequences. */
-  private static ByteWriter encodeOrders(int firm, long... ids) {
-    ByteWriter records = new ByteWriter();
-    RequestRecord record = new RequestRecord();
-    for (long id : ids) {
-      record
-          .getRequest()
-          .setFirm(firm)
-          .setPrice(100)
-          .setQuantity(1)
-          .getClientOrderId()
-          .setNumber(id);
-      record.setStreamPosition(firm, id, false).writeTo(records);
-    }
-    return records;
-  }
-
-  private void sendBatch(
-      RecordingGateway sender, long term, long batchNumber, int firm, long... ids) {
-    ByteWriter records = encodeOrders(firm, ids);
-    runOnHost(
-        gatewayHost,
-        () ->
-            RequestBatch.send(
-                sender.connection, 0, getTenure(term), batchNumber, 0, ids.length, records));
-  }
-
-  private void sendQueries(int queryCount) {
-    QueryRequest request =
-        new QueryRequest(0, new Query(1, 1, 0, OrderIds.NONE, ClientOrderId.of(10)));
-    runOnHost(
-        gatewayHost,
-        () -> {
-          for (int index = 0; index < queryCount; index++) {
-            request.send(gateway.connection);
-          }
-        });
-  }
-
-  private void selectFirm1() {
-    runOnHost(
-        gatewayHost,
-        () -> new FeedUpdate(1, FIRM_1, ReportSelection.EMPTY).send(gateway.connection));
-  }
-
-  private RecordingGateway openLink(SimulatedHost host) {
-    RecordingGateway link = new RecordingGateway();
-    Endpoint endpoint = CLUSTER.getEndpoint(0, 0, ServiceId.SHARD);
-    runOnHost(host, () -> link.connection = host.getEventLoop(0).connect(endpoint, link));
-    return link;
-  }
-
-  private void changeLeadership(long term, boolean leading) {
-    replica.term = term;
-    replica.leading = leading;
-    runOnHost(matchingHost, machine::onLeadershipChange);
-  }
-
-  private void commitEntries() {
-    for (int attempt = 0; attempt < 10_000 && !replica.unappliedEntries.isEmpty(); attempt++) {
-      runOnHost(matchingHost, () -> replica.applyEntries(machine));
-    }
-    assertThat(replica.unappliedEntries).isEmpty();
-  }
-
-  /** Runs {@code action} on the host's loop, and then delivers everything that it causes. */
-  private void runOnHost(SimulatedHost host, Runnable action) {
-    host.getEventLoop(0).execute(action);
-    simulator.runFor(Duration.ofMillis(200));
   }
 }

@@ -1,7 +1,5 @@
 package com.rivanne.operator.read;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.operator.ArchivedException;
@@ -12,7 +10,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
