@@ -105,6 +105,7 @@ Start with the [baseline](baseline.md).
 
 - [`nets` and `statement` failed on an instrument that was added while they waited](addition-during-a-read.md)
 - [One ambiguous number vouched for the next](ambiguous-numbers.md)
+- [Silent connections could fill the FIX port](anonymous-fix-connections.md)
 - [A topology command removed an appended gateway](appended-gateway-removed.md)
 - [`day verify` passed an empty `SHA256SUMS`](archive-checksum-lines.md)
 - [An archiving during a read gave wrong answers](archive-during-a-read.md)
@@ -112,9 +113,11 @@ Start with the [baseline](baseline.md).
 - [Market data skipped archived trades silently](archived-public-trades.md)
 - [`audit` skipped the replicas of a moving shard](audit-during-a-move.md)
 - [A backup could destroy the previous one and exit with 0](backup-verification.md)
+- [One credential could take all checkpoint slots and storage](checkpoint-bounds.md)
 - [Backups blocked each other, and waited forever on a full disk](concurrent-backups.md)
 - [A refused replacement started a second process](conflicting-replacements.md)
 - [A halt or band that was confirmed and discarded](control-before-opening.md)
+- [A credential's weight ignored added firms](credential-weight.md)
 - [The dashboard did not mention archived days](dashboard-archived-orders.md)
 - ["Latest fills" omitted newer fills](dashboard-latest-fills.md)
 - [The dashboard hid live orders](dashboard-live-orders.md)
@@ -124,9 +127,19 @@ Start with the [baseline](baseline.md).
 - [A failed stat hid a file](failed-stat.md)
 - [A fill cursor returned fills before its `from_epoch`](fills-before-a-future-epoch.md)
 - [The fills of one instrument needed every shard](fills-of-one-instrument.md)
+- [FIX answers that misstated an order](fix-answers-behind-requests.md)
+- [FIX cancel-on-disconnect that did not fire, or fired wrongly](fix-cancel-on-disconnect.md)
+- [A FIX fill lost after a refused Logon](fix-counted-refusals.md)
+- [A FIX replace that was both rejected and executed](fix-final-rejections.md)
+- [FIX requests that exhausted a gateway's heap](fix-memory-bounds.md)
+- [FIX requests with the wrong trading day](fix-repeats-across-days.md)
+- [FIX recoveries that did not finish](fix-resend-resolution.md)
+- [A FIX session state that its client had overwritten](fix-stored-state-validation.md)
+- [FIX fields that were misread or blocked a session](fix-unparsable-fields.md)
 - [`fills --follow` exited if it began during an outage](following-fills-from-an-outage.md)
 - [A cursor of another cluster skipped reports or hung the client](foreign-cursors.md)
 - [The rest of a damaged gzip file was dropped](gzip-members.md)
+- [One credential could exhaust the HTTP port](http-shares.md)
 - [Readers stalled on an idle shard after an archiving](idle-shard-after-an-archive.md)
 - [An instrument file that contradicts the cluster](instrument-file-mismatch.md)
 - [Clients could compute collisions in the ID index](keyed-index-hash.md)
@@ -134,17 +147,24 @@ Start with the [baseline](baseline.md).
 - [A listener's `Error` skipped a report](listener-errors.md)
 - [`subscribe` from a stored cursor left a working gateway](logon-for-a-stored-cursor.md)
 - [An unopened instrument stopped its shard's market data](market-data-of-an-unopened-instrument.md)
+- [Future market data positions delayed every reader](market-page-fairness.md)
 - [A subscription from `OLDEST` handed out a cursor inside an archived day](oldest-cursor.md)
+- [A new gateway enforced no order rate](order-rate-without-shard-0.md)
 - [`GET /v1/instruments` showed outdated halts](outdated-halts-over-http.md)
+- [An outdated listing rejected an accepted order](outdated-listing-rejections.md)
 - [A committed close that `day` did not show](pending-day-close.md)
 - [A replica that pins the write-ahead log](pinned-wal.md)
+- [Queries that could end a gateway](query-bounds.md)
 - [One query blocked the matching loops](query-without-an-instrument.md)
 - [One paused node delayed all HTTP reads](reads-behind-a-silent-node.md)
 - [A forced recovery moved a shard's day close](recovery-during-a-day-close.md)
+- [A refused retry lost its `unknown` status](refused-retries.md)
+- [A reissued name read another firm's checkpoints](reissued-credential-names.md)
 - [A request that was rejected for a future day executed later](rejection-of-a-future-day.md)
 - [`replay` omitted rows after a revocation](replay-after-revocation.md)
 - [`replay` ran cancels ahead of undecided rows, and never finished under a rate limit](replay-order.md)
 - [Two restores were indistinguishable](restore-identity.md)
+- [A revoked token could trade after `revoke`](revocation-fence.md)
 - [`day close` did not name a silent gateway](silent-gateway-at-close.md)
 - [The cut last row of a CSV file was executed](truncated-rows.md)
 - [Two voters and an old disk](two-voters.md)

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timing of cancel-on-disconnect, and the controls that gateways take part in. */
 class ControlScenarioTest {
@@ -110,6 +111,23 @@ class ControlScenarioTest {
 
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @Test
+  @ExpectedToFail("A shard gets the grace period only from an order")
+  void shouldUseTheGracePeriodOfTheLatestLogon() {
+    var longPeriod = new CancelOnDisconnect(Duration.ofSeconds(60), "desk");
+    RivanneClient first =
+        connectClient(ports, ClientOptions.DEFAULT.withCancelOnDisconnect(longPeriod));
+    submitOrder(first, "monitored");
+    first.close();
+    RivanneClient second = connectClient(ports, MONITORED);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    second.close();
+
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
   }
 
   @Test

@@ -30,6 +30,7 @@ import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
@@ -188,6 +189,7 @@ class NodeProtocolFuzzTest {
   private static void readShardMessage(ByteReader frame) {
     switch (ShardMessageType.readFrom(frame)) {
       case CONTROLS -> ControlsNotice.readFrom(frame);
+      case FENCE -> FenceMessage.readFrom(frame);
       case PRESENCE -> PresenceUpdate.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);

@@ -1,0 +1,70 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.Role;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import quickfix.SystemTime;
+import quickfix.SystemTimeSource;
+
+/** What a FIX session can make its gateway retain, and what happens at those limits. */
+@Isolated("replaces the global clock of QuickFIX/J")
+class FixLimitsTest extends FixScenario {
+  private static final String ORDER = "35=D|55=SIM0|54=1|40=2|44=10|38=10|11=a";
+
+  @Test
+  void shouldPauseInputBySizeOfPendingRequests() {
+    var initiator = logOnAndStopShards();
+    for (int index = 0; index < 200; index++) {
+      initiator.sendMessage("35=H|11=a|55=SIM0|54=1|790=" + "x".repeat(3900));
+    }
+
+    assertThat(initiator.exchangeMessage("35=1|112=behind")).isEmpty();
+  }
+
+  @Test
+  void shouldNotTimeOutSessionWhoseInputIsPaused() {
+    var initiator = logOnAndStopShards();
+    for (int index = 0; index < 4000; index++) {
+      initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
+    }
+    initiator.receiveMessages();
+
+    SystemTime.setTimeSource(new ShiftedClock(Duration.ofHours(1)));
+    try {
+      initiator.receiveMessages();
+    } finally {
+      SystemTime.setTimeSource(null);
+    }
+
+    assertThat(initiator.isClosedByGateway()).isFalse();
+  }
+
+  private ScriptedInitiator logOnAndStopShards() {
+    var initiator = new ScriptedInitiator(run, "OTHER", 1);
+    assertMessages(initiator.logOn(buyer.getGateway()), "35=A");
+    cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::killProcess);
+    return initiator;
+  }
+
+  private record ShiftedClock(Duration offset) implements SystemTimeSource {
+    @Override
+    public long getTime() {
+      return System.currentTimeMillis() + offset.toMillis();
+    }
+
+    @Override
+    public long getTimeFromNanos() {
+      return offset.plusNanos(System.nanoTime()).toMillis();
+    }
+
+    @Override
+    public LocalDateTime getNow() {
+      return LocalDateTime.now(ZoneOffset.UTC).plus(offset);
+    }
+  }
+}
