@@ -12,3 +12,5 @@ stale. After a restore the number jumps by 100,000,000.
 **Tests.** Only the testers' scripts on real processes; the project has no test of these yet.
 
 **Cost.** Sequence numbers last for at most 20 restores without a reset.
+
+A last change of `OrderSubmitter` is not included, so the case under a rate limit counts as open.

@@ -14,8 +14,6 @@ import quickfix.SystemTimeSource;
 /** What a FIX session can make its gateway retain, and what happens at those limits. */
 @Isolated("replaces the global clock of QuickFIX/J")
 class FixLimitsTest extends FixScenario {
-  private static final String ORDER = "35=D|55=SIM0|54=1|40=2|44=10|38=10|11=a";
-
   @Test
   void shouldPauseInputBySizeOfPendingRequests() {
     var initiator = logOnAndStopShards();
