@@ -130,6 +130,11 @@ public final class Node {
               }
 
               @Override
+              public boolean isLedgerUnreachable() {
+                return authenticator.isLedgerUnreachable();
+              }
+
+              @Override
               public int getTradingDay() {
                 return gateway.getTradingDay(loopIndex);
               }

@@ -29,7 +29,17 @@ class StatusWatcherTest {
           new NodeReport(
               null,
               new NodeStatus(
-                  1, 2, true, false, 1, List.of(), List.of(), unreachableShards, activity),
+                  1,
+                  2,
+                  true,
+                  false,
+                  1,
+                  List.of(),
+                  List.of(),
+                  unreachableShards,
+                  false,
+                  0,
+                  activity),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

@@ -72,7 +72,9 @@ class WarmUpPolicyTest {
   private static NodeReport createReport(NodeConfig node, boolean started, int answerCount) {
     var activity = new Activity(2);
     activity.recordBatch(1, answerCount, 0);
-    var status = new NodeStatus(1, 1, started, false, 0, List.of(), List.of(), List.of(), activity);
+    var status =
+        new NodeStatus(
+            1, 1, started, false, 0, List.of(), List.of(), List.of(), false, 0, activity);
     return new NodeReport(node, status, "");
   }
 

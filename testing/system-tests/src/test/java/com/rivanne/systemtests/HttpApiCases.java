@@ -145,10 +145,12 @@ abstract class HttpApiCases {
     for (List<String> batch : ids.stream().gather(Gatherers.windowFixed(1_000)).toList()) {
       List<String> orders =
           batch.stream().map(id -> formatOrder(id, "RV0004", "buy", "1", 1)).toList();
-      gateways
-          .getFirst()
-          .sendPost("/v1/orders/batch", "{'requests':" + orders + "}")
-          .assertStatus(200);
+      JsonNode results =
+          gateways
+              .getFirst()
+              .sendPost("/v1/orders/batch", "{'requests':" + orders + "}")
+              .assertStatus(200);
+      assertThat(results.findValuesAsText("status")).containsOnly("accepted");
     }
 
     List<JsonNode> pages =

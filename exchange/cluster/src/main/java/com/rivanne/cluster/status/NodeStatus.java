@@ -14,6 +14,7 @@ import java.util.List;
  * @param tradingDay the earliest day that a gateway's event loops announce; 0 on other nodes
  * @param storedGroupIds also has the groups whose stopped replicas have not been deleted yet
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
+ * @param ledgerUnreachable whether a gateway's polls of the ledger's leader go unanswered
  */
 public record NodeStatus(
     long processId,
@@ -24,6 +25,8 @@ public record NodeStatus(
     List<GroupStatus> groups,
     List<Integer> storedGroupIds,
     List<Integer> unreachableShards,
+    boolean ledgerUnreachable,
+    long uptimeMs,
     Activity activity) {
 
   public static NodeStatus readFrom(ByteReader reader) {
@@ -36,6 +39,8 @@ public record NodeStatus(
         ListCodec.readList(reader, GroupStatus::readFrom),
         ListCodec.readList(reader, ByteReader::readVarInt),
         ListCodec.readList(reader, ByteReader::readVarInt),
+        reader.readBoolean(),
+        reader.readVarLong(),
         Activity.readFrom(reader));
   }
 
@@ -48,6 +53,8 @@ public record NodeStatus(
     ListCodec.writeList(writer, groups, GroupStatus::writeTo);
     ListCodec.writeList(writer, storedGroupIds, (groupId, target) -> target.writeVarInt(groupId));
     ListCodec.writeList(writer, unreachableShards, (shard, target) -> target.writeVarInt(shard));
+    writer.writeBoolean(ledgerUnreachable);
+    writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
   }
 

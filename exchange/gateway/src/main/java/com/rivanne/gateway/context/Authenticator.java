@@ -27,6 +27,7 @@ public final class Authenticator {
   private final Map<String, String> checkpointOwnersByHash = new ConcurrentHashMap<>();
   private volatile Map<String, Credential> credentialsByHash = Map.of();
   private volatile boolean ready;
+  private volatile boolean ledgerUnreachable;
   private volatile ClientAccess access = ClientAccess.INITIAL;
 
   // A shard's recovery follows a closure, which a gateway that is cut off from the ledger misses.
@@ -70,6 +71,15 @@ public final class Authenticator {
       return NOT_READY_MESSAGE;
     }
     return access.closed() ? ClientAccess.CLOSED_MESSAGE : null;
+  }
+
+  /** Returns whether the polls that keep this copy current go unanswered. */
+  public boolean isLedgerUnreachable() {
+    return ledgerUnreachable;
+  }
+
+  public void setLedgerUnreachable(boolean unreachable) {
+    ledgerUnreachable = unreachable;
   }
 
   public ClientAccess getAccess() {

@@ -24,12 +24,14 @@ import java.util.concurrent.TimeUnit;
  */
 public final class CredentialPoller {
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long UNREACHABLE_TICKS = TimeUnit.SECONDS.toNanos(5) / LoopContext.TICK_NS;
 
   private final List<EventLoop> loops;
   private final Authenticator authenticator;
   private final CredentialsCopy copy = new CredentialsCopy();
   private final Set<Connection> waitingOperators = new LinkedHashSet<>();
   private final LedgerPoller ledger;
+  private long ticksSinceResponse;
 
   private CredentialPoller(
       List<EventLoop> loops, LedgerPoller ledger, Authenticator authenticator) {
@@ -57,6 +59,7 @@ public final class CredentialPoller {
 
   private void onTick() {
     ledger.onTick();
+    authenticator.setLedgerUnreachable(++ticksSinceResponse > UNREACHABLE_TICKS);
     if (!authenticator.isReady()) {
       startReadIfIdle();
     }
@@ -74,6 +77,8 @@ public final class CredentialPoller {
   }
 
   private void onResponse(CredentialsResponse response, long roundCount) {
+    ticksSinceResponse = 0;
+    authenticator.setLedgerUnreachable(false);
     copy.applyResponse(response);
     // Other threads log clients on meanwhile, so a closure precedes its credentials, and a
     // reopening follows them.

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusService {
   private final long processId;
+  private final long startTimeNs;
   private final int shardCount;
   private final List<EventLoop> loops;
   // Each element is owned by the loop with its index.
@@ -39,6 +41,7 @@ public final class StatusService {
     this.shardCount = shardCount;
     processId = host.getProcessId();
     loops = host.getEventLoops();
+    startTimeNs = loops.getFirst().getTimeNs();
     sources = new @Nullable StatusSource[loops.size()];
     host.listen(0, ServiceId.STATUS, _ -> new Session());
   }
@@ -70,6 +73,7 @@ public final class StatusService {
     private Activity activity = new Activity(0);
     private boolean started;
     private boolean closedToClients;
+    private boolean ledgerUnreachable;
     private int tradingDay;
     private boolean collecting;
 
@@ -108,6 +112,7 @@ public final class StatusService {
         source.collectActivity(activity);
         started &= source.isStarted();
         closedToClients = source.isClosedToClients();
+        ledgerUnreachable = source.isLedgerUnreachable();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -137,6 +142,8 @@ public final class StatusService {
               List.copyOf(groups.values()),
               hosted == null ? List.of() : hosted.getStoredGroupIds(),
               List.copyOf(unreachableShards),
+              ledgerUnreachable,
+              TimeUnit.NANOSECONDS.toMillis(loops.getFirst().getTimeNs() - startTimeNs),
               activity)
           .writeTo(connection.beginFrame());
       connection.endFrame();

@@ -19,6 +19,10 @@ public interface StatusSource {
     return 0;
   }
 
+  default boolean isLedgerUnreachable() {
+    return false;
+  }
+
   default boolean isStarted() {
     return true;
   }

@@ -1,9 +1,11 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
+import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.replicationapi.DiskCondition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,10 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Explains a {@link ClusterStatus} to an operator. Shards with the same problem share a line. */
 final class Diagnosis {
+  // Nodes that are launched together open their ports at different times.
+  private static final long STARTUP_GRACE_MS = 15_000;
+
   private final ClusterStatus status;
   private final List<GroupView> shards;
   private final List<String> problems = new ArrayList<>();
@@ -66,7 +72,10 @@ final class Diagnosis {
     if (!unreachableShards.isEmpty()) {
       problems.add(node.name() + " cannot reach the leader of " + formatShards(unreachableShards));
     }
-    if (status.getLedger().isDisconnectedFromLeader(node)) {
+    GroupView ledger = status.getLedger();
+    boolean ledgerUnreachable = report.status() != null && report.status().ledgerUnreachable();
+    if (ledger.isDisconnectedFromLeader(node)
+        || (ledgerUnreachable && ledger.findLeader().isPresent())) {
       problems.add(node.name() + " cannot reach the leader of the ledger");
     }
   }
@@ -98,6 +107,9 @@ final class Diagnosis {
   }
 
   private String describeRecovery(NodeReport report) {
+    if (report.node().role() == Role.GATEWAY) {
+      return "it is waiting for the ledger's leader to send the credentials, or is stopping";
+    }
     List<GroupStatus> groups = report.getGroups();
     long behindCount = groups.stream().filter(group -> !group.current()).count();
     if (behindCount == 0) {
@@ -130,7 +142,15 @@ final class Diagnosis {
     }
   }
 
-  private static String explainMissingLeader(GroupView group) {
+  private List<NodeConfig> filterNodes(List<NodeConfig> nodes, Predicate<NodeStatus> condition) {
+    return status.getNodes().stream()
+        .filter(report -> report.status() != null && condition.test(report.status()))
+        .map(NodeReport::node)
+        .filter(nodes::contains)
+        .toList();
+  }
+
+  private String explainMissingLeader(GroupView group) {
     int majority = group.members().size() / 2 + 1;
     String unresponsiveNames = formatNodes(group.findUnresponsiveMembers());
     if (!group.findMembers(replica -> replica.phase() == Phase.MAJORITY_DAMAGED).isEmpty()) {
@@ -145,13 +165,26 @@ final class Diagnosis {
     if (unresponsiveNames.isEmpty() || group.findMembers(GroupStatus::current).size() >= majority) {
       return "an election is in progress; if this lasts, check the network between the replicas";
     }
+    List<NodeConfig> missingNodes = new ArrayList<>(group.findUnresponsiveMembers());
+    List<NodeConfig> startingNodes = filterNodes(missingNodes, node -> !node.started());
+    if (!startingNodes.isEmpty()) {
+      missingNodes.removeAll(startingNodes);
+      return "wait for the startup of "
+          + formatNodes(startingNodes)
+          + (missingNodes.isEmpty() ? "" : ", and start " + formatNodes(missingNodes));
+    }
     if (group.findMembers(replica -> !replica.damaged()).size() < majority) {
       return "no majority of replicas is running with its data; start " + unresponsiveNames;
     }
-    String restartedNames =
-        formatNodes(group.findMembers(replica -> !replica.current() && !replica.damaged()));
+    List<NodeConfig> restartedNodes =
+        group.findMembers(replica -> !replica.current() && !replica.damaged());
+    String restartedNames = formatNodes(restartedNodes);
+    if (!filterNodes(restartedNodes, node -> node.uptimeMs() < STARTUP_GRACE_MS).isEmpty()) {
+      return "a restart of %s is in progress; start %s, unless already starting"
+          .formatted(restartedNames, unresponsiveNames);
+    }
     return ("the disk of %s may be an old copy after a restart; start %s, or run"
-            + " 'rivanne trust %s' if no disk was replaced or restored")
+            + " 'rivanne trust %s' if that is impossible and no disk was replaced or restored")
         .formatted(restartedNames, unresponsiveNames, restartedNames.replace(",", ""));
   }
 

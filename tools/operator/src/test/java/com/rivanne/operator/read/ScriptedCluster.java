@@ -211,6 +211,8 @@ public final class ScriptedCluster {
               groups,
               List.of(),
               List.of(),
+              false,
+              0,
               new Activity(0))
           .writeTo(connection.beginFrame());
       connection.endFrame();

@@ -41,6 +41,7 @@ class ClusterStatusTest {
           500);
 
   private final Map<Integer, NodeStatus> answersByNodeId = new HashMap<>();
+  private long uptimeMs = 60_000;
 
   @BeforeEach
   void setHealthyAnswers() {
@@ -116,6 +117,35 @@ class ClusterStatusTest {
   }
 
   @Test
+  void shouldSuggestNoRemedyForAReplicaThatIsStarting() {
+    answersByNodeId.put(0, createStartingNode());
+    setAnswer(1, createRestarted(false));
+
+    assertThat(createStatus().describeProblems().getFirst())
+        .isEqualTo("no leader for shard 0: wait for the startup of a");
+  }
+
+  @Test
+  void shouldReportThatAStartingGatewayWaitsForTheLedger() {
+    var gateway = new NodeConfig(5, "gateway", Role.GATEWAY, 1);
+    var report = new NodeReport(gateway, createStartingNode(), "");
+
+    assertThat(new ClusterStatus(CONFIG, List.of(report)).describeProblems())
+        .anyMatch(line -> line.startsWith("gateway is recovering: it is waiting for the ledger"));
+  }
+
+  @Test
+  void shouldNotSuggestTrustWhileAPeerMayStillBeLaunching() {
+    uptimeMs = 2_000;
+    answersByNodeId.remove(0);
+    setAnswer(1, createRestarted(false));
+
+    assertThat(createStatus().describeProblems().getFirst())
+        .contains("start a")
+        .doesNotContain("trust");
+  }
+
+  @Test
   void shouldNotSuggestTrustForEmptyDisk() {
     answersByNodeId.remove(0);
     setAnswer(1, createRestarted(true));
@@ -154,9 +184,16 @@ class ClusterStatusTest {
       }
     }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(1, 2, true, false, 0, List.of(groups), List.of(), List.of(), activity)
+    new NodeStatus(
+            1, 2, true, false, 0, List.of(groups), List.of(), List.of(), false, uptimeMs, activity)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
+  }
+
+  private static NodeStatus createStartingNode() {
+    Activity activity = new Activity(CONFIG.getShardCount());
+    return new NodeStatus(
+        1, 2, false, false, 0, List.of(), List.of(), List.of(), false, 0, activity);
   }
 
   private ClusterStatus createStatus() {
