@@ -100,9 +100,9 @@ public final class BlockLog implements AutoCloseable {
     if (readSurplus.updateAndGet(surplus -> Math.max(surplus - 1, 0)) == 0) {
       files.data().evictOldBytes(length);
     }
-    new IndexEntry(key, Math.toIntExact(segment.dataLength()), length, checksum)
-        .writeTo(files.index(), segment.blockCount());
-    publishSegment(segment.withExtent(segment.blockCount() + 1, files.data().getLength()));
+    var entry = new IndexEntry(key, Math.toIntExact(segment.dataLength()), length, checksum);
+    entry.writeTo(files.index(), segment.blockCount());
+    publishSegment(segment.withLastEntry(segment.blockCount(), entry));
     lastKey = key;
   }
 
@@ -187,12 +187,12 @@ public final class BlockLog implements AutoCloseable {
       int blockCount =
           (int) Math.max(1, Math.ceilDiv(indexFile.getLength(), BlockSegment.INDEX_ENTRY_BYTES));
       IndexEntry lastEntry = IndexEntry.readFrom(indexFile, blockCount - 1);
-      long dataLength = (long) lastEntry.position() + lastEntry.length();
+      long dataLength = lastEntry.getEndPosition();
       if (dataFile.getLength() != dataLength) {
         throw new CorruptDataException(
             dataFile.getName(), "length is " + dataFile.getLength() + ", expected " + dataLength);
       }
-      publishSegment(segment.withExtent(blockCount, dataLength));
+      publishSegment(segment.withLastEntry(blockCount - 1, lastEntry));
       lastKey = lastEntry.key();
     }
   }

@@ -8,7 +8,12 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads blocks of a {@link BlockLog} through its own file handles. Not thread-safe. */
+/**
+ * Reads blocks of a {@link BlockLog} through its own file handles. Not thread-safe.
+ *
+ * <p>An index entry that the disk wrote to the wrong position has a valid checksum. So a seek
+ * verifies that its block holds the key, and each further block must start where the last ended.
+ */
 public final class BlockReader implements AutoCloseable {
   private static final int ENTRIES_PER_INDEX_READ = 64;
 
@@ -18,6 +23,8 @@ public final class BlockReader implements AutoCloseable {
   private @Nullable OpenSegment openSegment;
   private byte[] payloadBuffer = {};
   private int nextBlockIndex;
+  // The position of that block in the data file.
+  private long nextBlockPosition;
   private long seekKey;
   private boolean seekPending;
 
@@ -41,17 +48,19 @@ public final class BlockReader implements AutoCloseable {
   /**
    * Returns the next block, or null at the current end of the log.
    *
-   * @throws CorruptDataException if the block or its index entry fails its checksum
+   * @throws CorruptDataException if the block or its index entry is corrupt or misplaced
    */
   public @Nullable Block readNextBlock() {
     OpenSegment segment = findNextBlock();
     if (segment == null) {
       return null;
     }
-    IndexEntry entry = segment.readEntry(getExtent(segment), nextBlockIndex);
+    IndexEntry entry =
+        segment.readEntryOfBlockAt(getExtent(segment), nextBlockIndex, nextBlockPosition);
     byte[] payload = new byte[entry.length()];
     segment.readPayload(entry, payload);
     nextBlockIndex++;
+    nextBlockPosition = entry.getEndPosition();
     return new Block(entry.key(), payload);
   }
 
@@ -65,7 +74,8 @@ public final class BlockReader implements AutoCloseable {
     if (segment == null) {
       return null;
     }
-    IndexEntry entry = segment.readEntry(getExtent(segment), nextBlockIndex);
+    IndexEntry entry =
+        segment.readEntryOfBlockAt(getExtent(segment), nextBlockIndex, nextBlockPosition);
     if (payloadBuffer.length < entry.length()) {
       payloadBuffer = new byte[entry.length()];
     }
@@ -134,11 +144,15 @@ public final class BlockReader implements AutoCloseable {
       }
       probeIndex = (nextBlockIndex + highIndex + 1) >>> 1;
     }
+    if (extent.blockCount() > 0) {
+      nextBlockPosition = segment.readEntryOfKey(extent, nextBlockIndex, key).position();
+    }
     return segment;
   }
 
   private OpenSegment switchToSegment(BlockSegment segment) {
     nextBlockIndex = 0;
+    nextBlockPosition = FileFormat.HEADER_BYTES;
     if (openSegment != null && openSegment.firstKey == segment.firstKey()) {
       return openSegment;
     }
@@ -189,7 +203,27 @@ public final class BlockReader implements AutoCloseable {
                 entryCount * BlockSegment.INDEX_ENTRY_BYTES);
         firstBufferedIndex = firstIndex;
       }
-      return decodeEntry(blockIndex);
+      IndexEntry entry = decodeEntry(blockIndex);
+      verifyPlacement(extent.allowsEntry(blockIndex, entry), blockIndex);
+      return entry;
+    }
+
+    /** Reads an entry whose block must start at {@code position} of the data file. */
+    IndexEntry readEntryOfBlockAt(BlockSegment extent, int blockIndex, long position) {
+      IndexEntry entry = readEntry(extent, blockIndex);
+      verifyPlacement(entry.position() == position, blockIndex);
+      return entry;
+    }
+
+    /** Reads an entry whose block must be the last with a key of at most {@code key}. */
+    IndexEntry readEntryOfKey(BlockSegment extent, int blockIndex, long key) {
+      IndexEntry entry = readEntry(extent, blockIndex);
+      verifyPlacement(entry.key() <= key, blockIndex);
+      if (entry.key() < key && blockIndex + 1 < extent.blockCount()) {
+        IndexEntry successor = readEntryOfBlockAt(extent, blockIndex + 1, entry.getEndPosition());
+        verifyPlacement(successor.key() > key, blockIndex + 1);
+      }
+      return entry;
     }
 
     void readPayload(IndexEntry entry, byte[] target) {
@@ -197,6 +231,13 @@ public final class BlockReader implements AutoCloseable {
       if (Checksums.computeChecksum(target, 0, entry.length()) != entry.checksum()) {
         throw new CorruptDataException(
             dataFile.getName(), "checksum mismatch in the block with key " + entry.key());
+      }
+    }
+
+    private void verifyPlacement(boolean isConsistent, int blockIndex) {
+      if (!isConsistent) {
+        throw new CorruptDataException(
+            indexFile.getName(), "entry " + blockIndex + " or its predecessor is misplaced");
       }
     }
 

@@ -3,24 +3,61 @@ package com.rivanne.storage;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * The extent of one pair of files of a {@link BlockLog}: a data file with the concatenated payloads
  * and an index file with one fixed-size entry for each block.
  */
-record BlockSegment(String baseName, long firstKey, int blockCount, long dataLength) {
+record BlockSegment(String baseName, long firstKey, long lastKey, int blockCount, long dataLength) {
   static final FileFormat FORMAT = new FileFormat("RVBL", 1);
   static final String DATA_SUFFIX = ".blocks";
   static final String INDEX_SUFFIX = ".index";
   static final int INDEX_ENTRY_BYTES = 24;
 
-  static BlockSegment createEmpty(String logName, long firstKey) {
-    String baseName = logName + "-" + HexFormat.of().toHexDigits(firstKey);
-    return new BlockSegment(baseName, firstKey, 0, FileFormat.HEADER_BYTES);
+  private static final Pattern INDEX_FILE_NAME =
+      Pattern.compile(".+-[0-9a-f]{16}" + Pattern.quote(INDEX_SUFFIX));
+
+  static boolean isIndexFileName(String fileName) {
+    return INDEX_FILE_NAME.matcher(fileName).matches();
   }
 
-  BlockSegment withExtent(int newBlockCount, long newDataLength) {
-    return new BlockSegment(baseName, firstKey, newBlockCount, newDataLength);
+  /**
+   * Returns whether the whole entries in {@code bytes}, which an index file has at {@code
+   * filePosition}, describe adjacent payloads.
+   */
+  static boolean areEntriesAdjacent(long filePosition, byte[] bytes) {
+    IndexEntry previous = null;
+    int firstOffset = Math.floorMod(-filePosition, INDEX_ENTRY_BYTES);
+    for (int offset = firstOffset;
+        offset + INDEX_ENTRY_BYTES <= bytes.length;
+        offset += INDEX_ENTRY_BYTES) {
+      IndexEntry entry = IndexEntry.decodeFields(bytes, offset);
+      if (previous != null && entry.position() != previous.getEndPosition()) {
+        return false;
+      }
+      previous = entry;
+    }
+    return true;
+  }
+
+  static BlockSegment createEmpty(String logName, long firstKey) {
+    String baseName = logName + "-" + HexFormat.of().toHexDigits(firstKey);
+    return new BlockSegment(baseName, firstKey, firstKey, 0, FileFormat.HEADER_BYTES);
+  }
+
+  BlockSegment withLastEntry(int blockIndex, IndexEntry entry) {
+    return new BlockSegment(
+        baseName, firstKey, entry.key(), blockIndex + 1, entry.getEndPosition());
+  }
+
+  /** Returns whether the bounds of the keys and of the data allow {@code entry} at that index. */
+  boolean allowsEntry(int blockIndex, IndexEntry entry) {
+    int successorCount = blockCount - 1 - blockIndex;
+    return entry.key() >= firstKey + blockIndex
+        && entry.key() <= lastKey - successorCount
+        && (blockIndex > 0 || entry.key() == firstKey)
+        && (successorCount > 0 || entry.key() == lastKey);
   }
 
   String getDataFileName() {
@@ -47,9 +84,17 @@ record BlockSegment(String baseName, long firstKey, int blockCount, long dataLen
         throw new CorruptDataException(
             indexFile.getName(), "checksum mismatch in entry " + blockIndex);
       }
+      return decodeFields(bytes, offset);
+    }
+
+    private static IndexEntry decodeFields(byte[] bytes, int offset) {
       ByteReader reader = new ByteReader(bytes, offset, INDEX_ENTRY_BYTES);
       return new IndexEntry(
           reader.readLong(), reader.readInt(), reader.readInt(), reader.readInt());
+    }
+
+    long getEndPosition() {
+      return (long) position + length;
     }
 
     void writeTo(StorageFile indexFile, int blockIndex) {

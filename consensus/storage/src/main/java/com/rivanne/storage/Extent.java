@@ -9,6 +9,10 @@ public record Extent(String fileName, long position, int length, int checksum) {
 
   /** Returns whether {@code bytes} are the contents of this extent. */
   public boolean matchesBytes(byte[] bytes) {
-    return bytes.length == length && Checksums.computeChecksum(bytes, 0, length) == checksum;
+    // Replacing a record that ends with its own CRC by another leaves the CRC of a range unchanged.
+    return bytes.length == length
+        && Checksums.computeChecksum(bytes, 0, length) == checksum
+        && (!BlockSegment.isIndexFileName(fileName)
+            || BlockSegment.areEntriesAdjacent(position, bytes));
   }
 }

@@ -3,6 +3,7 @@ package com.rivanne.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockLogTest {
   private final MemoryDisk disk = new MemoryDisk(1);
@@ -87,7 +87,6 @@ class BlockLogTest {
   }
 
   @Test
-  @ExpectedToFail("An index entry's checksum does not cover its position in the index file")
   void shouldDetectAMisdirectedWriteOfIndexEntries() {
     for (long key = 0; key < 8; key++) {
       log.appendBlock(key, new byte[] {(byte) key});
@@ -103,6 +102,74 @@ class BlockLogTest {
 
     try (BlockReader reader = log.openReader(0)) {
       assertThatThrownBy(reader::readNextBlock).isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void shouldReturnTheRightBlocksOrFailAfterEveryMisdirectedIndexWrite() {
+    // Equal payloads make the entries of the two files differ only in their keys.
+    byte[] payload = new byte[20];
+    for (long key = 0; key < 60; key += 3) {
+      log.appendBlock(key, payload);
+    }
+    List<String> indexNames =
+        log.syncFiles().stream().map(RetainedFile::name).filter(n -> n.endsWith(".index")).toList();
+    assertThat(indexNames).hasSize(2);
+    MemoryDisk.Image image = disk.captureImage();
+    int entryBytes = BlockSegment.INDEX_ENTRY_BYTES;
+    for (int source = 0; source < 20; source++) {
+      for (int target = 0; target < 20; target++) {
+        for (int count = 1; count <= 10 - Math.max(source % 10, target % 10); count++) {
+          disk.restoreImage(image);
+          try (StorageFile file = disk.getRoot().openFile(indexNames.get(target / 10))) {
+            byte[] entries = image.contentsByPath().get(indexNames.get(source / 10));
+            file.write(
+                (long) target % 10 * entryBytes,
+                entries,
+                source % 10 * entryBytes,
+                count * entryBytes);
+          }
+          for (long key = 0; key < 60; key++) {
+            assertKeysOrCorruptionFrom(key, /* isIntact= */ source == target);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void shouldFindAndRepairTheExtentOfMisdirectedIndexEntries() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    BlockLog retainedLog = openLog(store.getFilesDirectory());
+    for (long key = 0; key < 8; key++) {
+      retainedLog.appendBlock(key, new byte[] {(byte) key});
+    }
+    ManifestEntry index = store.createManifest(retainedLog.syncFiles()).getLast();
+    Extent extent = index.streamExtents().toList().getFirst();
+    int entryBytes = BlockSegment.INDEX_ENTRY_BYTES;
+    try (StorageFile file = disk.getRoot().openSubdirectory("files").openFile(index.name())) {
+      byte[] original = file.readBytes(0, extent.length());
+      for (int target : List.of(0, 2, 6)) {
+        file.write((long) target * entryBytes, original, 4 * entryBytes, 2 * entryBytes);
+
+        assertThat(store.hasExtent(extent)).isFalse();
+        assertThat(store.writeExtent(extent, new ByteReader(original))).isTrue();
+        assertThat(file.readBytes(0, extent.length())).isEqualTo(original);
+      }
+    }
+  }
+
+  private void assertKeysOrCorruptionFrom(long seekKey, boolean isIntact) {
+    long expectedKey = seekKey / 3 * 3;
+    try (BlockReader reader = log.openReader(seekKey)) {
+      for (Block block = reader.readNextBlock(); block != null; block = reader.readNextBlock()) {
+        assertThat(block.key()).isEqualTo(expectedKey);
+        expectedKey += 3;
+      }
+      assertThat(expectedKey).isEqualTo(60);
+    } catch (CorruptDataException e) {
+      assertThat(isIntact).as(e.getMessage()).isFalse();
+      assertThat(e.getFileName()).endsWith(".index");
     }
   }
 

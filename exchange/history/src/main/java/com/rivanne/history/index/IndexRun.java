@@ -2,6 +2,7 @@ package com.rivanne.history.index;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.LittleEndian;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.FileFormat;
@@ -15,8 +16,16 @@ import com.rivanne.storage.StorageFile;
  * bits that count blocks from {@code firstBlock}.
  *
  * @param pageOffsets file position of each page, and then of the trailer
+ * @param pageChecksums the checksum of each page, which only memory ties to its position. It
+ *     reveals a valid page that the disk wrote over another.
  */
-record IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
+record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChecksums) {
+  static final int MAX_PAGES_PER_READ = 256;
+
+  IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
+    this(firstBlock, endBlock, pageOffsets, new int[pageOffsets.length - 1]);
+  }
+
   /** Reads the trailer of the run that ends at {@code endPosition}. */
   static IndexRun readTrailer(StorageFile file, long endPosition, int pageCountLog2) {
     int[] pageOffsets = new int[(1 << pageCountLog2) + 1];
@@ -32,6 +41,20 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
       pageOffsets[page] = trailer.readInt();
     }
     return new IndexRun(firstBlock, endBlock, pageOffsets);
+  }
+
+  /**
+   * Fills {@code pageChecksums} from {@code file}. The caller must then read every page, which
+   * finds the pages that the ends of a misdirected write have cut.
+   */
+  void loadPageChecksums(StorageFile file) {
+    int pageCount = Math.min(getPageCount(), MAX_PAGES_PER_READ);
+    for (int firstPage = 0; firstPage < getPageCount(); firstPage += pageCount) {
+      byte[] bytes = readPageBytes(file, firstPage, pageCount);
+      for (int page = firstPage; page < firstPage + pageCount; page++) {
+        pageChecksums[page] = getStoredChecksum(bytes, firstPage, page);
+      }
+    }
   }
 
   /** Writes the trailer without its checksum. */
@@ -62,12 +85,16 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
   /** Passes the entries of {@code pageCount} pages to {@code visitor}, in order. */
   void readPages(StorageFile file, int firstPage, int pageCount, EntryVisitor visitor) {
     int position = pageOffsets[firstPage];
-    byte[] bytes = file.readBytes(position, pageOffsets[firstPage + pageCount] - position);
+    byte[] bytes = readPageBytes(file, firstPage, pageCount);
     int blockBits = getBlockBits();
     for (int page = firstPage; page < firstPage + pageCount; page++) {
       ByteReader reader =
           verifyChecksum(
               file, bytes, pageOffsets[page] - position, pageOffsets[page + 1] - pageOffsets[page]);
+      if (getStoredChecksum(bytes, firstPage, page) != pageChecksums[page]) {
+        throw new CorruptDataException(
+            file.getName(), "the page at position " + pageOffsets[page] + " is misplaced");
+      }
       long hash = getLowestHash(page);
       while (reader.hasRemaining()) {
         long code = reader.readVarLong();
@@ -75,6 +102,19 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
         visitor.visitEntry(hash, firstBlock + (code & ((1L << blockBits) - 1)));
       }
     }
+  }
+
+  private byte[] readPageBytes(StorageFile file, int firstPage, int pageCount) {
+    return file.readBytes(
+        pageOffsets[firstPage], pageOffsets[firstPage + pageCount] - pageOffsets[firstPage]);
+  }
+
+  /**
+   * Returns the checksum that ends {@code page} in {@code bytes}, which start at {@code firstPage}.
+   */
+  private int getStoredChecksum(byte[] bytes, int firstPage, int page) {
+    return LittleEndian.getInt(
+        bytes, pageOffsets[page + 1] - pageOffsets[firstPage] - Checksums.BYTES);
   }
 
   private int getPageShift() {

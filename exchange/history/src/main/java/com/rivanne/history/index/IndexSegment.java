@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexSegment {
   private static final FileFormat FORMAT = new FileFormat("RVID", 1);
-  private static final int MAX_PAGES_PER_READ = 256;
+
   // Leaves about 1.7 of the 8.5 page reads that finding an ID in 16 runs would take.
   private static final int RUN_FILTER_BITS_PER_ID = 6;
 
@@ -115,6 +115,7 @@ public final class IndexSegment {
     appender = new PacedAppender(opened);
     syncedLength = opened.getLength();
     FORMAT.verifyHeader(opened);
+
     List<IndexRun> loadedRuns = new ArrayList<>();
     for (long end = syncedLength;
         end > FileFormat.HEADER_BYTES;
@@ -122,6 +123,7 @@ public final class IndexSegment {
       loadedRuns.addFirst(IndexRun.readTrailer(opened, end, layout.getPageCountLog2(id.level())));
     }
     for (IndexRun run : loadedRuns) {
+      run.loadPageChecksums(opened);
       addToFilter(filter, run);
       if (id.level() == 0) {
         addToFilter(addRunFilter(), run);
@@ -195,7 +197,7 @@ public final class IndexSegment {
   }
 
   private void addToFilter(BloomFilter target, IndexRun run) {
-    int pagesPerRead = Math.min(run.getPageCount(), MAX_PAGES_PER_READ);
+    int pagesPerRead = Math.min(run.getPageCount(), IndexRun.MAX_PAGES_PER_READ);
     for (int page = 0; page < run.getPageCount(); page += pagesPerRead) {
       run.readPages(getFile(), page, pagesPerRead, (hash, _) -> addRequestHash(target, hash));
     }

@@ -82,8 +82,9 @@ final class RunWriter {
         filter.addHash(hash);
       }
     }
-    buffer.writeInt(
-        Checksums.computeChecksum(buffer.getArray(), pageStart, buffer.getLength() - pageStart));
+    run.pageChecksums()[nextPage] =
+        Checksums.computeChecksum(buffer.getArray(), pageStart, buffer.getLength() - pageStart);
+    buffer.writeInt(run.pageChecksums()[nextPage]);
     run.pageOffsets()[++nextPage] = Math.toIntExact(appender.getLength() + buffer.getLength());
     return index;
   }

@@ -1,0 +1,41 @@
+package com.rivanne.history.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.history.HistoryConfig;
+import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.testkit.disk.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+class IndexSegmentTest {
+  private static final HistoryLayout LAYOUT = HistoryConfig.SMALL.layout();
+  private static final SegmentId ID = new SegmentId(0, 0);
+
+  private final MemoryDisk disk = new MemoryDisk(1);
+
+  private final IndexSegment segment = new IndexSegment(disk.getRoot(), LAYOUT, ID);
+
+  @Test
+  void shouldDetectAValidPageThatOverwroteAnother() {
+    RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
+    int pageCountLog2 = LAYOUT.getPageCountLog2(0);
+    for (long page = 0; page < 1 << pageCountLog2; page++) {
+      table.addEntry((page << (KeyHasher.HASH_BITS - pageCountLog2)) + 2 * page, 0);
+    }
+    segment.appendTable(table, 1);
+
+    assertThat(segment.searchBlocks(0, _ -> true)).isTrue();
+    int[] offsets = segment.getRuns().getFirst().pageOffsets();
+    try (StorageFile file = disk.getRoot().openFile(ID.getFileName())) {
+      byte[] page = file.readBytes(offsets[1], offsets[2] - offsets[1]);
+      assertThat(page).hasSize(offsets[1] - offsets[0]);
+      file.write(offsets[0], page, 0, page.length);
+    }
+
+    assertThatThrownBy(() -> segment.searchBlocks(0, _ -> true))
+        .isInstanceOf(CorruptDataException.class);
+  }
+}
