@@ -84,8 +84,8 @@ byte staged_fills;
 bool is_staged_term_over;
 
 hidden byte entry_type, previous_epoch, entry_epoch, entry_fills, seal_through, seal_settled;
-hidden byte epoch_index, replica_index, sort_pass, applied_settled, report_start;
-hidden byte expected_fills, is_valid;
+hidden byte epoch_index, replica_index, sort_pass, applied_settled;
+hidden byte agreed_epoch, vote_count, expected_fills, is_valid;
 
 #if MAX_EPOCH == 2
 #define FOR_ANY_EPOCH(step, index) if :: step(index, 1) :: step(index, 2) fi
@@ -204,23 +204,37 @@ inline change_shard_leader(shard) {
 
 /* ---- Shard replicas ---- */
 
+/* The last epoch that a majority of the replica's shard has reported. */
+inline find_agreed_epoch(replica) {
+  agreed_epoch = 0;
+  for (epoch_index : 1 .. MAX_EPOCH) {
+    vote_count = 0;
+    for (replica_index : 0 .. REPLICAS) {
+      vote_count = vote_count +
+        (SHARD_OF(replica_index) == SHARD_OF(replica) && reported_epoch[replica_index] >= epoch_index)
+    }
+    agreed_epoch = (vote_count > (replica < REPLICAS -> REPLICAS / 2 : 0) -> epoch_index : agreed_epoch)
+  }
+}
+
 #define VISIBLE_EPOCH(shard) \
   MAX(sealed_epoch[shard], (HAS_GUARD(committed_reports) -> 0 : proposed_through_epoch[shard]))
 
 /*
- * Sealer.reportSeals, LedgerLeader.onSealReport and SealHistory.mergeReport, for a replica that has
- * applied the seals through applied_sealed. A delayed report is that of a lagging replica. One that
- * knows a lower settled epoch would only repeat more.
+ * Sealer.reportSeals, LedgerLeader.onSealReport and SealQuorum, for a replica that has applied the
+ * seals through applied_sealed. A delayed report is that of a lagging replica. One that knows a
+ * lower settled epoch would only repeat more.
  */
 inline report_seals(replica, applied_sealed) {
   d_step {
     applied_sealed > reported_epoch[replica] &&
     applied_sealed <= VISIBLE_EPOCH(SHARD_OF(replica)) ->
     applied_settled = MIN(applied_sealed, shard_settled_epoch[SHARD_OF(replica)]);
-    report_start = MAX(reported_epoch[replica], applied_settled);
     CHECK(no_false_alarm, applied_settled <= settled_epoch);
-    CHECK(no_false_alarm, report_start <= history_epoch[SHARD_OF(replica)]);
-    for (epoch_index : report_start + 1 .. applied_sealed) {
+    CHECK(no_false_alarm, applied_settled <= history_epoch[SHARD_OF(replica)]);
+    reported_epoch[replica] = applied_sealed;
+    find_agreed_epoch(replica);
+    for (epoch_index : applied_settled + 1 .. agreed_epoch) {
       if
       :: GUARD(new_ranges_only, epoch_index > history_epoch[SHARD_OF(replica)]) ->
          entry_fills = DELTA(SHARD_OF(replica), epoch_index);
@@ -229,9 +243,8 @@ inline report_seals(replica, applied_sealed) {
       :: else
       fi
     }
-    reported_epoch[replica] = applied_sealed;
-    history_epoch[SHARD_OF(replica)] = MAX(history_epoch[SHARD_OF(replica)], applied_sealed);
-    cut_epoch = MAX(cut_epoch, applied_sealed)
+    history_epoch[SHARD_OF(replica)] = MAX(history_epoch[SHARD_OF(replica)], agreed_epoch);
+    cut_epoch = MAX(cut_epoch, agreed_epoch)
   }
 }
 
@@ -428,7 +441,7 @@ inline disturb_shard(shard) {
 }
 
 /*
- * The steps that must happen once faults stop, with just one reachable replica of each shard. They
+ * The steps that must happen once faults stop, with just a majority of each shard reachable. They
  * form no cycle, so settlement makes progress if they stop only after the last epoch has settled.
  */
 active proctype Protocol() {
@@ -438,6 +451,12 @@ active proctype Protocol() {
        :: run_shard(0)
        :: run_shard(1)
        :: run_shard_replica(0)
+#if REPLICAS >= 3
+       :: run_shard_replica(1)
+#endif
+#if REPLICAS >= 5
+       :: run_shard_replica(2)
+#endif
        :: run_shard_replica(REPLICAS)
        :: announce_cut()
        :: close_through(1)

@@ -1,4 +1,5 @@
 package com.rivanne.settlement;
+import com.rivanne.cluster.ledger.NetsReader;
 
 import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsWriter;
@@ -21,7 +22,11 @@ public final class DeltaNetter {
   private long[] prices = new long[0];
   private long[] quantities = new long[0];
 
-  /** Returns the delta's changes in the encoding of {@link NetsWriter}. */
+  /**
+   * Returns the delta's changes in the encoding of {@link NetsWriter}.
+   *
+   * @throws DivergenceException if they differ from the digest that the replica has reported
+   */
   public byte[] computeNets(ShardDelta delta) {
     decodeFills(delta);
     sortSides(delta.fillCount());
@@ -30,7 +35,24 @@ public final class DeltaNetter {
     while (sideIndex < sidesByFirm.getPairCount()) {
       sideIndex = writeGroup(sideIndex);
     }
-    return rows.toByteArray();
+    byte[] nets = rows.toByteArray();
+    checkDigest(delta, nets);
+    return nets;
+  }
+
+  private static void checkDigest(ShardDelta delta, byte[] nets) {
+    long digest = 0;
+    NetsReader reader = new NetsReader().wrap(nets);
+    while (reader.nextFirm()) {
+      while (reader.nextRow()) {
+        digest += NetsDigest.digestRow(reader.getFirm(), reader.getAsset(), reader.getChangeLow());
+      }
+    }
+    if (digest != delta.digest()) {
+      throw new DivergenceException(
+          "this replica's fills of epoch %d have digest %d, but were sealed with digest %d"
+              .formatted(delta.epoch(), digest, delta.digest()));
+    }
   }
 
   private void decodeFills(ShardDelta delta) {

@@ -1,4 +1,5 @@
 package com.rivanne.settlement;
+import org.jspecify.annotations.Nullable;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.SettlementPosition;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 
 /**
  * The {@link FillTotals} of one shard at each epoch of a sealed range. Replicas report theirs to
- * the ledger leader, which joins them into one and so compares every replica with every other.
+ * the ledger leader, which extends its own by what a {@link SealQuorum} agrees on.
  */
 public final class SealHistory {
   // Has the first epoch of the range and every later epoch with fills.
@@ -65,6 +66,23 @@ public final class SealHistory {
             });
     sealedEpoch = Math.max(sealedEpoch, report.sealedEpoch);
     return appendedRanges;
+  }
+
+  /** Appends {@code later}, which must start at this history's sealed epoch, without a check. */
+  public void appendHistory(SealHistory later) {
+    totalsByEpoch.putAll(later.totalsByEpoch.tailMap(sealedEpoch, false));
+    sealedEpoch = later.sealedEpoch;
+  }
+
+  /** Returns the fills of {@code epoch}, or null if it or its predecessor is out of range. */
+  public @Nullable FillRange findRange(int shard, long epoch) {
+    FillTotals previous = findTotals(epoch - 1);
+    FillTotals totals = findTotals(epoch);
+    return previous == null || totals == null ? null : previous.getRangeTo(shard, totals);
+  }
+
+  @Nullable FillTotals findTotals(long epoch) {
+    return epoch < getFirstEpoch() || epoch > sealedEpoch ? null : getTotals(epoch);
   }
 
   /** Forgets the epochs before {@code epoch}, which must be sealed. */

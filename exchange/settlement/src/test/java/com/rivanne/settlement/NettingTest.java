@@ -71,6 +71,20 @@ class NettingTest {
   }
 
   @Test
+  void shouldNotExportFillsThatDifferFromTheirDigest() {
+    ShardEpochs epochs = new ShardEpochs();
+    epochs.addFill(0, 1, 2, 100, 5);
+    epochs.sealEpochs(1, 0);
+    ShardDelta delta = epochs.findDelta(1);
+    // The first byte is the instrument ID.
+    delta.fills().getArray()[0] ^= 1;
+
+    assertThatThrownBy(() -> new DeltaNetter().computeNets(delta))
+        .isInstanceOf(DivergenceException.class)
+        .hasMessageContaining("this replica's fills of epoch 1");
+  }
+
+  @Test
   void shouldRefuseSecondDeltaOfOneShard() {
     EpochAccumulator accumulator = new EpochAccumulator();
     accumulator.addDelta(3, new byte[0]);

@@ -1,4 +1,5 @@
 package com.rivanne.node.ledger;
+import com.rivanne.settlement.SealQuorum;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.settlement.EpochAccumulator;
@@ -12,13 +13,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Tracks what every shard has sealed, fetches each delta, folds it into its epoch exactly once, and
+ * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch exactly once, and
  * closes complete epochs in order. Owned by the ledger's event loop for one term; nothing here is
  * replicated, because shards keep their deltas for the next leader.
  */
 final class DeltaCollector {
-  /** A replica that reports this many epochs late is still compared with the others. */
-  private static final int COMPARED_SETTLED_EPOCHS = 2 * ShardEpochs.MAX_LAG_EPOCHS;
 
   private final LedgerContext context;
   private final EpochProposer proposer;
@@ -34,15 +33,24 @@ final class DeltaCollector {
     }
   }
 
-  void addReport(int shard, SealHistory report) {
+  long getSealedEpoch(int shard) {
+    return historiesByShard.get(shard).getSealedEpoch();
+  }
+
+  /** Adds the epochs of {@code shard} on which {@code quorum} newly agrees. */
+  void addReports(int shard, SealQuorum quorum) {
+    SealHistory agreed = quorum.findHistoryFrom(getSealedEpoch(shard));
+    if (agreed == null) {
+      return;
+    }
     historiesByShard
         .get(shard)
-        .mergeReport(shard, report)
+        .mergeReport(shard, agreed)
         .forEach(
             (epoch, range) -> {
               PendingEpoch pending = pendingEpochs.computeIfAbsent(epoch, _ -> new PendingEpoch());
               pending.rangesByShard.put(shard, range);
-              pending.fetchesByShard.put(shard, new DeltaFetch(shard, epoch));
+              pending.fetchesByShard.put(shard, new DeltaFetch(epoch, range));
               pending.fillCount += range.fillCount();
             });
   }
@@ -90,7 +98,7 @@ final class DeltaCollector {
   void discardThrough(long settledEpoch) {
     pendingEpochs.headMap(settledEpoch, true).clear();
     for (SealHistory history : historiesByShard) {
-      history.discardBefore(settledEpoch - COMPARED_SETTLED_EPOCHS);
+      history.discardBefore(settledEpoch);
     }
   }
 

@@ -1,4 +1,5 @@
 package com.rivanne.node.ledger;
+import com.rivanne.cluster.ledger.FillRange;
 
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
 import java.util.concurrent.TimeUnit;
@@ -10,26 +11,28 @@ final class DeltaFetch {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final DeltaRequest request;
+private final FillRange range;
   private @Nullable SettlementLink source;
   private long connectionNumber;
   private long requestedAtNs;
 
-  DeltaFetch(int shard, long epoch) {
-    request = new DeltaRequest(shard, epoch);
+  DeltaFetch(long epoch, FillRange range) {
+this.range = range;
+    request = new DeltaRequest(range.shard(), epoch);
   }
 
   void sendRequestIfDue(SettlementLinks links, long nowNs) {
     if (source != null
         && source.getConnectionNumber() == connectionNumber
         && source.isResponsive()
-        && source.hasSealed(request.shard(), request.epoch())
+        && source.hasDelta(request.epoch(), range)
         && nowNs - requestedAtNs < TIMEOUT_NS) {
       return;
     }
     if (source != null && nowNs - requestedAtNs >= TIMEOUT_NS) {
       source.markDeltaOverdue();
     }
-    SettlementLink nextSource = links.selectSource(request.shard(), request.epoch(), source);
+    SettlementLink nextSource = links.selectSource(request.epoch(), range, source);
     if (nextSource != null) {
       source = nextSource;
       connectionNumber = nextSource.getConnectionNumber();

@@ -1,4 +1,5 @@
 package com.rivanne.node.ledger;
+import com.rivanne.settlement.SealQuorum;
 
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -79,17 +80,18 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   @Override
-  public void onSealReport(SealReport report) {
-    if (report.shard() >= links.getShardCount()) {
-      throw new MalformedDataException("seal report of unknown shard " + report.shard());
+  public void onSealReport(int shard) {
+    if (shard >= links.getShardCount()) {
+      throw new MalformedDataException("seal report of unknown shard " + shard);
     }
-    if (report.settledEpoch() > ledger.getSettledEpoch()) {
-      checkRollback(report);
+    SealQuorum quorum = links.collectReports(shard);
+    if (quorum.hasSettledAfter(ledger.getSettledEpoch())) {
+      checkRollback(shard);
       return;
     }
+    collector.addReports(shard, quorum);
     // Shards that sealed at their own pace are ahead; the numbering continues from the highest.
-    cutEpoch = Math.max(cutEpoch, report.history().getSealedEpoch());
-    collector.addReport(report.shard(), report.history());
+    cutEpoch = Math.max(cutEpoch, collector.getSealedEpoch(shard));
     advanceTask.requestRun();
   }
 
@@ -146,7 +148,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   /** Either a later leader has settled the reported epoch, or the ledger has lost it. */
-  private void checkRollback(SealReport report) {
+  private void checkRollback(int shard) {
     if (checkingRollback) {
       return;
     }
@@ -156,8 +158,8 @@ final class LedgerLeader implements SettlementLink.Listener {
           checkingRollback = false;
           if (confirmed && !stopped && replica.getTerm() == term) {
             throw new DivergenceException(
-                "the ledger has lost committed state: it is at epoch %d, but shard %d saw %d settle"
-                    .formatted(ledger.getSettledEpoch(), report.shard(), report.settledEpoch()));
+                "the ledger has lost committed state: shard %d saw an epoch after %d settle"
+.formatted(shard, ledger.getSettledEpoch()));
           }
         });
   }

@@ -1,4 +1,6 @@
 package com.rivanne.node.ledger;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.settlement.SealHistory;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -31,7 +33,7 @@ final class SettlementLink implements ConnectionHandler {
   private final EventLoop loop;
   private final ReconnectingLink link;
   // These two describe the current connection only.
-  private final Map<Integer, Long> sealedEpochsByShard = new HashMap<>();
+  private final Map<Integer, SealHistory> historiesByShard = new HashMap<>();
   private final ByteWriter partialRows = new ByteWriter();
   private @Nullable Connection connection;
   private @Nullable Listener listener;
@@ -45,7 +47,7 @@ final class SettlementLink implements ConnectionHandler {
   interface Listener {
     void onLinkOpen(SettlementLink link);
 
-    void onSealReport(SealReport report);
+    void onSealReport(int shard);
 
     void onDeltaRows(int shard, long epoch, byte[] rows);
   }
@@ -95,9 +97,15 @@ final class SettlementLink implements ConnectionHandler {
     return connection != null && silentTicks < UNREACHABLE_TICKS;
   }
 
-  /** Returns whether the loop's replica of {@code shard} has reported {@code epoch} as sealed. */
-  boolean hasSealed(int shard, long epoch) {
-    return sealedEpochsByShard.getOrDefault(shard, 0L) >= epoch;
+  /** Returns what the loop's replica of {@code shard} has reported, from its settled epoch. */
+  @Nullable SealHistory findHistory(int shard) {
+    return historiesByShard.get(shard);
+  }
+
+  /** Returns whether the loop's replica has reported exactly {@code range} for {@code epoch}. */
+  boolean hasDelta(long epoch, FillRange range) {
+    SealHistory history = findHistory(range.shard());
+    return history != null && range.equals(history.findRange(range.shard(), epoch));
   }
 
   /** Returns whether a request for a delta has timed out, and no rows have arrived since. */
@@ -149,10 +157,10 @@ final class SettlementLink implements ConnectionHandler {
     switch (message) {
       case CutAcknowledgement(long connectionAgeNs) -> acknowledgedAgeNs = connectionAgeNs;
       case SealReport report -> {
-        sealedEpochsByShard.put(report.shard(), report.history().getSealedEpoch());
-        listener.onSealReport(report);
+        recordReport(report);
+        listener.onSealReport(report.shard());
       }
-      case ShardDeparture departure -> sealedEpochsByShard.remove(departure.shard());
+      case ShardDeparture departure -> historiesByShard.remove(departure.shard());
       case DeltaPart part -> {
         deltaOverdue = false;
         partialRows.writeBytes(part.bytes());
@@ -170,6 +178,16 @@ final class SettlementLink implements ConnectionHandler {
     clearConnectionState();
   }
 
+  private void recordReport(SealReport report) {
+    SealHistory history = historiesByShard.get(report.shard());
+    if (history == null || history.getSealedEpoch() != report.history().getFirstEpoch()) {
+      historiesByShard.put(report.shard(), report.history());
+    } else {
+      history.appendHistory(report.history());
+      history.discardBefore(report.settledEpoch());
+    }
+  }
+
   private void reconnect() {
     if (connection != null) {
       link.reconnect();
@@ -182,7 +200,7 @@ final class SettlementLink implements ConnectionHandler {
     connectionNumber++;
     deltaOverdue = false;
     acknowledgedAgeNs = 0;
-    sealedEpochsByShard.clear();
+    historiesByShard.clear();
     partialRows.clear();
   }
 }

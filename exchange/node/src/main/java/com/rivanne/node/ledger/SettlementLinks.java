@@ -1,4 +1,8 @@
 package com.rivanne.node.ledger;
+import java.util.ArrayList;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.settlement.SealQuorum;
+import com.rivanne.settlement.SealHistory;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
@@ -52,12 +56,25 @@ final class SettlementLinks {
     return links;
   }
 
+  /** Returns the current reports of the replicas of {@code shard}, joining and leaving ones too. */
+  SealQuorum collectReports(int shard) {
+    List<SealQuorum.Vote> votes = new ArrayList<>();
+    for (SettlementLink link : links) {
+      SealHistory history = link.findHistory(shard);
+      if (history != null) {
+        votes.add(new SealQuorum.Vote(link.getNodeId(), history));
+      }
+    }
+    return new SealQuorum(votes, config.getReplicaNodeIds(shard).size() / 2 + 1);
+  }
+
   /**
-   * Selects a responsive replica that has the delta of {@code shard} for {@code epoch}.
+   * Selects a responsive replica that has reported {@code range} for {@code epoch}.
    *
    * @param previous the replica that was asked last, which is tried only after all others
    */
-  @Nullable SettlementLink selectSource(int shard, long epoch, @Nullable SettlementLink previous) {
+  @Nullable SettlementLink selectSource(long epoch, FillRange range, @Nullable SettlementLink previous) {
+int shard = range.shard();
     // Preferred leaders are spread evenly, and so is the netting then.
     int firstIndex =
         previous == null || !linksByNodeId.containsKey(previous.getNodeId())
@@ -66,7 +83,7 @@ final class SettlementLinks {
     SettlementLink overdueLink = null;
     for (int offset = 0; offset < links.size(); offset++) {
       SettlementLink link = links.get((firstIndex + offset) % links.size());
-      if (link.hasSealed(shard, epoch) && link.isResponsive()) {
+      if (link.hasDelta(epoch, range) && link.isResponsive()) {
         if (!link.isDeltaOverdue()) {
           return link;
         }

@@ -1,4 +1,8 @@
 package com.rivanne.node.ledger;
+import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.codec.ByteWriter;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static com.rivanne.node.ledger.SettlementCluster.LEDGER_NODES;
 import static com.rivanne.node.ledger.SettlementCluster.NODE_COUNT;
@@ -157,12 +161,17 @@ class SettlementFaultTest {
   }
 
   @Test
-  void shouldHaltWhenShardReplicasDiverge() {
+  void shouldSettleNoEpochOnWhichNoMajorityAgrees() {
     SettlementCluster cluster = new SettlementCluster(1);
-    cluster.getEpochs(FIRST_SHARD_NODES.getLast()).addFill(0, 1, 2, 100, 5);
+    cluster.getEpochs(FIRST_SHARD_NODES.getFirst()).addFill(0, 1, 2, 100, 5);
+    cluster.getEpochs(FIRST_SHARD_NODES.getLast()).addFill(0, 1, 2, 100, 6);
+    long divergedEpoch = cluster.awaitLeaderEpochs(0).getOpenEpoch();
 
-    assertHalt(cluster, "shard 0 has two histories");
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.getSettledEpoch()).isLessThan(divergedEpoch);
   }
+
 
   @Test
   void shouldHaltLedgerThatLostSettledEpochs() {
@@ -182,18 +191,17 @@ class SettlementFaultTest {
     assertHalt(cluster, "shard 0 has lost committed state");
   }
 
-  @Test
-  @ExpectedToFail("The ledger does not wait for equal reports from a shard's majority")
-  void shouldNotStopLedgerLeaderForOneDivergedShardReplica() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldSettleOnlyTheFillsOfTheMajorityIfOneReplicaDiverges(int replicaIndex) {
     SettlementCluster cluster = new SettlementCluster(1);
-    cluster.awaitLeaderEpochs(0).addFill(0, 1, 2, 100, 5);
+    int nodeId = FIRST_SHARD_NODES.get(replicaIndex);
 
-    // The diverged replica may stop itself.
-    for (Throwable failure = catchThrowable(() -> cluster.runForMillis(3000));
-        failure != null;
-        failure = failure.getCause()) {
-      assertThat(failure.toString()).doesNotContain("shard 0 has two histories");
-    }
+    cluster.getEpochs(nodeId).addFill(0, 1, 2, 100, 5);
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.awaitLeader(FIRST_SHARD_NODES)).isNotEqualTo(nodeId);
+    cluster.assertNormalPace();
     cluster.assertEveryFillSettledOnce();
   }
 
