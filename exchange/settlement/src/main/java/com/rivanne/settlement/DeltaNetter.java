@@ -1,7 +1,7 @@
 package com.rivanne.settlement;
-import com.rivanne.cluster.ledger.NetsReader;
 
 import com.rivanne.cluster.ledger.Int128;
+import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;

@@ -1,5 +1,4 @@
 package com.rivanne.settlement;
-import org.jspecify.annotations.Nullable;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.SettlementPosition;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link FillTotals} of one shard at each epoch of a sealed range. Replicas report theirs to

@@ -1,11 +1,10 @@
 package com.rivanne.node.ledger;
-import com.rivanne.settlement.SealQuorum;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.settlement.EpochAccumulator;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.SealHistory;
-import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.settlement.SealQuorum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +12,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch exactly once, and
- * closes complete epochs in order. Owned by the ledger's event loop for one term; nothing here is
- * replicated, because shards keep their deltas for the next leader.
+ * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch
+ * exactly once, and closes complete epochs in order. Owned by the ledger's event loop for one term;
+ * nothing here is replicated, because shards keep their deltas for the next leader.
  */
 final class DeltaCollector {
 

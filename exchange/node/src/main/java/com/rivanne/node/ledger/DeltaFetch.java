@@ -1,6 +1,6 @@
 package com.rivanne.node.ledger;
-import com.rivanne.cluster.ledger.FillRange;
 
+import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +11,13 @@ final class DeltaFetch {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final DeltaRequest request;
-private final FillRange range;
+  private final FillRange range;
   private @Nullable SettlementLink source;
   private long connectionNumber;
   private long requestedAtNs;
 
   DeltaFetch(long epoch, FillRange range) {
-this.range = range;
+    this.range = range;
     request = new DeltaRequest(range.shard(), epoch);
   }
 

@@ -1,12 +1,11 @@
 package com.rivanne.node.ledger;
-import com.rivanne.settlement.SealQuorum;
 
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
-import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
 import com.rivanne.settlement.Ledger;
+import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
@@ -159,7 +158,7 @@ final class LedgerLeader implements SettlementLink.Listener {
           if (confirmed && !stopped && replica.getTerm() == term) {
             throw new DivergenceException(
                 "the ledger has lost committed state: shard %d saw an epoch after %d settle"
-.formatted(shard, ledger.getSettledEpoch()));
+                    .formatted(shard, ledger.getSettledEpoch()));
           }
         });
   }

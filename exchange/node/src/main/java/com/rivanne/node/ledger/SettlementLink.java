@@ -1,7 +1,6 @@
 package com.rivanne.node.ledger;
-import com.rivanne.cluster.ledger.FillRange;
-import com.rivanne.settlement.SealHistory;
 
+import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.node.sealing.SettlementMessage;
@@ -10,6 +9,7 @@ import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
+import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;

@@ -1,17 +1,17 @@
 package com.rivanne.node.ledger;
-import java.util.ArrayList;
-import com.rivanne.cluster.ledger.FillRange;
-import com.rivanne.settlement.SealQuorum;
-import com.rivanne.settlement.SealHistory;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Links;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.settlement.SealHistory;
+import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,8 +73,9 @@ final class SettlementLinks {
    *
    * @param previous the replica that was asked last, which is tried only after all others
    */
-  @Nullable SettlementLink selectSource(long epoch, FillRange range, @Nullable SettlementLink previous) {
-int shard = range.shard();
+  @Nullable SettlementLink selectSource(
+      long epoch, FillRange range, @Nullable SettlementLink previous) {
+    int shard = range.shard();
     // Preferred leaders are spread evenly, and so is the netting then.
     int firstIndex =
         previous == null || !linksByNodeId.containsKey(previous.getNodeId())

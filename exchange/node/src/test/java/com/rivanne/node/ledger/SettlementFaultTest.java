@@ -1,15 +1,10 @@
 package com.rivanne.node.ledger;
-import com.rivanne.settlement.ShardEpochs;
-import com.rivanne.codec.ByteWriter;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static com.rivanne.node.ledger.SettlementCluster.LEDGER_NODES;
 import static com.rivanne.node.ledger.SettlementCluster.NODE_COUNT;
 import static com.rivanne.node.ledger.SettlementCluster.SHARD_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.ledger.CalendarRequest;
@@ -24,7 +19,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettlementFaultTest {
   private static final List<Integer> FIRST_SHARD_NODES = SHARD_NODES.getFirst();
@@ -171,7 +167,6 @@ class SettlementFaultTest {
 
     assertThat(cluster.getSettledEpoch()).isLessThan(divergedEpoch);
   }
-
 
   @Test
   void shouldHaltLedgerThatLostSettledEpochs() {
