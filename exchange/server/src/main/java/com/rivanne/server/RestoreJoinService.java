@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Gives the machines of one restore a common restore ID, as {@link RestoreRecord} describes. The
  * response to a request is the restore ID, and an error message or an empty string.
  */
-final class RestoreJoinService {
+public final class RestoreJoinService {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreJoinService.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -49,7 +49,7 @@ final class RestoreJoinService {
     }
   }
 
-  RestoreJoinService(ClusterDirectory directory, ClusterFileResolver resolver) {
+  public RestoreJoinService(ClusterDirectory directory, ClusterFileResolver resolver) {
     this.directory = directory;
     this.resolver = resolver;
     coordinator = RestoreRecord.getCoordinator(resolver.getConfig());
@@ -70,6 +70,23 @@ final class RestoreJoinService {
                   loop, worker, (request, response) -> answerRequest(request).writeTo(response)));
     } else if (RestoreRecord.isProvisional(resolver.getRestoreId())) {
       Thread.ofPlatform().daemon().name("restore-join").start(() -> joinRestore(session));
+    }
+  }
+
+  /** Joins once if the directory has no matching or ledger node that would do so. Blocks. */
+  public void joinAsOperator(OperatorSession session) throws IOException {
+    if (RestoreRecord.isProvisional(resolver.getRestoreId())
+        && RestoreRecord.readFile(directory)
+            .filter(record -> record.nodeNames().isEmpty())
+            .isPresent()) {
+      logError(requestAdmission(session), "");
+      resolver.reloadIfEdited();
+    }
+  }
+
+  private void logError(String error, String previousError) {
+    if (!error.isEmpty() && !error.equals(previousError)) {
+      LOGGER.warn("Cannot join the restore of {}: {}", coordinator.name(), error);
     }
   }
 
@@ -98,10 +115,8 @@ final class RestoreJoinService {
     String loggedError = "";
     while (RestoreRecord.isProvisional(resolver.getRestoreId())) {
       String error = requestAdmission(session);
-      if (!error.isEmpty() && !error.equals(loggedError)) {
-        LOGGER.warn("Cannot join the restore of {}: {}", coordinator.name(), error);
-        loggedError = error;
-      }
+      logError(error, loggedError);
+      loggedError = error;
       resolver.reloadIfEdited();
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

@@ -79,7 +79,25 @@ class RestoreIdentityTest extends UpFixture {
     waitForLogText(startMachine("newer", "matching-1"), "has already joined");
   }
 
+  @Test
+  void shouldConnectAnOperatorBundleThatWasWrittenBeforeTheFirstStart() throws Exception {
+    Commands matching = restoreMachine("newer", OTHER_NODES);
+    matching.runInProcess("bundle").assertSuccess();
+    var operator = new Commands(matching.clusterDirectory().resolve("bundles/operator"));
+    Commands ledger = startMachine("newer", LEDGER_NODES);
+    matching.runInProcess("up " + OTHER_NODES).assertSuccess();
+    reopenVenue(ledger);
+
+    assertThat(operator.readFills()).hasSize(1);
+  }
+
   private Commands startMachine(String backupName, String nodeNames) {
+    Commands machine = restoreMachine(backupName, nodeNames);
+    machine.runInProcess("up " + nodeNames).assertSuccess();
+    return machine;
+  }
+
+  private Commands restoreMachine(String backupName, String nodeNames) {
     var machine = new Commands(directory.resolve("machine-" + machines.size()));
     machines.add(machine);
     machine
@@ -90,7 +108,6 @@ class RestoreIdentityTest extends UpFixture {
                     Stream.of(nodeNames.split(" ", -1)))
                 .toArray())
         .assertSuccess();
-    machine.runInProcess("up " + nodeNames).assertSuccess();
     return machine;
   }
 

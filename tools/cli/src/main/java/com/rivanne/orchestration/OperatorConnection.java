@@ -7,6 +7,7 @@ import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.VenueControls;
+import com.rivanne.server.RestoreJoinService;
 import com.rivanne.server.TopologyReplicator;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.transport.netty.NodeCredential;
@@ -27,10 +28,12 @@ public final class OperatorConnection implements AutoCloseable {
   private final OperatorSession session;
 
   private OperatorConnection(
-      ClusterDirectory directory, ClusterFileResolver resolver, NettyEventLoops loops) {
+      ClusterDirectory directory, ClusterFileResolver resolver, NettyEventLoops loops)
+      throws IOException {
     this.resolver = resolver;
     this.loops = loops;
     session = new OperatorSession(resolver, loops.getEventLoops().getFirst());
+    new RestoreJoinService(directory, resolver).joinAsOperator(session);
     topology = new TopologyReplicator(directory, resolver, session);
     topology.fetchTopology(TOPOLOGY_TIMEOUT);
     topology.startPolling();

@@ -99,6 +99,11 @@ public record RestoreRecord(
                     .collect(Collectors.joining())));
   }
 
+  /** Returns the record of a directory that runs no node, which any number of copies may have. */
+  public RestoreRecord withoutNodes() {
+    return new RestoreRecord(restoreId, backupId, List.of(), Map.of());
+  }
+
   public RestoreRecord withRestoreId(long id) {
     return new RestoreRecord(id, backupId, nodeNames, members);
   }

@@ -7,6 +7,7 @@ import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.deployment.RestoreRecord;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.deployment.security.InitialCredentials;
 import com.rivanne.storage.local.FileStatus;
@@ -16,6 +17,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Writes bundles: cluster directories that hold only the secrets of one node, or the operator's.
@@ -38,6 +40,10 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
       }
     }
     ClusterDirectory operatorBundle = writeCommonFiles(NodeCredential.OPERATOR_NAME);
+    Optional<RestoreRecord> restore = RestoreRecord.readFile(source);
+    if (restore.isPresent()) {
+      restore.get().withoutNodes().writeFile(operatorBundle);
+    }
     copyFile(source.getOperatorCredentialFile(), operatorBundle);
     copyFile(source.getClientCredentialFile(InitialCredentials.DASHBOARD_NAME), operatorBundle);
   }
