@@ -18,6 +18,7 @@ import com.rivanne.simulation.history.Lookup;
 import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.Submission;
+import java.util.stream.Stream;
 
 /** Sends requests and queries through one client, and records them with their answers. */
 final class Trader {
@@ -55,6 +56,7 @@ final class Trader {
     long number = ++submissionCount;
     long startTimeNs = run.getTimeNs();
     long seenFillEpoch = client.getSeenFillEpoch();
+    listIds(request).forEach(id -> recordSentId(request.key().firm(), getShard(request.key()), id));
 
     unansweredCount++;
     client.submitRequest(
@@ -85,6 +87,7 @@ final class Trader {
     for (OrderRequest request : massCancel.toShardRequests(getReferenceData())) {
       int shard = getReferenceData().findShard(request);
       String key = massCancel.clientOrderId() + " on shard " + shard;
+      recordSentId(massCancel.firm(), shard, massCancel.clientOrderId());
       DaySource source = RequestDays.selectSource(key);
       if (source == DaySource.CALLER && history.getTradingDays().reuseKey(key, getCurrentDay())) {
         run.coverage().countEvent("ID of an earlier day used again");
@@ -173,10 +176,29 @@ final class Trader {
         "only a request that names no day is asked for it, and only after an archiving",
         key);
     checkRule(
+        reason != Reason.TRADING_DAY_REQUIRED
+            || listIds(request)
+                .anyMatch(id -> days.mayBeAtMostArchivedId(key.firm(), getShard(key), id)),
+        "an ID above all archived ones needs no day",
+        request);
+    checkRule(
         reason != Reason.TRADING_DAY_ARCHIVED
             || (selectSource(key) != DaySource.UNKNOWN && days.mayBeArchived(key)),
         "only a request of an archived day is refused as such",
         request);
+  }
+
+  private static Stream<String> listIds(Request request) {
+    return Stream.of(request.key().clientOrderId(), request.originalClientOrderId())
+        .filter(id -> !id.isEmpty());
+  }
+
+  private void recordSentId(int firm, int shard, String id) {
+    history.getTradingDays().getSentIds().addId(firm, shard, id, getCurrentDay());
+  }
+
+  private int getShard(Request.Key key) {
+    return cluster.getConfig().instruments().get(key.instrumentId()).shard();
   }
 
   private ReferenceData getReferenceData() {
@@ -187,8 +209,7 @@ final class Trader {
   void queryRequest(Request.Key key, Choices choices) {
     long orderId = choices.drawPercent(30) ? history.findOrderId(key) : OrderIds.NONE;
     long startTimeNs = run.getTimeNs();
-    long seenSequence =
-        history.getSeenSequence(cluster.getConfig().instruments().get(key.instrumentId()).shard());
+    long seenSequence = history.getSeenSequence(getShard(key));
     unansweredCount++;
     client
         .getSession()

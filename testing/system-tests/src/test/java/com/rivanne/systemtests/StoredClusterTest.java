@@ -22,6 +22,9 @@ class StoredClusterTest extends UpFixture {
   // The upgrade steps of CHANGELOG.md. The IDs of new.csv are not above the archived ones.
   private static final Map<String, String> UPGRADED_COMMANDS =
       Map.of("replay CLUSTER/new.csv", "replay CLUSTER/new.csv --trading-day 3");
+  private static final String ORDER_ABOVE_STORED_LIMIT =
+      "order submit --firm 2 --client-order-id limit --instrument AAA --side buy --price 10"
+          + " --quantity 51 --trading-day 3";
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final Pattern ANSWER = Pattern.compile("\\$ (?<command>.*)\n(?<stdout>[^$]*)");
 
@@ -34,14 +37,11 @@ class StoredClusterTest extends UpFixture {
   @ParameterizedTest
   @MethodSource("listVersions")
   void shouldGiveTheRecordedAnswersAndPassTheAudit(Path version) throws IOException {
-    extractCluster(version.resolve("cluster.zip"));
+
     List<MatchResult> answers =
         ANSWER.matcher(Files.readString(version.resolve("answers.txt"))).results().toList();
 
-    commands.runInProcess("up").assertSuccess();
-    // The directory has the hash of the operator's token, but not the token.
-    commands.runInProcess("revoke operator").assertSuccess();
-    commands.runInProcess("credential operator --firms all").assertSuccess();
+    startCluster(version);
 
     assertThat(answers).isNotEmpty();
     for (MatchResult answer : answers) {
@@ -54,6 +54,7 @@ class StoredClusterTest extends UpFixture {
       if (command.startsWith("replay CLUSTER/new.csv")) {
         // An upgrade step: firm 2 sells 50 at 8.25 to higher bids, above its stored limit of 500.
         assertThat(runRecordedCommand("controls")).contains("max_order_value,,2,500.0000,all");
+
         commands.runInProcess("firm limit 2 --max-order-value 613").assertSuccess();
       }
       if (command.startsWith("fills") && !expected.contains(",time\n")) {
@@ -68,6 +69,23 @@ class StoredClusterTest extends UpFixture {
     Path archives = commands.clusterDirectory().resolve("archives");
     commands.runInProcess("day archive 2", archives).assertSuccess();
     commands.runInProcess("day verify", archives).assertSuccess();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listVersions")
+  void shouldEnforceTheStoredValueLimit(Path version) throws IOException {
+    startCluster(version);
+
+    assertThat(commands.runInProcess(ORDER_ABOVE_STORED_LIMIT).stdout())
+        .contains("firm_value_limit");
+  }
+
+  private void startCluster(Path version) throws IOException {
+    extractCluster(version.resolve("cluster.zip"));
+    commands.runInProcess("up").assertSuccess();
+    // The directory has the hash of the operator's token, but not the token.
+    commands.runInProcess("revoke operator").assertSuccess();
+    commands.runInProcess("credential operator --firms all").assertSuccess();
   }
 
   private void extractCluster(Path zipFile) throws IOException {

@@ -22,6 +22,7 @@ public final class RequestDays {
   private final Map<Object, Integer> resultDayByKey = new HashMap<>();
   private final List<DatedResult> results = new ArrayList<>();
   private final Map<List<Object>, Reason> firstReasons = new HashMap<>();
+  private final SentIds sentIds = new SentIds();
   private int lastArchivableDay;
 
   /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
@@ -76,6 +77,15 @@ public final class RequestDays {
 
   public boolean mayHaveArchivedDay(int day) {
     return day <= lastArchivableDay;
+  }
+
+  public SentIds getSentIds() {
+    return sentIds;
+  }
+
+  /** Returns whether an archived day may have used {@code id} or a higher one. */
+  public boolean mayBeAtMostArchivedId(int firm, int shard, String id) {
+    return !sentIds.isAboveAll(firm, shard, id, lastArchivableDay);
   }
 
   /** Returns whether the venue may have forgotten {@code key}. */
