@@ -94,7 +94,10 @@ final class ReportStream {
   }
 
   void onProgress(ProgressDecoder progress) {
-    advanceShard(progress.shard(), progress.reportSequence());
+    // A gateway of release 0.2.0 announces 0 for "oldest", without an epoch, until it knows better.
+    if (progress.reportSequence() > 0 || progress.openEpoch() > 0 || !isOldest(progress.shard())) {
+      advanceShard(progress.shard(), progress.reportSequence());
+    }
     listener.onProgress(progress.shard(), progress.openEpoch());
     checkEstablished();
   }
@@ -112,14 +115,13 @@ final class ReportStream {
   }
 
   void onEpochSettled(long epoch) {
-    if (isAfter(epoch, settledEpoch)) {
+    if (epoch > 0 || settledEpoch != Subscribe.FROM_OLDEST) {
       advanceEpoch(epoch);
     }
   }
 
-  /** A gateway announces 0 for "oldest" until it knows where the unarchived history starts. */
-  private static boolean isAfter(long announced, long position) {
-    return announced > (position == Subscribe.FROM_OLDEST ? 0 : position);
+  private boolean isOldest(int shard) {
+    return shard < reportSequences.length && reportSequences[shard] == Subscribe.FROM_OLDEST;
   }
 
   private void advanceEpoch(long epoch) {
@@ -137,7 +139,7 @@ final class ReportStream {
     if (shard >= reportSequences.length) {
       throw new MalformedDataException("unknown shard " + shard);
     }
-    if (!isAfter(sequence, reportSequences[shard])) {
+    if (sequence <= reportSequences[shard]) {
       return false;
     }
     reportSequences[shard] = sequence;

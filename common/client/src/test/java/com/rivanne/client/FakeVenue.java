@@ -64,7 +64,7 @@ final class FakeVenue {
   /** The gateways send nothing to the sessions of these streams. */
   final Set<Long> silencedStreamIds = new HashSet<>();
 
-  /** A shard without a leader, which gives a subscription from now no position, or -1. */
+  /** A shard that sends no reports, or -1. */
   int leaderlessShard = -1;
 
   int attemptCount;
@@ -216,9 +216,7 @@ final class FakeVenue {
         long requested = subscribe.reportSequences()[shard];
         reportSequences[shard] =
             requested == Subscribe.FROM_NOW ? lastReportSequence : Math.max(0, requested);
-        if (shard == leaderlessShard && requested == Subscribe.FROM_NOW) {
-          continue;
-        }
+
         sendMessage(writer -> encoder.writeProgress(writer, shard, reportSequences[shard], 0));
       }
       long epoch =

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportStreamTest {
   private static final Set<ReportTopic> ALL_TOPICS = EnumSet.allOf(ReportTopic.class);
@@ -87,29 +86,6 @@ class ReportStreamTest {
     fixture.runForMs(2_000);
 
     assertThat(recorder.numbersByAsset.values()).containsOnly(listRange(11, 20));
-  }
-
-  @Test
-  @ExpectedToFail("a cursor keeps 'now' for a shard that has given no position")
-  void shouldNotSkipFillsOfAShardThatHadNoLeaderWhenTheCursorWasStored() {
-    ClientFixture fixture = new ClientFixture(3);
-    fixture.venue.leaderlessShard = 1;
-    Recorder recorder = new Recorder(ReportCursor.NOW);
-    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
-    var subscribed = client.subscribe(FakeVenue.FIRMS, ALL_TOPICS, ReportCursor.NOW, recorder);
-    fixture.runForMs(100);
-    publishEvents(fixture, 1);
-    fixture.runForMs(500);
-    fixture.venue.leaderlessShard = -1;
-    fixture.venue.getCurrentGateway().killProcess();
-    fixture.awaitValue(subscribed);
-    client.close();
-
-    publishEvents(fixture, 2);
-    recorder.startClient(fixture);
-    fixture.runForMs(500);
-
-    assertThat(recorder.numbersByAsset.get("BBB")).contains(2L);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 /** One subscription's position in the settled nets. Loop-owned. */
 final class NetsCursor {
   private final Subscription subscription;
+  private final long filterVersion;
   private final boolean getsProgress;
   private NetsPosition position;
   // The last epoch that the client was told is settled.
@@ -18,8 +19,9 @@ final class NetsCursor {
   private boolean receivingPage;
   private boolean receivingFirm;
 
-  NetsCursor(Subscription subscription, long settledEpoch) {
+  NetsCursor(Subscription subscription, long settledEpoch, long filterVersion) {
     this.subscription = subscription;
+    this.filterVersion = filterVersion;
     getsProgress = subscription.hasReports();
     position = NetsPosition.atStartOf(Math.min(settledEpoch, Long.MAX_VALUE - 1) + 1);
     announcedEpoch = settledEpoch;
@@ -27,6 +29,11 @@ final class NetsCursor {
 
   Subscription getSubscription() {
     return subscription;
+  }
+
+  /** Returns the first version of the head poll's firms that covers this cursor. */
+  long getFilterVersion() {
+    return filterVersion;
   }
 
   /** Returns the position before which everything selected was sent. */

@@ -53,7 +53,7 @@ final class NetsFeed {
   private final SubscriberIndex<NetsCursor> cursorsByFirm;
   // The one that has waited longest for a catch-up page comes first.
   private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();
-  // Subscriptions "from now" that arrived before the ledger's settled epoch was known.
+  // Subscriptions that arrived before the ledger's settled epoch was known.
   private final Set<Subscription> unresolved = new LinkedHashSet<>();
   private final NetsReader rows = new NetsReader();
   private @Nullable NetsPosition head;
@@ -68,21 +68,28 @@ final class NetsFeed {
     headPoller.requestSettledEpoch(this::startHead);
   }
 
+  /** Gives a subscription "from now" its position, as soon as the ledger has answered. */
+  void resolveStart(Subscription subscription) {
+    if (head == null) {
+      unresolved.add(subscription);
+    } else {
+      subscription.resolveNetsStart(head.epoch() - 1);
+    }
+  }
+
   void addSubscription(Subscription subscription) {
-    long settledEpoch = subscription.getRequest().settledEpoch();
-    if (settledEpoch == Subscribe.FROM_NOW) {
-      if (head == null) {
-        unresolved.add(subscription);
-        return;
-      }
-      settledEpoch = head.epoch() - 1;
+    long settledEpoch = subscription.getNetsStartEpoch();
+    if (subscription.getRequest().settledEpoch() == Subscribe.FROM_NOW) {
       subscription.getSession().sendEpochSettled(settledEpoch);
     }
     NetsCursor cursor =
-        new NetsCursor(subscription, settledEpoch == Subscribe.FROM_OLDEST ? 0 : settledEpoch);
+        new NetsCursor(
+            subscription,
+            settledEpoch == Subscribe.FROM_OLDEST ? 0 : settledEpoch,
+            ++newestFilterVersion);
     cursors.put(subscription, cursor);
     cursorsByFirm.addSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
-    newestFilterVersion = Math.max(newestFilterVersion, subscription.getFilterVersion());
+
     if (isBehindHead(cursor)) {
       requestCatchUpPage();
     }
@@ -116,7 +123,7 @@ final class NetsFeed {
     NetsPosition start =
         NetsPosition.atStartOf(Math.min(settledEpoch + 1, context.epochs().getLowestOpenEpoch()));
     head = start;
-    unresolved.forEach(this::addSubscription);
+    unresolved.forEach(this::resolveStart);
     unresolved.clear();
     pollHead(start);
     // A poll started without a head may be for a cursor in the future, and would never end.
@@ -153,7 +160,7 @@ final class NetsFeed {
       pollHead(part.next());
     }
     List<NetsCursor> members = new ArrayList<>(cursors.values());
-    members.removeIf(cursor -> cursor.getSubscription().getFilterVersion() > coveredVersion);
+    members.removeIf(cursor -> cursor.getFilterVersion() > coveredVersion);
     deliverParts(from, List.of(part), members);
   }
 

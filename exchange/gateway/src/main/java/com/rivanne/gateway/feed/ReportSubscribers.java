@@ -14,13 +14,16 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.PackedReport;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** The subscriptions of one loop that select execution reports, by firm and topic. Loop-owned. */
 public final class ReportSubscribers {
 
   private final SequencedSet<Subscription> subscriptions = new LinkedHashSet<>();
+  private final Set<Subscription> unstarted = new HashSet<>();
   private final SubscriberIndex<Subscription> fills;
   private final SubscriberIndex<Subscription> orderEvents;
 
@@ -39,6 +42,7 @@ public final class ReportSubscribers {
 
   void addSubscription(Subscription subscription) {
     subscriptions.add(subscription);
+    unstarted.add(subscription);
     fills.addSubscriber(subscription, subscription.getFirms(ReportTopic.FILLS));
     orderEvents.addSubscriber(subscription, subscription.getFirms(ReportTopic.ORDER_EVENTS));
     updateSlots(subscription);
@@ -46,9 +50,18 @@ public final class ReportSubscribers {
 
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
+    unstarted.remove(subscription);
     fills.removeSubscriber(subscription, subscription.getFirms(ReportTopic.FILLS));
     orderEvents.removeSubscriber(subscription, subscription.getFirms(ReportTopic.ORDER_EVENTS));
     updateSlots(subscription);
+  }
+
+  void markStarted(Subscription subscription) {
+    unstarted.remove(subscription);
+  }
+
+  boolean areAllStarted() {
+    return unstarted.isEmpty();
   }
 
   Collection<Subscription> getSubscriptions() {

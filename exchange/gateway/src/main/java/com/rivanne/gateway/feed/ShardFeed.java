@@ -106,6 +106,13 @@ public final class ShardFeed {
     joining.add(subscription);
   }
 
+  void startSubscription(Subscription subscription) {
+    if (subscription.getRequest().reportSequences()[shard] == Subscribe.FROM_NOW) {
+      sendProgress(subscription);
+    }
+    requestPage();
+  }
+
   void removeSubscription(Subscription subscription) {
     joining.remove(subscription);
     lagging.remove(subscription);
@@ -115,7 +122,7 @@ public final class ShardFeed {
     long cursor = subscription.getCursor(shard);
     if (subscription.isLive(shard)) {
       subscription.getSession().sendProgress(shard, Math.max(cursor, position), openEpoch);
-    } else if (cursor != Subscribe.FROM_NOW) {
+    } else if (cursor >= 0) {
       subscription.getSession().sendProgress(shard, cursor, 0);
     }
   }
@@ -136,6 +143,10 @@ public final class ShardFeed {
   }
 
   public void onTick() {
+    // Otherwise a shard without a leader would withhold the other shards' reports.
+    if (leader.getConnection() == null) {
+      joining.forEach(this::resolveCursor);
+    }
     if (pageMembers.isEmpty() || ++pageAgeTicks >= PAGE_TIMEOUT_TICKS) {
       startNextPage();
     }
@@ -154,7 +165,11 @@ public final class ShardFeed {
       admitJoiningSubscriptions();
     }
     // Then no report needs a look at its subscriptions' cursors.
-    allAtPosition = joining.isEmpty() && lagging.isEmpty() && highestLiveCursor <= position;
+    allAtPosition =
+        joining.isEmpty()
+            && subscribers.areAllStarted()
+            && lagging.isEmpty()
+            && highestLiveCursor <= position;
     deliverLiveReports(frame);
     position = Math.max(position, frame.getThroughSequence());
     if (lagging.isEmpty()) {
@@ -287,7 +302,8 @@ public final class ShardFeed {
   private boolean trySendReport(
       Subscription subscription, PackedReport report, int subscriberCount) {
     Session session = subscription.getSession();
-    if (session.checkCongestion()
+    if (!subscription.isStarted()
+        || session.checkCongestion()
         || (subscriberCount > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS
             && !session.chargeReports(1))) {
       subscription.advanceCursor(shard, report.getSequence() - 1);
@@ -313,7 +329,7 @@ public final class ShardFeed {
     while (!joining.isEmpty() && coversSubscription(joining.getFirst())) {
       Subscription subscription = joining.removeFirst();
       resolveCursor(subscription);
-      if (!subscription.trySkipArchivedReports(shard, archivedSequence)) {
+      if (!subscription.checkArchivedReports(shard, archivedSequence)) {
         continue;
       }
       classifySubscription(subscription);
@@ -322,12 +338,12 @@ public final class ShardFeed {
   }
 
   /**
-   * Replaces "from now" by the feed's position. This is also done before a gap or a leader change,
-   * either of which could hide the reports of a request that followed the subscription.
+   * Gives "from now" and "oldest" their positions. This is also done before a gap or a leader
+   * change, either of which could hide the reports of a request that followed the subscription.
    */
   private void resolveCursor(Subscription subscription) {
-    if (subscription.getCursor(shard) == Subscribe.FROM_NOW) {
-      subscription.advanceCursor(shard, position);
+    if (position != UNKNOWN_POSITION) {
+      subscription.resolveCursor(shard, position, archivedSequence);
     }
   }
 
@@ -361,7 +377,8 @@ public final class ShardFeed {
     pageMembers.addAll(
         pageScheduler.selectMembers(
             lagging.keySet().stream()
-                .filter(member -> member.trySkipArchivedReports(shard, archivedSequence))));
+                .filter(Subscription::isStarted)
+                .filter(member -> member.checkArchivedReports(shard, archivedSequence))));
     if (pageMembers.isEmpty()) {
       return;
     }

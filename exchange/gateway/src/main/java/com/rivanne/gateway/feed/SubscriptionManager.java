@@ -53,8 +53,9 @@ public final class SubscriptionManager {
       feeds.forEach(feed -> feed.addSubscription(subscription));
     }
     if (subscription.hasTopic(ReportTopic.NETS)) {
-      netsFeed.addSubscription(subscription);
+      netsFeed.resolveStart(subscription);
     }
+    subscription.setStartListener(() -> startSubscription(subscription));
     cursorValidator.addSubscription(subscription);
     session.setDrainListener(this::requestPages);
     return subscription;
@@ -118,6 +119,19 @@ public final class SubscriptionManager {
     }
     netsFeed.onTick();
     cursorValidator.onTick();
+  }
+
+  /** The first {@code EpochSettled} is an event, so it follows the positions of all shards. */
+  private void startSubscription(Subscription subscription) {
+    if (subscription.hasReports()) {
+      reportSubscribers.markStarted(subscription);
+      for (ShardFeed feed : feeds) {
+        feed.startSubscription(subscription);
+      }
+    }
+    if (subscription.hasTopic(ReportTopic.NETS)) {
+      netsFeed.addSubscription(subscription);
+    }
   }
 
   private void requestPages() {

@@ -16,17 +16,25 @@ public final class Subscription {
   private final long filterVersion;
   private final long[] cursors;
   private final boolean[] liveShards;
+  private long netsStartEpoch;
+  private int unresolvedCount;
+  private Runnable startListener = () -> {};
   private boolean receivingPage;
 
   public Subscription(Session session, Subscribe request, long filterVersion) {
     this.session = session;
     this.request = request;
     this.filterVersion = filterVersion;
-    cursors =
-        Arrays.stream(request.reportSequences())
-            .map(sequence -> sequence == Subscribe.FROM_OLDEST ? 0 : sequence)
-            .toArray();
+    cursors = request.reportSequences().clone();
     liveShards = new boolean[cursors.length];
+    netsStartEpoch = request.settledEpoch();
+    if (hasReports()) {
+      unresolvedCount =
+          (int) Arrays.stream(cursors).filter(cursor -> cursor == Subscribe.FROM_NOW).count();
+    }
+    if (hasTopic(ReportTopic.NETS) && netsStartEpoch == Subscribe.FROM_NOW) {
+      unresolvedCount++;
+    }
   }
 
   public Session getSession() {
@@ -57,8 +65,47 @@ public final class Subscription {
   }
 
   /**
-   * Returns a report sequence through which everything selected was sent, or {@link
-   * Subscribe#FROM_NOW}. While the shard is live, the same holds for the position of its feed.
+   * Returns whether no selected position is still "from now". No event may be sent before that,
+   * because a client that resumed from the event's cursor would start at a later "now".
+   */
+  public boolean isStarted() {
+    return unresolvedCount == 0;
+  }
+
+  /** Runs {@code listener} once {@link #isStarted} holds, which can be during this call. */
+  public void setStartListener(Runnable listener) {
+    startListener = listener;
+    if (isStarted()) {
+      listener.run();
+    }
+  }
+
+  /** Returns the epoch after which nets start, which can be a constant of {@link Subscribe}. */
+  public long getNetsStartEpoch() {
+    return netsStartEpoch;
+  }
+
+  /** Replaces the nets' "from now", if they have that position, by {@code settledEpoch}. */
+  public void resolveNetsStart(long settledEpoch) {
+    if (netsStartEpoch == Subscribe.FROM_NOW) {
+      netsStartEpoch = settledEpoch;
+      countResolvedPosition();
+    }
+  }
+
+  /** Replaces "from now" by {@code position}, and "oldest" by {@code archivedSequence}. */
+  public void resolveCursor(int shard, long position, long archivedSequence) {
+    if (cursors[shard] == Subscribe.FROM_OLDEST) {
+      cursors[shard] = archivedSequence;
+    } else if (cursors[shard] == Subscribe.FROM_NOW) {
+      cursors[shard] = position;
+      countResolvedPosition();
+    }
+  }
+
+  /**
+   * Returns a report sequence through which everything selected was sent, or a negative constant of
+   * {@link Subscribe}. While the shard is live, the same holds for the position of its feed.
    */
   public long getCursor(int shard) {
     return cursors[shard];
@@ -69,10 +116,7 @@ public final class Subscription {
   }
 
   /** Returns false, with the session closed, if the client would miss reports that are archived. */
-  public boolean trySkipArchivedReports(int shard, long archivedSequence) {
-    if (cursors[shard] == 0 && request.reportSequences()[shard] == Subscribe.FROM_OLDEST) {
-      cursors[shard] = archivedSequence;
-    }
+  public boolean checkArchivedReports(int shard, long archivedSequence) {
     if (cursors[shard] < archivedSequence) {
       refuseArchivedCursor();
     }
@@ -106,5 +150,11 @@ public final class Subscription {
 
   public void setReceivingPage(boolean receiving) {
     receivingPage = receiving;
+  }
+
+  private void countResolvedPosition() {
+    if (--unresolvedCount == 0) {
+      startListener.run();
+    }
   }
 }
