@@ -15,6 +15,7 @@ import com.rivanne.operator.audit.Audit;
 import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.operator.read.ClusterHistory;
+import com.rivanne.operator.recovery.MajorityRecovery;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.protocol.FirmSet;
@@ -136,6 +137,12 @@ final class Scenario {
     waitUntil(() -> clients.stream().noneMatch(SimulatedClient::isExpectingHistoryChange));
   }
 
+  MajorityRecovery createRecovery() {
+    // Each run of the command has new connections.
+    var session = new OperatorSession(cluster.getConfig(), operator.getEventLoop());
+    return new MajorityRecovery(session, this::awaitResult, Duration.ofSeconds(20));
+  }
+
   RecoveryChecks createRecoveryChecks() {
     return new RecoveryChecks(run, cluster, (_, condition) -> waitUntil(condition));
   }
@@ -194,6 +201,13 @@ final class Scenario {
     waitUntilUp();
     int reportCount = liveStream.reports().size();
     waitUntil(() -> liveStream.reports().size() > reportCount + 30);
+    Subscription history = auditAndReadHistory();
+    assertThat(history.nets()).as("settled nets").isEqualTo(liveStream.nets());
+    return history;
+  }
+
+  /** Stops the workload, and requires that a new client is served and that the audit passes. */
+  Subscription auditAndReadHistory() {
     workload.stop();
     waitUntil(() -> workload.getTraders().stream().allMatch(Trader::isIdle));
     Subscription history = subscribeToEverything();
@@ -207,7 +221,6 @@ final class Scenario {
     AuditReport audit =
         awaitResult(new Audit(operator, TIMEOUT, operator.getEventLoop(), 2).runChecks());
     assertThat(audit.findings()).isEmpty();
-    assertThat(history.nets()).as("settled nets").isEqualTo(liveStream.nets());
     return history;
   }
 
