@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogScrubTest {
   private final ListCluster cluster = new ListCluster(2);
 
   @Test
-  @ExpectedToFail("The write-ahead log is verified only at start")
   void shouldRepairTheLogsOfRunningNodesBeforeTheyRestart() {
     cluster.commitValues(60);
     for (MemoryDisk disk : cluster.disks) {

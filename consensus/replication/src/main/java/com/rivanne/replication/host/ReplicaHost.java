@@ -79,6 +79,9 @@ public final class ReplicaHost {
     }
     snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
     new Scrubber(context, replicas).startScrubbing();
+    if (loopIndex == 0) {
+      new LogScrubber(context, node.getLog(), nodeReplicas).startScrubbing();
+    }
     host.listen(
         loopIndex, ReplicationServiceId.SNAPSHOT, _ -> new SnapshotUpload(context, nodeReplicas));
     host.listen(

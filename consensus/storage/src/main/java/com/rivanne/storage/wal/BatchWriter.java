@@ -23,7 +23,8 @@ final class BatchWriter implements AutoCloseable {
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter batch = new ByteWriter();
   private final ByteReader recordReader = new ByteReader();
-  private LogTail tail;
+  private volatile LogTail tail;
+  private boolean mustEndSegment;
   private StorageFile file;
 
   BatchWriter(
@@ -40,6 +41,11 @@ final class BatchWriter implements AutoCloseable {
             : new LogTail(pool.takeSegment(), 0, LogTail.FIRST_SEQUENCE);
     this.file = files.openForWriting(tail.segment());
     pool.replenishSpares(0);
+  }
+
+  /** Returns the location after the durable batches. Thread-safe. */
+  LogTail getTail() {
+    return tail;
   }
 
   int getBatchBytes() {
@@ -63,6 +69,21 @@ final class BatchWriter implements AutoCloseable {
     if (!body.isEmpty()) {
       writeBatch(liveSegments.removeUnpinnedSegments());
     }
+  }
+
+  /**
+   * Continues in a new segment, which starts with the retained records. The earlier ones are
+   * deleted once their groups have rewritten their entries. No records may have been added since
+   * the last commit.
+   */
+  void replaceSegments() {
+    startBatch();
+    liveSegments.markSegmentsDamaged().forEach(pool::markDamaged);
+    mustEndSegment = true;
+    writeBatch(List.of());
+    mustEndSegment = false;
+    startBatch();
+    writeBatch(liveSegments.removeUnpinnedSegments());
   }
 
   private void writeBatch(List<Segment> releasedSegments) {
@@ -130,7 +151,7 @@ final class BatchWriter implements AutoCloseable {
     long endPosition = tail.position() + batchBytes;
     long segmentLength = tail.segment().length();
     boolean hasSpace = segmentLength - endPosition > segmentLength / HEADROOM_DIVISOR;
-    return hasSpace && !tail.segment().isLegacy()
+    return hasSpace && !mustEndSegment && !tail.segment().isLegacy()
         ? new LogTail(tail.segment(), endPosition, tail.sequence() + 1)
         : new LogTail(pool.takeSegment(), 0, tail.sequence() + 1);
   }

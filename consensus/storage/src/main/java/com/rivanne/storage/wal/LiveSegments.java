@@ -10,13 +10,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that recovery must read, oldest first, and the groups that pin each. Owned by the
- * log's writer, except for {@link #getPinningGroups}, {@link #getGroupsToRewrite} and {@link
- * #setSpaceLow}.
+ * log's writer, except for {@link #getPinningGroups}, {@link #getGroupsToRewrite}, {@link
+ * #getFirstIntactBatch} and {@link #setSpaceLow}.
  */
 final class LiveSegments {
   private static final long NO_INDEX = -1;
@@ -36,6 +38,9 @@ final class LiveSegments {
   private final Long2LongHashMap lastIndexByGroup = new Long2LongHashMap(NO_INDEX);
   private long totalBytes;
   private boolean hasPinChanges;
+  // The segments that start at or before this batch must be replaced.
+  private long lastDamagedSequence;
+  private volatile @Nullable LogTail firstIntactBatch;
   private volatile boolean spaceLow;
   private volatile List<Integer> pinningGroups = List.of();
   private volatile List<Integer> groupsToRewrite = List.of();
@@ -83,12 +88,28 @@ final class LiveSegments {
     return groupsToRewrite;
   }
 
+  /**
+   * Returns the start of the oldest segment that is not being replaced, or null if there is none.
+   */
+  @Nullable LogTail getFirstIntactBatch() {
+    return firstIntactBatch;
+  }
+
+  /** Asks all groups to rewrite their entries in the current segments, and returns those. */
+  List<Segment> markSegmentsDamaged() {
+    lastDamagedSequence = segments.getLast().firstSequence();
+    hasPinChanges = true;
+    publishFirstIntactBatch();
+    return segments.stream().map(LiveSegment::segment).toList();
+  }
+
   void addSegment(Segment segment, long firstSequence) {
     segments.addLast(
         new LiveSegment(
             segment, firstSequence, new Long2LongHashMap(NO_INDEX), new Long2LongCounterMap(0)));
     totalBytes += segment.length();
     hasPinChanges = true;
+    publishFirstIntactBatch();
   }
 
   /** Accounts for a record in the newest segment. */
@@ -131,9 +152,29 @@ final class LiveSegments {
         removedSegments.add(segment);
       }
       pinningGroups = findPinningGroups();
-      groupsToRewrite = findGroupsToRewrite();
+      groupsToRewrite =
+          Stream.concat(findGroupsInDamagedSegments(), findGroupsToRewrite().stream())
+              .distinct()
+              .toList();
+      publishFirstIntactBatch();
     }
     return removedSegments;
+  }
+
+  private void publishFirstIntactBatch() {
+    firstIntactBatch =
+        segments.stream()
+            .filter(live -> live.firstSequence() > lastDamagedSequence)
+            .findFirst()
+            .map(live -> new LogTail(live.segment(), 0, live.firstSequence()))
+            .orElse(null);
+  }
+
+  private Stream<Integer> findGroupsInDamagedSegments() {
+    return segments.stream()
+        .takeWhile(live -> live.firstSequence() <= lastDamagedSequence)
+        .flatMap(live -> List.copyOf(live.pinnedIndexByGroup().keySet()).stream())
+        .map(Long::intValue);
   }
 
   private List<Integer> findPinningGroups() {

@@ -130,6 +130,11 @@ final class SegmentFiles {
     directory.deleteFile(getFileName(segment));
   }
 
+  void deleteSegmentDurably(Segment segment) {
+    deleteSegment(segment);
+    directory.sync();
+  }
+
   private Segment createSegment(long length, long firstWrittenPosition) {
     Segment segment = new Segment(lastNumber.incrementAndGet(), length);
     String temporaryName = getFileName(segment) + TEMPORARY_SUFFIX;

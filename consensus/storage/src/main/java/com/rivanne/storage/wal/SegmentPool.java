@@ -1,17 +1,21 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Spare segments, recycled or pre-written in the background. Called by the log's writer, which
- * never waits for the background worker.
+ * never waits for the background worker, and by its scrubber.
  */
 final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
@@ -25,6 +29,7 @@ final class SegmentPool {
   private final Executor background;
   private final Queue<Segment> spares = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isReplenishing = new AtomicBoolean();
+  private final Set<Integer> damagedNumbers = new HashSet<>();
   private volatile long targetSpareCount;
 
   SegmentPool(
@@ -40,16 +45,42 @@ final class SegmentPool {
 
   /** Returns a segment whose name and length are durable. */
   Segment takeSegment() {
-    Segment spare = spares.poll();
-    return spare != null
-        ? spare
-        : files.createSparseSegment(Math.ceilDiv(segmentBytes, SPARSE_LENGTH_DIVISOR));
+    for (Segment spare = spares.poll(); spare != null; spare = spares.poll()) {
+      if (passesCheck(spare, _ -> {})) {
+        return spare;
+      }
+      deleteDamagedSegment(spare);
+    }
+    return files.createSparseSegment(Math.ceilDiv(segmentBytes, SPARSE_LENGTH_DIVISOR));
   }
 
-  /** Keeps a released segment as a spare, unless it is legacy, short, or one too many. */
+  /** Makes {@link #recycleSegment} delete {@code segment}, which may have unreadable blocks. */
+  void markDamaged(Segment segment) {
+    damagedNumbers.add(segment.number());
+  }
+
+  /** Deletes the spares whose first batch is unreadable, because a start reads it. Blocks. */
+  void deleteDamagedSpares() {
+    Consumer<SegmentReader> readFirstBatch =
+        reader -> {
+          reader.readBatch(0);
+          reader.evictFile();
+        };
+    for (Segment spare : List.copyOf(spares)) {
+      if (!passesCheck(spare, readFirstBatch) && spares.remove(spare)) {
+        deleteDamagedSegment(spare);
+      }
+    }
+  }
+
+  /** Keeps a released segment as a spare, unless it is damaged, legacy, short, or one too many. */
   void recycleSegment(Segment segment, long liveBytes) {
     long totalBytes = liveBytes + (long) spares.size() * segmentBytes + segment.length();
-    if (!segment.isLegacy() && segment.length() >= segmentBytes && totalBytes <= maxTotalBytes) {
+    if (damagedNumbers.remove(segment.number())) {
+      deleteDamagedSegment(segment);
+    } else if (!segment.isLegacy()
+        && segment.length() >= segmentBytes
+        && totalBytes <= maxTotalBytes) {
       spares.add(segment);
     } else {
       background.execute(() -> files.deleteSegment(segment));
@@ -62,6 +93,20 @@ final class SegmentPool {
     if (spares.size() < targetSpareCount && isReplenishing.compareAndSet(false, true)) {
       background.execute(this::prewriteSpares);
     }
+  }
+
+  /** Returns false if the file is missing or too short, or {@code check} finds it corrupt. */
+  private boolean passesCheck(Segment segment, Consumer<SegmentReader> check) {
+    try (SegmentReader reader = new SegmentReader(files, segment)) {
+      check.accept(reader);
+      return true;
+    } catch (CorruptDataException e) {
+      return false;
+    }
+  }
+
+  private void deleteDamagedSegment(Segment segment) {
+    background.execute(() -> files.deleteSegmentDurably(segment));
   }
 
   /** A log that ended just before an unreadable block would count as damaged. */

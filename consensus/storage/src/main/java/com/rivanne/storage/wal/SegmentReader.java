@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the batches of one segment during recovery. */
+/** Reads the batches of one segment for recovery or scrubbing. */
 final class SegmentReader implements AutoCloseable {
   // A million batches per second for 50 days.
   private static final long MAX_LEGACY_SEQUENCE = 1L << 42;
@@ -36,6 +36,27 @@ final class SegmentReader implements AutoCloseable {
   @Nullable Batch readBatch(long position) {
     BatchHeader header = BatchHeader.readFrom(file, segment, position);
     return header == null ? null : readBody(position, header);
+  }
+
+  /** Returns the batch at {@code location}, or throws {@link CorruptDataException}. */
+  Batch readDurableBatch(LogTail location) {
+    Batch batch = readBatch(location.position());
+    if (batch == null || batch.header().sequence() != location.sequence()) {
+      throw new CorruptDataException(
+          file.getName(),
+          "no valid batch " + location.sequence() + " at position " + location.position());
+    }
+    return batch;
+  }
+
+  /** Throws {@link CorruptDataException} if the device cannot read a header at {@code position}. */
+  void verifyHeaderIsReadable(long position) {
+    BatchHeader.readFrom(file, segment, position);
+  }
+
+  /** Makes the next reads come from the device. */
+  void evictFile() {
+    file.evictPrefix(Long.MAX_VALUE);
   }
 
   private @Nullable Batch readBody(long position, BatchHeader header) {

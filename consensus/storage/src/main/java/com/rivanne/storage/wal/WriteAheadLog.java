@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -23,15 +24,23 @@ public final class WriteAheadLog implements AutoCloseable {
   private final Executor writer;
   private final BatchWriter batchWriter;
   private final LiveSegments liveSegments;
+  private final WalScrubber scrubber;
+  private final AtomicBoolean replacementRequested = new AtomicBoolean();
   private final Queue<Submission> queuedSubmissions = new ConcurrentLinkedQueue<>();
   // A write task is scheduled or running exactly while this count is positive.
   private final AtomicInteger incompleteCount = new AtomicInteger();
   private final List<Submission> batchSubmissions = new ArrayList<>();
 
-  private WriteAheadLog(Executor writer, BatchWriter batchWriter, LiveSegments liveSegments) {
+  private WriteAheadLog(
+      Executor writer,
+      SegmentFiles files,
+      SegmentPool pool,
+      BatchWriter batchWriter,
+      LiveSegments liveSegments) {
     this.writer = writer;
     this.batchWriter = batchWriter;
     this.liveSegments = liveSegments;
+    scrubber = new WalScrubber(files, pool, liveSegments, batchWriter, this::requestReplacement);
   }
 
   /**
@@ -57,7 +66,7 @@ public final class WriteAheadLog implements AutoCloseable {
     SegmentPool pool = new SegmentPool(files, config, background, recovery.getSpareSegments());
     BatchWriter batchWriter = new BatchWriter(files, pool, liveSegments, recovery.getTail());
     return new RecoveredWal(
-        new WriteAheadLog(writer, batchWriter, liveSegments),
+        new WriteAheadLog(writer, files, pool, batchWriter, liveSegments),
         recovery.getGroups(),
         recovery.getOwner(),
         damage);
@@ -78,11 +87,23 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Returns the pinning groups that have not released their entries in time. Each must append all
-   * its unreleased entries again and repeat its release, in one submission. Does not block.
+   * Returns the groups that pin damaged segments or have not released their entries in time. Each
+   * must append all its unreleased entries again and repeat its release, in one submission. Does
+   * not block.
    */
   public List<Integer> getGroupsToRewrite() {
     return liveSegments.getGroupsToRewrite();
+  }
+
+  /**
+   * Reads about {@code maxBytes} of the live batches from the device. After any damage, the log
+   * replaces all its segments, for which it needs {@link #getGroupsToRewrite}. Blocks; call it from
+   * one worker.
+   *
+   * @return whether this has ended a pass over the log
+   */
+  public boolean scrubNextBatches(long maxBytes) {
+    return scrubber.scrubNextBatches(maxBytes);
   }
 
   /**
@@ -105,6 +126,11 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  private void requestReplacement() {
+    replacementRequested.set(true);
+    enqueueSubmission(new Submission(new ByteWriter(), Runnable::run, () -> {}));
+  }
+
   private void writeBatch() {
     int availableCount = incompleteCount.get();
     while (batchSubmissions.size() < availableCount
@@ -114,6 +140,9 @@ public final class WriteAheadLog implements AutoCloseable {
       batchSubmissions.add(submission);
     }
     batchWriter.commitBatch();
+    if (replacementRequested.getAndSet(false)) {
+      batchWriter.replaceSegments();
+    }
     for (Submission submission : batchSubmissions) {
       submission.loop().execute(submission.completion());
     }

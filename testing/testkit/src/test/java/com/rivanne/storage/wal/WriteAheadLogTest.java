@@ -365,6 +365,76 @@ class WriteAheadLogTest {
     assertThat(toleratedCount).isPositive();
   }
 
+  @Test
+  void shouldKeepEveryRecordAfterScrubbingAnyDamagedByte() {
+    appender.appendHardState(2, new byte[] {42});
+    commitEntries(1, 1, 12);
+    MemoryDisk.Image image = disk.captureImage();
+    for (var file : image.contentsByPath().entrySet()) {
+      for (int position = 0; position < file.getValue().length; position += 3) {
+        disk.restoreImage(image);
+        restartLog();
+        if (position % 2 == 0) {
+          disk.flipBit(file.getKey(), position);
+        } else {
+          disk.loseByte(file.getKey(), position);
+        }
+
+        scrubLog();
+        if (wal.log().getGroupsToRewrite().contains(1)) {
+          for (int index = 1; index <= 12; index++) {
+            appender.appendEntry(1, index, 1, PAYLOAD);
+          }
+          appender.releaseEntries(1, 0);
+          commitRecords();
+        }
+        assertThat(wal.log().getGroupsToRewrite()).isEmpty();
+        restartLog();
+
+        assertThat(wal.damage()).as("%s at %d", file.getKey(), position).isNull();
+        assertThat(wal.getGroup(1).getEntries()).hasSize(12);
+        assertThat(wal.getGroup(2).getHardState()).containsExactly(42);
+      }
+    }
+  }
+
+  @Test
+  void shouldWriteNothingForScrubbingAnIntactLogThatRecyclesItsSegments() {
+    for (int index = 1; index <= 200; index++) {
+      appender.releaseEntries(1, Math.max(0, index - 9));
+      commitEntries(1, index, index);
+      wal.log().scrubNextBatches(index % 3 * 100 + 1);
+      assertThat(tasks).isEmpty();
+    }
+  }
+
+  @Test
+  void shouldReportDamagedFirstBatchesAtAStartExactlyIfOneIsStillLive() {
+    commitEntries(1, 1, 12);
+    MemoryDisk.Image image = disk.captureImage();
+    for (int releasedIndex : List.of(0, 6, 11, 20)) {
+      disk.restoreImage(image);
+      restartLog();
+      disk.listPaths().forEach(path -> disk.flipBit(path, 0));
+      commitEntries(1, 13, 24);
+      appender.releaseEntries(1, releasedIndex);
+      commitRecords();
+
+      restartLog();
+
+      assertThat(wal.damage() == null).isEqualTo(releasedIndex == 20);
+      assertThat(wal.getGroup(1).getEntries()).hasSize(releasedIndex == 20 ? 5 : 0);
+    }
+  }
+
+  private void scrubLog() {
+    boolean isPassComplete = false;
+    while (!isPassComplete) {
+      isPassComplete = wal.log().scrubNextBatches(100);
+    }
+    runTasks();
+  }
+
   private void assertIntactOrDamagedAfterRestart(int entryCount) {
     disk.getRoot().sync();
     restartLog();
