@@ -41,9 +41,12 @@ final class ActiveSession implements FixEngine.Listener {
   private final RecentMessages messages;
   private final FixEngine engine;
   private final DeliveryTracker delivery;
+  private final RefusalTracker refusals;
   private final OrderEntry orderEntry;
   private final GapBudget gapBudget;
+  private final InputQuarantine quarantine;
   private final FixCounters counters;
+  private final InitiatorClock clock = new InitiatorClock();
   private final InboundGap inboundGap = new InboundGap();
   private final ClientSession client;
   private final RequestDays requestDays;
@@ -73,8 +76,11 @@ final class ActiveSession implements FixEngine.Listener {
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this);
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
-    orderEntry = new OrderEntry(venue, Fields.getText(logon, Password.FIELD, ""), delivery);
+    refusals = new RefusalTracker(venue, engine, messages, delivery);
+    orderEntry =
+        new OrderEntry(venue, Fields.getText(logon, Password.FIELD, ""), delivery, refusals, clock);
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
+    quarantine = new InputQuarantine(loop, engine);
     client = venue.getClient();
     counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
@@ -87,6 +93,11 @@ final class ActiveSession implements FixEngine.Listener {
   void answerLogon() {
     if (options.nextExpectedSequence() > 0) {
       delivery.applyNextExpectedSequence(options.nextExpectedSequence());
+    }
+    try {
+      clock.addMessage(logon, loop.getTimeNs());
+    } catch (FieldNotFound e) {
+      throw new IllegalStateException("the validated Logon has no SendingTime", e);
     }
     engine.acceptLogon(logon, options.heartbeatSeconds());
     if (closed || !engine.isLoggedOn()) {
@@ -117,8 +128,15 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   void onMessage(String text) {
+    if (text.equals(FixFrameDecoder.GARBLED_INPUT)) {
+      quarantine.startQuarantine();
+      return;
+    }
     try {
       Message message = MessageParser.parseMessage(text);
+      if (!quarantine.admitMessage(message)) {
+        return;
+      }
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
       if (sequence > MAX_SEQUENCE) {
         logOut("MsgSeqNum exceeds " + MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
@@ -135,7 +153,8 @@ final class ActiveSession implements FixEngine.Listener {
                 + sequence);
       }
     } catch (InvalidMessage _) {
-      // FIX ignores a garbled message. The next one shows the gap, and causes a ResendRequest.
+      // Its BodyLength may be wrong, and have ended it at a trailer within one of its fields.
+      quarantine.startQuarantine();
     } catch (FieldNotFound | FieldException e) {
       logOut("invalid message: " + e.getMessage());
     }
@@ -168,6 +187,7 @@ final class ActiveSession implements FixEngine.Listener {
       saveProgress();
     }
     delivery.onTick();
+    quarantine.onTick();
     engine.onTick();
   }
 
@@ -212,6 +232,9 @@ final class ActiveSession implements FixEngine.Listener {
       delivery.sendAnswer(
           Answers.createBusinessRejection(request, BusinessRejectReason.NOT_AUTHORIZED, text),
           request);
+    } else if (refusals.mayHaveBeenRefused(request)) {
+      String cause = "not repeated, because it may have been refused before; send it again";
+      delivery.sendAnswer(Answers.createUnknownOutcome(request, cause), request);
     } else {
       orderEntry.handleRequest(request, message);
     }
@@ -347,6 +370,8 @@ final class ActiveSession implements FixEngine.Listener {
         nextOutboundSequence,
         Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
         historyId,
+        options.firm(),
+        refusals.captureRefusals(closed),
         orderEntry.listFailedReplaces(),
         delivery.getConfirmedPoints(),
         unconfirmedReports);

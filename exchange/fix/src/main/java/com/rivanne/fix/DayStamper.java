@@ -6,15 +6,10 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import quickfix.FieldNotFound;
-import quickfix.Message;
-import quickfix.field.SendingTime;
-import quickfix.field.TransactTime;
 
 /**
  * Gives each request its trading day, for which FIX has no field, and says whether it may repeat a
@@ -25,57 +20,50 @@ import quickfix.field.TransactTime;
  */
 final class DayStamper {
   private static final long ANNOUNCEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-  private static final int TIMESTAMP_LENGTH_WITHOUT_FRACTION = "YYYYMMDD-HH:MM:SS".length();
+  // TransactTime is rounded down, which must not put an order before the expiry that caused it.
+  private static final long TIMESTAMP_RESOLUTION_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final ClientSession client;
-  private final SharedLimits limits;
+  private final DayStartSource dayStarts;
   private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
   private final int[] openDaysByShard;
   private final long[] lastExpiredOrderIds;
   private final BitSet queriedShards = new BitSet();
   private int latestOpenDay;
-  // When this gateway first knew latestOpenDay to be open.
+  // When this session first knew latestOpenDay to be open.
   private long dayStartNs;
-  private long checkedAtNs;
+
   private long lastExpiryNs;
 
-  DayStamper(EventLoop loop, ClientSession client, SharedLimits limits) {
+  DayStamper(EventLoop loop, ClientSession client, DayStartSource dayStarts) {
     this.loop = loop;
     this.client = client;
-    this.limits = limits;
+    this.dayStarts = dayStarts;
     openDaysByShard = new int[client.getLogon().referenceData().getShardCount()];
     lastExpiredOrderIds = new long[openDaysByShard.length];
-    checkedAtNs = loop.getTimeNs();
     checkDay();
   }
 
-  /** Returns the least time from TransactTime to SendingTime, both of the initiator's clock. */
-  static Duration computeAge(Message message) throws FieldNotFound {
-    boolean hasFraction =
-        message.getString(TransactTime.FIELD).length() > TIMESTAMP_LENGTH_WITHOUT_FRACTION;
-    return Duration.between(
-            message.getUtcTimeStamp(TransactTime.FIELD),
-            message.getHeader().getUtcTimeStamp(SendingTime.FIELD))
-        .minusMillis(hasFraction ? 1 : 1000);
-  }
-
-  /** Stamps {@code order} and then runs {@code continuation}, in the order of the calls. */
-  void stampRequest(FixRequest request, Duration age, OrderRequest order, Runnable continuation) {
-    long receivedAtNs = loop.getTimeNs();
+  /**
+   * Stamps {@code order} and then runs {@code continuation}, in the order of the calls.
+   *
+   * @param creationTimeUs see {@link InitiatorClock#computeCreationTimeUs}
+   */
+  void stampRequest(
+      FixRequest request, long creationTimeUs, OrderRequest order, Runnable continuation) {
     waitingRequests.add(
         () -> {
           int shard = client.getLogon().referenceData().findShard(order);
+          int openDay = Math.max(client.getLogon().tradingDay(), openDaysByShard[shard]);
+          boolean precedesOpen = openDay > 1 && creationTimeUs < findOpenTimeUs(shard, openDay);
+          // An earlier connection can have received it on an earlier day only if it existed then.
           int day =
-              request.resent()
+              request.resent() && precedesOpen
                   ? request.tradingDay()
-                  : Math.max(client.getLogon().tradingDay(), openDaysByShard[shard]);
-          boolean precedesDay =
-              !request.resent()
-                  && day > 1
-                  && age.compareTo(Duration.ofNanos(Math.max(0, receivedAtNs - dayStartNs))) > 0;
-          order.setTradingDay(
-              day, precedesDay || request.isUndatedResend() ? DaySource.SESSION : DaySource.CALLER);
+                  : Math.max(request.tradingDay(), openDay);
+          boolean undated = (precedesOpen && day == openDay) || request.isUndatedResend();
+          order.setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
           continuation.run();
         });
     checkDay();
@@ -96,10 +84,9 @@ final class DayStamper {
   /** Reads the announced day, and releases the waiting requests if that is current. */
   void checkDay() {
     int announcedDay = client.getLogon().tradingDay();
-    recordOpenDay(announcedDay, checkedAtNs);
-    checkedAtNs = loop.getTimeNs();
+    recordOpenDay(announcedDay, loop.getTimeNs());
     boolean current = queriedShards.isEmpty() && announcedDay >= latestOpenDay;
-    if (current || checkedAtNs - lastExpiryNs >= ANNOUNCEMENT_TIMEOUT_NS) {
+    if (current || loop.getTimeNs() - lastExpiryNs >= ANNOUNCEMENT_TIMEOUT_NS) {
       while (!waitingRequests.isEmpty()) {
         waitingRequests.remove().run();
       }
@@ -116,7 +103,7 @@ final class DayStamper {
           queriedShards.clear(shard);
           if (!result.matches().isEmpty()) {
             openDaysByShard[shard] = result.matches().getFirst().tradingDay() + 1;
-            recordOpenDay(openDaysByShard[shard], expiryNs);
+            recordOpenDay(openDaysByShard[shard], expiryNs - TIMESTAMP_RESOLUTION_NS);
           }
           if (lastExpiredOrderIds[shard] > orderId) {
             queryClosedDay(shard);
@@ -125,10 +112,18 @@ final class DayStamper {
         });
   }
 
+  /**
+   * Returns the shard's own open, or the time at which this session learned of the day if earlier.
+   */
+  private long findOpenTimeUs(int shard, int day) {
+    long startNs = dayStarts.findDayStartNs(shard, day).orElse(dayStartNs);
+    return TimeUnit.NANOSECONDS.toMicros(Math.min(startNs, dayStartNs));
+  }
+
   private void recordOpenDay(int day, long timeNs) {
-    if (day > latestOpenDay) {
+    if (day > latestOpenDay || (day == latestOpenDay && timeNs < dayStartNs)) {
       latestOpenDay = day;
-      dayStartNs = limits.recordOpenDay(day, timeNs);
+      dayStartNs = timeNs;
     }
   }
 }

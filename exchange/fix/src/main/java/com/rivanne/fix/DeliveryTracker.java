@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
-import quickfix.field.MsgType;
 import quickfix.field.PossResend;
 import quickfix.field.TestReqID;
 
@@ -20,6 +19,7 @@ import quickfix.field.TestReqID;
  */
 final class DeliveryTracker {
   private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int REPORTS_PER_PROBE = 256;
   private static final int MAX_LISTED_REPORTS = 1024;
   private static final int NO_REQUEST = Integer.MAX_VALUE;
@@ -145,15 +145,17 @@ final class DeliveryTracker {
             getOldestUnconfirmedRequest());
     oldestRequestSequence = NO_REQUEST;
     probedAtNs = loop.getTimeNs();
-    Message request = Fields.createMessage(MsgType.TEST_REQUEST);
-    request.setInt(TestReqID.FIELD, sequence);
-    engine.sendMessage(request);
+    engine.sendTestRequest(Integer.toString(sequence));
   }
 
   void onTick() {
     boolean unconfirmed = hasUnconfirmedReports() || oldestRequestSequence != NO_REQUEST;
     if (unconfirmed && probe == null && loop.getTimeNs() - probedAtNs >= PROBE_INTERVAL_NS) {
       sendProbe();
+    } else if (probe != null && loop.getTimeNs() - probedAtNs >= PROBE_TIMEOUT_NS) {
+      // A lost Heartbeat is never resent. The ID stays the same, so that a late one still counts.
+      probedAtNs = loop.getTimeNs();
+      engine.sendTestRequest(Integer.toString(probe.messageSequence()));
     }
   }
 

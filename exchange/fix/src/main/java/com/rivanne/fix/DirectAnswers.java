@@ -24,6 +24,7 @@ final class DirectAnswers {
   }
 
   private final DeliveryTracker delivery;
+  private final RefusalTracker refusals;
   private final ReportRelay relay;
   private final AnswerSequencer sequencer;
   private final OrderLookup lookup;
@@ -34,11 +35,13 @@ final class DirectAnswers {
 
   DirectAnswers(
       DeliveryTracker delivery,
+      RefusalTracker refusals,
       ReportRelay relay,
       AnswerSequencer sequencer,
       OrderLookup lookup,
       FailedRequests failedRequests) {
     this.delivery = delivery;
+    this.refusals = refusals;
     this.relay = relay;
     this.sequencer = sequencer;
     this.lookup = lookup;
@@ -68,6 +71,16 @@ final class DirectAnswers {
   void sendNow(FixRequest request, Message answer) {
     removeRequest(request);
     delivery.sendAnswer(answer, request);
+  }
+
+  /** Records the rejections that no shard stores, and whose cause can end. */
+  void recordIfProvisional(FixRequest request, Reason reason) {
+    if (reason == Reason.NOT_AUTHORIZED
+        || reason == Reason.UNKNOWN_INSTRUMENT
+        || reason == Reason.UNKNOWN_FIRM
+        || !reason.endsRetries()) {
+      refusals.recordRefusal(request);
+    }
   }
 
   /** Sends an answer that more will follow. */
@@ -100,6 +113,7 @@ final class DirectAnswers {
 
   /** A rejection states the status of the order that it leaves unchanged, if there can be one. */
   void rejectRequest(OpenRequest open, Reason reason, String text) {
+    recordIfProvisional(open.request(), reason);
     boolean duplicate = reason == Reason.DUPLICATE_CLIENT_ORDER_ID;
     if (!open.isNewOrder()) {
       if (!duplicate) {
@@ -171,6 +185,7 @@ final class DirectAnswers {
 
   /** Does not wait for earlier answers, which stay unknown for as long as their shard is down. */
   private void sendRefusal(OpenRequest open, Message refusal) {
+    refusals.recordRefusal(open.request());
     sendNow(open.request(), refusal);
     sequencer.releaseAnswer(open.position());
   }

@@ -41,7 +41,9 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, String message) {
-    counters.addCount(FixCounters.Counter.RECEIVED_MESSAGES, 1);
+    if (!message.equals(FixFrameDecoder.GARBLED_INPUT)) {
+      counters.addCount(FixCounters.Counter.RECEIVED_MESSAGES, 1);
+    }
     session.onMessage(message);
   }
 

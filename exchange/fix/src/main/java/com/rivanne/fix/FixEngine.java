@@ -39,6 +39,7 @@ import quickfix.field.SessionRejectReason;
 import quickfix.field.TargetCompID;
 import quickfix.field.TargetLocationID;
 import quickfix.field.TargetSubID;
+import quickfix.field.TestReqID;
 import quickfix.field.Text;
 
 /**
@@ -60,8 +61,10 @@ final class FixEngine {
   }
 
   private final Session session;
+  private final RecentMessages store;
 
   FixEngine(Message logon, RecentMessages store, Listener listener) {
+    this.store = store;
     var id =
         new SessionID(
             FixVersions.BEGINSTRING_FIX44,
@@ -130,6 +133,21 @@ final class FixEngine {
     Message request = Fields.createMessage(MsgType.RESEND_REQUEST);
     request.setInt(BeginSeqNo.FIELD, firstSequence);
     request.setInt(EndSeqNo.FIELD, 0);
+    session.send(request);
+  }
+
+  /** Sends a gap fill, after which the next message has {@code sequence}. */
+  void skipToSequence(int sequence) {
+    Message gapFill = Fields.createMessage(MsgType.SEQUENCE_RESET);
+    gapFill.setBoolean(GapFillFlag.FIELD, true);
+    gapFill.setInt(NewSeqNo.FIELD, sequence);
+    session.send(gapFill);
+    store.setNextSenderMsgSeqNum(sequence);
+  }
+
+  void sendTestRequest(String id) {
+    Message request = Fields.createMessage(MsgType.TEST_REQUEST);
+    request.setString(TestReqID.FIELD, id);
     session.send(request);
   }
 

@@ -9,9 +9,10 @@ import java.util.List;
 
 /**
  * Splits a byte stream into FIX messages, by their BodyLength. After the first message it skips
- * garbled input up to the next well-formed message, whose MsgSeqNum then shows the gap.
+ * garbled input up to the next well-formed message, and emits {@link #GARBLED_INPUT} in its place.
  */
 final class FixFrameDecoder extends ByteToMessageDecoder {
+  static final String GARBLED_INPUT = "";
   static final int MAX_BODY_BYTES = 4096;
 
   private static final char SOH = '\u0001';
@@ -22,6 +23,7 @@ final class FixFrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HEADER_BYTES = HEADER_PATTERN.length() + 10;
 
   private boolean hasDecodedMessage;
+  private boolean hasSkippedInput;
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
@@ -54,6 +56,10 @@ final class FixFrameDecoder extends ByteToMessageDecoder {
       skipGarbledByte(input, "BodyLength must count the bytes up to a three-digit CheckSum");
     } else if (input.readableBytes() >= messageBytes) {
       hasDecodedMessage = true;
+      if (hasSkippedInput) {
+        hasSkippedInput = false;
+        messages.add(GARBLED_INPUT);
+      }
       messages.add(input.readCharSequence(messageBytes, StandardCharsets.ISO_8859_1).toString());
     }
   }
@@ -63,6 +69,7 @@ final class FixFrameDecoder extends ByteToMessageDecoder {
     if (!hasDecodedMessage) {
       throw new CorruptedFrameException(requirement);
     }
+    hasSkippedInput = true;
     input.skipBytes(1);
   }
 

@@ -77,6 +77,12 @@ final class FixRequest {
     return 1 + echoedValues.length() / BYTES_PER_WEIGHT;
   }
 
+  /** Returns whether this is a cancel or a mass cancel, which a resend can execute. */
+  boolean isCancel() {
+    return type.equals(MsgType.ORDER_CANCEL_REQUEST)
+        || type.equals(MsgType.ORDER_MASS_CANCEL_REQUEST);
+  }
+
   boolean isStatusRequest() {
     return type.equals(MsgType.ORDER_STATUS_REQUEST)
         || type.equals(MsgType.ORDER_MASS_STATUS_REQUEST);

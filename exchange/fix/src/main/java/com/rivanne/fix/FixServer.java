@@ -32,6 +32,7 @@ public final class FixServer {
   public static FixServer startServer(
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
+      DayStartSource dayStarts,
       int loopCount,
       Supplier<NodeCredential> certificate)
       throws IOException {
@@ -41,7 +42,7 @@ public final class FixServer {
         (loop, channel) -> {
           Venue venue =
               venuesByLoop.computeIfAbsent(
-                  loop, _ -> new Venue(loop, new SessionGroup(loop), gateway, limits));
+                  loop, _ -> new Venue(loop, new SessionGroup(loop), gateway, limits, dayStarts));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

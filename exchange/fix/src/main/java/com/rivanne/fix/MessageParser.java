@@ -56,9 +56,7 @@ final class MessageParser {
     copyCustomFieldsFromGroups(message, message);
     // FIX 4.4 defines no Account for a mass cancel, so validation would reject the message.
     if (Fields.getMessageType(message).equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
-      message
-          .getOptionalString(Account.FIELD)
-          .ifPresent(firm -> message.setString(CustomTags.FIRM, firm));
+      message.getOptionalString(Account.FIELD).ifPresent(firm -> setFirm(message, firm));
       message.removeField(Account.FIELD);
     }
     return message;
@@ -84,6 +82,19 @@ final class MessageParser {
               + Session.DEFAULT_MAX_LATENCY
               + " s of the current UTC time");
     }
+  }
+
+  private static void setFirm(Message message, String account) {
+    String firm = Fields.getText(message, CustomTags.FIRM, account);
+    if (!firm.replaceFirst("^0+", "").equals(account.replaceFirst("^0+", ""))) {
+      String cause =
+          "tag %d must be Account (1) '%s' or absent, found '%s'"
+              .formatted(CustomTags.FIRM, account, firm);
+      EngineInternals.setException(
+          message,
+          new FieldException(SessionRejectReason.VALUE_IS_INCORRECT, cause, CustomTags.FIRM));
+    }
+    message.setString(CustomTags.FIRM, account);
   }
 
   /** A message that arrived intact would fail with {@code failure} again if it were resent. */

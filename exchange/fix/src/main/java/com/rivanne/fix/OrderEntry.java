@@ -11,7 +11,6 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ResultStatus;
 import com.rivanne.transport.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,6 +49,7 @@ final class OrderEntry implements ReportRelay.Gate {
   private final DirectAnswers answers;
   private final MassStatus massStatus;
   private final DayStamper days;
+  private final InitiatorClock clock;
   // A request that waits for a lookup delays the later ones of its shard.
   private final ShardQueues submissions;
   private final Map<RequestKey, UnreportedRequest> unreportedRequests = new LinkedHashMap<>();
@@ -57,7 +57,13 @@ final class OrderEntry implements ReportRelay.Gate {
   private final Map<RequestKey, UnreportedRequest> unfinishedRequests = new HashMap<>();
   private int unreportedWeight;
 
-  OrderEntry(VenueSession venue, String token, DeliveryTracker delivery) {
+  OrderEntry(
+      VenueSession venue,
+      String token,
+      DeliveryTracker delivery,
+      RefusalTracker refusals,
+      InitiatorClock clock) {
+    this.clock = clock;
     loop = venue.getLoop();
     client = venue.getClient();
     submitter = venue.getSubmitter();
@@ -67,9 +73,9 @@ final class OrderEntry implements ReportRelay.Gate {
     int shardCount = client.getLogon().referenceData().getShardCount();
     lookup = new OrderLookup(client, failedRequests);
     sequencer = new AnswerSequencer(relay, shardCount);
-    answers = new DirectAnswers(delivery, relay, sequencer, lookup, failedRequests);
+    answers = new DirectAnswers(delivery, refusals, relay, sequencer, lookup, failedRequests);
     massStatus = new MassStatus(venue, token, answers, sequencer, lookup);
-    days = new DayStamper(loop, client, venue.getLimits());
+    days = new DayStamper(loop, client, venue.getDayStarts());
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
@@ -107,7 +113,10 @@ final class OrderEntry implements ReportRelay.Gate {
         case MsgType.ORDER_CANCEL_REQUEST -> handleOrder(request, message, Action.CANCEL);
         case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> handleOrder(request, message, Action.REPLACE);
         case MsgType.ORDER_MASS_CANCEL_REQUEST ->
-            cancelOrders(request, DayStamper.computeAge(message), parser.parseMassCancel(message));
+            cancelOrders(
+                request,
+                clock.computeCreationTimeUs(message, loop.getTimeNs()),
+                parser.parseMassCancel(message));
         case MsgType.ORDER_STATUS_REQUEST -> {
           OpenRequest open = answers.openRequest(request, parser.parseReference(message));
           findNamedOrder(open, result -> answers.sendStatus(open, result));
@@ -122,6 +131,7 @@ final class OrderEntry implements ReportRelay.Gate {
               && !request.isStatusRequest()
               && (e.getReason() == Reason.NOT_AUTHORIZED
                   || e.getReason() == Reason.UNKNOWN_INSTRUMENT);
+      answers.recordIfProvisional(request, e.getReason());
       answers.sendNow(
           request,
           mayHaveExecuted
@@ -204,7 +214,7 @@ final class OrderEntry implements ReportRelay.Gate {
       }
       throw e;
     }
-    Duration age = DayStamper.computeAge(message);
+    long creationTimeUs = clock.computeCreationTimeUs(message, loop.getTimeNs());
     UnreportedRequest tracked = new UnreportedRequest(answers.openRequest(request, named));
     tracked.predecessor = unfinishedRequests.get(named.key());
     unfinishedRequests.put(tracked.key, tracked);
@@ -214,7 +224,8 @@ final class OrderEntry implements ReportRelay.Gate {
       unreportedWeight += request.getWeight();
     }
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
-    days.stampRequest(request, age, order, () -> checkAndSubmit(tracked, order, submission));
+    days.stampRequest(
+        request, creationTimeUs, order, () -> checkAndSubmit(tracked, order, submission));
   }
 
   private void checkAndSubmit(
@@ -337,24 +348,16 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   /**
-   * Runs {@code rejection} once no copy of {@code order} can execute, on any connection. A cancel
-   * of no order uses the ClOrdID up. If that was in use already, the request gets its first result.
+   * Runs {@code rejection} once no copy of {@code order} can execute, on any connection. If its
+   * ClOrdID was in use already, the request gets its first result.
    */
   private void rejectFinally(UnreportedRequest tracked, OrderRequest order, Runnable rejection) {
-    OrderRequest cancel =
-        new OrderRequest()
-            .setAction(Action.CANCEL)
-            .setFirm(order.getFirm())
-            .setInstrumentId(order.getInstrumentId())
-            .setDayStamp(order.getDayStamp());
-    cancel.getClientOrderId().copyFrom(order.getClientOrderId());
-    cancel.getOriginalClientOrderId().setText(RandomIds.createId(loop.getRandom()));
-    submitter.resolveRequest(
-        cancel,
-        (reason, _) -> {
+    submitter.useUpId(
+        order,
+        reason -> {
           switch (reason) {
-            case DUPLICATE_CLIENT_ORDER_ID, CANCELLED_BEFORE_ARRIVAL -> submitOrder(tracked, order);
-            case UNKNOWN_ORDER -> {
+            case DUPLICATE_CLIENT_ORDER_ID -> submitOrder(tracked, order);
+            case CANCELLED_BEFORE_ARRIVAL -> {
               rejection.run();
               recordResult(tracked, OrderIds.NONE);
             }
@@ -404,7 +407,7 @@ final class OrderEntry implements ReportRelay.Gate {
     tracked.resultActions.clear();
   }
 
-  private void cancelOrders(FixRequest request, Duration age, MassCancel massCancel) {
+  private void cancelOrders(FixRequest request, long creationTimeUs, MassCancel massCancel) {
     ReferenceData referenceData = client.getLogon().referenceData();
     List<OrderRequest> shardRequests = massCancel.toShardRequests(referenceData);
     answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
@@ -421,7 +424,7 @@ final class OrderEntry implements ReportRelay.Gate {
       ShardQueues.Entry submission = submissions.addEntry(referenceData.findShard(shardRequest));
       days.stampRequest(
           request,
-          age,
+          creationTimeUs,
           shardRequest,
           () -> submission.runInOrder(() -> submitter.attemptRequest(shardRequest, callback)));
     }
@@ -429,6 +432,7 @@ final class OrderEntry implements ReportRelay.Gate {
 
   private void finishMassCancel(FixRequest request, MassCancelResult result) {
     Reason reason = result.reason();
+    answers.recordIfProvisional(request, reason);
     answers.sendNow(
         request,
         switch (reason.getStatus()) {

@@ -6,7 +6,9 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.QueryResult;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -82,17 +84,36 @@ final class OrderSubmitter {
           } else if (result.matches().isEmpty()) {
             invalidateId(request, callback);
           } else {
-            resolveUsedId(request, result.matches().getFirst().tradingDay(), callback);
+            resolveUsedId(request, result.matches().getFirst(), callback);
           }
         });
+  }
+
+  /**
+   * Sends a cancel that names its own ID, that of {@code request}, so that no copy of that can
+   * apply. The result is {@link Reason#CANCELLED_BEFORE_ARRIVAL} if none has.
+   */
+  void useUpId(OrderRequest request, Consumer<Reason> callback) {
+    OrderRequest cancel =
+        new OrderRequest()
+            .setAction(Action.CANCEL)
+            .setFirm(request.getFirm())
+            .setInstrumentId(request.getInstrumentId())
+            .setDayStamp(request.getDayStamp());
+    cancel.getClientOrderId().copyFrom(request.getClientOrderId());
+    cancel.getOriginalClientOrderId().copyFrom(request.getClientOrderId());
+    repeatUntilFinal(cancel, (reason, _) -> callback.accept(reason));
   }
 
   void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
     Objects.requireNonNull(callbacks.remove(correlationId)).onResult(reason, orderId, tradingDay);
   }
 
-  private void resolveUsedId(OrderRequest request, int useDay, ObjLongConsumer<Reason> callback) {
-    if (useDay < request.getTradingDay() && request.getDaySource() == DaySource.CALLER) {
+  private void resolveUsedId(
+      OrderRequest request, QueryResult.Match use, ObjLongConsumer<Reason> callback) {
+    int useDay = use.tradingDay();
+    if (use.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
+        || (useDay < request.getTradingDay() && request.getDaySource() == DaySource.CALLER)) {
       invalidateId(request, callback);
       return;
     }
@@ -101,29 +122,23 @@ final class OrderSubmitter {
     repeatUntilFinal(request, callback);
   }
 
-  /** Uses the ID up with a cancel, so that a copy that is still in transit cannot apply. */
+  /** Submits {@code request} only to read a first result, because that counts against its rate. */
   private void invalidateId(OrderRequest request, ObjLongConsumer<Reason> callback) {
-
-    OrderRequest cancel =
-        new OrderRequest()
-            .setAction(Action.CANCEL)
-            .setFirm(request.getFirm())
-            .setInstrumentId(request.getInstrumentId())
-            .setDayStamp(request.getDayStamp());
-    cancel.getClientOrderId().setText(RandomIds.createId(venue.loop().getRandom()));
-    cancel.getOriginalClientOrderId().copyFrom(request.getClientOrderId());
-    repeatUntilFinal(
-        cancel,
-        (reason, _) -> {
+    useUpId(
+        request,
+        reason -> {
           switch (reason) {
-            case NOT_AUTHORIZED, UNKNOWN_INSTRUMENT, UNKNOWN_FIRM, TRADING_DAY_REQUIRED ->
+            case CANCELLED_BEFORE_ARRIVAL,
+                NOT_AUTHORIZED,
+                UNKNOWN_INSTRUMENT,
+                UNKNOWN_FIRM,
+                TRADING_DAY_REQUIRED ->
                 callback.accept(reason, OrderIds.NONE);
             case TRADING_DAY_ARCHIVED ->
                 repeatUntilFinal(
                     request.setTradingDay(request.getTradingDay(), DaySource.CALLER), callback);
-            // After each of these, the request can no longer execute.
-            case NONE, UNKNOWN_ORDER, ORDER_NOT_LIVE -> repeatUntilFinal(request, callback);
-            default -> venue.scheduleRetry(client, () -> resolveRequest(request, callback));
+            // The ID is in use, so the request can no longer execute.
+            default -> repeatUntilFinal(request, callback);
           }
         });
   }

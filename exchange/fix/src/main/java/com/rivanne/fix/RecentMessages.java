@@ -1,9 +1,10 @@
 package com.rivanne.fix;
 
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
-import java.util.stream.IntStream;
+import java.util.Deque;
 import quickfix.MessageStore;
 
 /** The sequence numbers of one connection, and its latest messages for resend requests. */
@@ -12,42 +13,43 @@ final class RecentMessages implements MessageStore {
   // A rejection echoes its request, so a message can be 30 times as long as a usual one.
   private static final int MAX_TOTAL_BYTES = 1 << 20;
 
-  private final String[] messages = new String[CAPACITY];
-  private final int firstOutboundSequence;
+  private record SentMessage(int sequence, String text) {}
+
+  private final Deque<SentMessage> messages = new ArrayDeque<>();
   private int nextOutboundSequence;
   private int nextInboundSequence;
-  private int oldestSequence;
+  private int lastEvictedSequence = -1;
   private int totalBytes;
 
   RecentMessages(SessionState state) {
-    firstOutboundSequence = state.nextOutboundSequence();
-    oldestSequence = firstOutboundSequence;
+
     nextOutboundSequence = state.nextOutboundSequence();
     nextInboundSequence = state.nextInboundSequence();
   }
 
   /** Returns whether a message of this connection from {@code sequence} on is no longer held. */
   boolean hasEvictedFrom(int sequence) {
-    return Math.max(sequence, firstOutboundSequence) < oldestSequence;
+    return sequence <= lastEvictedSequence;
   }
 
   @Override
   public boolean set(int sequence, String message) {
     totalBytes += message.length();
-    while (sequence - oldestSequence >= CAPACITY || totalBytes > MAX_TOTAL_BYTES) {
-      totalBytes -= messages[oldestSequence % CAPACITY].length();
-      messages[oldestSequence++ % CAPACITY] = "";
+    messages.addLast(new SentMessage(sequence, message));
+    while (messages.size() > CAPACITY || totalBytes > MAX_TOTAL_BYTES) {
+      SentMessage evicted = messages.removeFirst();
+      totalBytes -= evicted.text().length();
+      lastEvictedSequence = evicted.sequence();
     }
-    messages[sequence % CAPACITY] = message;
     return true;
   }
 
   @Override
   public void get(int firstSequence, int lastSequence, Collection<String> result) {
-    IntStream.rangeClosed(
-            Math.max(firstSequence, oldestSequence),
-            Math.min(lastSequence, nextOutboundSequence - 1))
-        .forEach(sequence -> result.add(messages[sequence % CAPACITY]));
+    messages.stream()
+        .filter(
+            message -> message.sequence() >= firstSequence && message.sequence() <= lastSequence)
+        .forEach(message -> result.add(message.text()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.CancelOnDisconnect;
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.wire.Logon;
 import java.time.Duration;
@@ -131,6 +132,26 @@ record SessionOptions(
   /** There is no session schedule, so an initiator may reset both sequences at any Logon. */
   boolean resetsSequences() {
     return logonSequence == 1;
+  }
+
+  /**
+   * Returns why this Logon cannot choose its firms, or null if it can. The report positions and the
+   * unconfirmed requests of {@code state} are those of the last Logon's firms.
+   */
+  @Nullable String findFirmProblem(SessionState state, FirmSet permittedFirms) {
+    if (state.firm() == firm
+        || state.firm() == SessionState.UNKNOWN_FIRM
+        || permittedFirms.getFirmCount() == 1
+        || (resetsSequences() && reportStart != ReportStart.RESUME)) {
+      return null;
+    }
+    return "the session's last Logon had "
+        + (state.firm() == ALL_FIRMS
+            ? "no " + CustomTags.FIRM
+            : CustomTags.FIRM + "=" + state.firm())
+        + "; to change that, log on with ResetSeqNumFlag and "
+        + CustomTags.REPORT_START
+        + "=OLDEST or NOW";
   }
 
   /** Returns why this Logon cannot continue {@code state}, or null if it can. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save
  * @param historyId the history to which the positions belong
+ * @param firm the last Logon's {@link SessionOptions#firm}, or {@link #UNKNOWN_FIRM}
  * @param failedReplaces the latest ones, oldest first, whose ClOrdIDs a later request may name
  * @param resumePoints the latest is the position through which the initiator has its reports
  * @param unconfirmedReports every report that was sent after that position, or null if not known
@@ -29,13 +30,27 @@ record SessionState(
     int nextOutboundSequence,
     long highestFillEpoch,
     long historyId,
+    int firm,
+    Refusals refusals,
     List<FailedReplace> failedReplaces,
     ResumePoints resumePoints,
     @Nullable List<SentReport> unconfirmedReports) {
+  static final int UNKNOWN_FIRM = -1;
   static final SessionState INITIAL =
-      new SessionState(1, 0, 1, 0, 0, List.of(), ResumePoints.of(new long[0]), List.of());
+      new SessionState(
+          1,
+          0,
+          1,
+          0,
+          0,
+          UNKNOWN_FIRM,
+          Refusals.NONE,
+          List.of(),
+          ResumePoints.of(new long[0]),
+          List.of());
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int FIRST_VERSION_WITH_REFUSALS = 4;
   // Has no history ID or failed replaces, and the confirmed position as its only resume point.
   private static final int OLDEST_FORMAT_VERSION = 2;
 
@@ -50,6 +65,9 @@ record SessionState(
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
     long historyId = version > OLDEST_FORMAT_VERSION ? reader.readVarLong() : 0;
+    boolean hasRefusals = version >= FIRST_VERSION_WITH_REFUSALS;
+    int firm = hasRefusals ? reader.readVarInt() - 1 : UNKNOWN_FIRM;
+    Refusals refusals = hasRefusals ? Refusals.readFrom(reader) : Refusals.NONE;
     FailedReplace[] replaces =
         new FailedReplace[version > OLDEST_FORMAT_VERSION ? reader.readCount() : 0];
     Arrays.setAll(replaces, _ -> FailedReplace.readFrom(reader));
@@ -74,6 +92,8 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        firm,
+        refusals,
         failedReplaces,
         points,
         reports);
@@ -86,6 +106,8 @@ record SessionState(
     writer.writeVarInt(nextOutboundSequence);
     writer.writeVarLong(highestFillEpoch);
     writer.writeVarLong(historyId);
+    writer.writeVarInt(firm + 1);
+    refusals.writeTo(writer);
     writer.writeVarInt(failedReplaces.size());
     failedReplaces.forEach(replace -> replace.writeTo(writer));
     long[] oldestSequences = resumePoints.getOldestReportSequences();
@@ -147,6 +169,8 @@ record SessionState(
         1,
         highestFillEpoch,
         historyId,
+        firm,
+        Refusals.NONE,
         failedReplaces,
         ResumePoints.of(resumePoints.getReportSequences()),
         allConfirmed ? List.of() : null);
@@ -159,6 +183,8 @@ record SessionState(
         sequence,
         highestFillEpoch,
         historyId,
+        firm,
+        refusals,
         failedReplaces,
         resumePoints,
         unconfirmedReports);
@@ -172,6 +198,8 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        firm,
+        refusals,
         failedReplaces,
         ResumePoints.of(sequences),
         mayRepeatReports ? null : List.of());
@@ -200,6 +228,8 @@ record SessionState(
             nextOutboundSequence,
             highestFillEpoch,
             historyId,
+            firm,
+            refusals,
             failedReplaces.subList(1, failedReplaces.size()),
             resumePoints,
             null);
@@ -212,6 +242,8 @@ record SessionState(
         nextOutboundSequence,
         highestFillEpoch,
         historyId,
+        firm,
+        refusals,
         failedReplaces,
         points,
         null);

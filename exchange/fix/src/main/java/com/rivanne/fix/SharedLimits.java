@@ -21,8 +21,7 @@ public final class SharedLimits {
   private final FairPermits longListPermits;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final FixCounters counters = new FixCounters();
-  private int tradingDay;
-  private long dayStartNs;
+
   private volatile boolean stopping;
 
   public SharedLimits(long maxHeapBytes) {
@@ -52,18 +51,6 @@ public final class SharedLimits {
 
   FairPermits getLongListPermits() {
     return longListPermits;
-  }
-
-  /**
-   * Notes that {@code day} was open at {@code timeNs}, and returns the first time noted for the
-   * latest day.
-   */
-  synchronized long recordOpenDay(int day, long timeNs) {
-    if (day > tradingDay) {
-      tradingDay = day;
-      dayStartNs = timeNs;
-    }
-    return dayStartNs;
   }
 
   synchronized boolean tryAddSession(String token) {

@@ -11,7 +11,11 @@ import java.util.concurrent.TimeUnit;
 
 /** How the FIX sessions of one event loop reach their gateway. */
 public record Venue(
-    EventLoop loop, SessionGroup sessions, Endpoint.ClientPort gateway, SharedLimits limits) {
+    EventLoop loop,
+    SessionGroup sessions,
+    Endpoint.ClientPort gateway,
+    SharedLimits limits,
+    DayStartSource dayStarts) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   ClientSession openSession(String token, ClientOptions options, SessionListener listener) {

@@ -73,6 +73,10 @@ final class VenueSession implements StateStore.Listener {
     return venue.limits();
   }
 
+  DayStartSource getDayStarts() {
+    return venue.dayStarts();
+  }
+
   SessionOptions getOptions() {
     return options;
   }
@@ -143,6 +147,9 @@ final class VenueSession implements StateStore.Listener {
                   + SEQUENCES_SKIPPED_AFTER_RESTORE);
     }
     String problem = options.findSequenceProblem(loadedState);
+    if (problem == null) {
+      problem = options.findFirmProblem(state, requests.getLogon().permittedFirms());
+    }
     if (problem != null) {
       listener.onFailure(problem);
       return;
@@ -210,6 +217,8 @@ final class VenueSession implements StateStore.Listener {
             options.chooseOutboundSequence(loadedState) + ActiveSession.RESERVED_SEQUENCES,
             loadedState.highestFillEpoch(),
             getHistoryId(),
+            options.firm(),
+            RefusalTracker.createInitialRefusals(loadedState, options),
             loadedState.failedReplaces(),
             loadedState.resumePoints(),
             null));

@@ -58,7 +58,8 @@ class FixFrameDecoderTest {
       writeText(stream.substring(0, index));
       writeText(stream.substring(index));
 
-      assertThat(channel.inboundMessages()).containsExactly(MESSAGE, MESSAGE, MESSAGE);
+      assertThat(channel.inboundMessages())
+          .containsExactly(MESSAGE, FixFrameDecoder.GARBLED_INPUT, MESSAGE, MESSAGE);
       channel.inboundMessages().clear();
     }
   }

@@ -26,6 +26,7 @@ import com.rivanne.transport.Host;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -136,6 +137,16 @@ public final class Gateway {
   /** Returns the latest trading day that any loop has announced. Thread-safe. */
   public int getLatestTradingDay() {
     return Arrays.stream(listings).mapToInt(VenueListing::getTradingDay).max().orElseThrow();
+  }
+
+  /**
+   * Returns the earliest {@link EventLoop#getTimeNs} at which {@code shard} is known to have opened
+   * {@code day}, which must be the latest one. Thread-safe.
+   */
+  public OptionalLong findDayStartNs(int shard, int day) {
+    return Arrays.stream(listings)
+        .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day))
+        .min();
   }
 
   public Authenticator getAuthenticator() {

@@ -33,6 +33,7 @@ final class MatchingEngine implements FillListener {
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
+  private boolean selfNamingCancelEnabled;
   private long sessionId;
   // The worst price at which the current request may trade, and whether a price band applies to it.
   private long limitPrice;
@@ -56,6 +57,7 @@ final class MatchingEngine implements FillListener {
     riskChecker.enableFillValuation();
     selfTradeGuard.removeDepthLimit();
     scanLimitEnabled = true;
+    selfNamingCancelEnabled = true;
   }
 
   ScanLimiter getScanLimiter() {
@@ -120,6 +122,13 @@ final class MatchingEngine implements FillListener {
     }
     if (action == Action.NEW) {
       enterOrder(request, book, results);
+      return true;
+    }
+    if (selfNamingCancelEnabled
+        && action == Action.CANCEL
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId())) {
+      // This uses up one ID only, which then answers every request under it.
+      rejectRequest(request, Reason.CANCELLED_BEFORE_ARRIVAL, results);
       return true;
     }
     int order = markets.findOriginalOrder(request);

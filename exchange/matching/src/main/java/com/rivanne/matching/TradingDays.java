@@ -23,12 +23,18 @@ import java.util.function.Consumer;
  * order of the day is live on any shard.
  */
 public final class TradingDays {
+  // Precedes the times of the open in a snapshot. The format without them starts with openDay.
+  private static final int FORMAT_WITH_OPEN_TIMES = 0;
+
   private final ShardEpochs epochs;
   private final ShardHistory history;
   private final BulkCanceller canceller;
   private final PrematureRequests prematureRequests = new PrematureRequests();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
+  // The shard's time when it opened openDay, and when it learned that the venue's day was open.
+  private long openTimeUs;
+  private long venueOpenTimeUs;
   private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
@@ -42,6 +48,21 @@ public final class TradingDays {
   /** Returns the latest day that every shard is known to have opened, which clients may use. */
   public int getVenueDay() {
     return schedule.closingDay() + (schedule.closeEpoch() <= epochs.getSettledEpoch() ? 1 : 0);
+  }
+
+  /** Returns the day that this shard has opened, which may be later than {@link #getVenueDay}. */
+  public int getOpenDay() {
+    return openDay;
+  }
+
+  /** Returns the time after which no request was applied on a day before {@link #getOpenDay}. */
+  public long getOpenTimeUs() {
+    return openTimeUs;
+  }
+
+  /** Returns a time at which every shard had opened {@link #getVenueDay}. */
+  public long getVenueOpenTimeUs() {
+    return venueOpenTimeUs;
   }
 
   /**
@@ -159,6 +180,11 @@ public final class TradingDays {
   Consumer<ByteWriter> captureState() {
     ByteWriter state = new ByteWriter();
     schedule.writeTo(state);
+    if (openDay > 1) {
+      state.writeVarInt(FORMAT_WITH_OPEN_TIMES);
+      state.writeVarLong(openTimeUs);
+      state.writeVarLong(venueOpenTimeUs);
+    }
     state.writeVarInt(openDay);
     state.writeVarInt(firstRetainedDay);
     return writer -> writer.writeBytes(state);
@@ -167,6 +193,15 @@ public final class TradingDays {
   void restoreState(ByteReader reader) {
     schedule = DaySchedule.readFrom(reader);
     openDay = reader.readVarInt();
+    if (openDay == FORMAT_WITH_OPEN_TIMES) {
+      openTimeUs = reader.readVarLong();
+      venueOpenTimeUs = reader.readVarLong();
+      openDay = reader.readVarInt();
+    } else if (openDay > 1) {
+      // The time of the snapshot is the earliest known one that follows the open.
+      openTimeUs = history.getTimeUs();
+      venueOpenTimeUs = openTimeUs;
+    }
     firstRetainedDay = reader.readVarInt();
   }
 
@@ -176,11 +211,16 @@ public final class TradingDays {
     }
     history.getDays().endDay(schedule.closingDay(), schedule.closeEpoch());
     openDay = schedule.closingDay() + 1;
+    openTimeUs = history.getTimeUs();
     return true;
   }
 
   private void sealWithinDay(long throughEpoch, long settledEpoch) {
+    int previousVenueDay = getVenueDay();
     epochs.sealEpochs(throughEpoch, settledEpoch);
+    if (getVenueDay() > previousVenueDay) {
+      venueOpenTimeUs = history.getTimeUs();
+    }
     history.setEpoch(epochs.getOpenEpoch());
   }
 }

@@ -174,8 +174,9 @@ class MatchingRulesTest {
 
   @Test
   void shouldRepeatResultOfCancelThatNamesItself() {
-    assertRejected(createCancel("self", "self"), Reason.UNKNOWN_ORDER);
-    assertRejected(createCancel("self", "self"), Reason.UNKNOWN_ORDER);
+    assertRejected(createCancel("self", "self"), Reason.CANCELLED_BEFORE_ARRIVAL);
+    assertRejected(createCancel("self", "self"), Reason.CANCELLED_BEFORE_ARRIVAL);
+    assertRejected(createBuy("self", 5, 100), Reason.CANCELLED_BEFORE_ARRIVAL);
   }
 
   @Test

@@ -129,6 +129,10 @@ final class NaiveVenue {
     if (violation != Reason.NONE) {
       return new Decision(request.toString(), violation, null);
     }
+    if (request.getAction() == Action.CANCEL
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId())) {
+      return new Decision(null, Reason.CANCELLED_BEFORE_ARRIVAL, null);
+    }
     Key originalKey = getOriginalKey(request);
     Order order = request.getAction() == Action.NEW ? new Order() : findOriginalOrder(request);
     Reason reason = Reason.NONE;

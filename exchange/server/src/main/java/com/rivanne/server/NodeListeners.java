@@ -5,6 +5,7 @@ import com.rivanne.fix.FixCounters;
 import com.rivanne.fix.FixServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 
 /** Starts the servers of a node's optional ports. They run until the process ends. */
 final class NodeListeners {
@@ -23,6 +24,7 @@ final class NodeListeners {
             : FixServer.startServer(
                 fixAddress,
                 context.getClientPort(),
+                Objects.requireNonNull(context.gateway())::findDayStartNs,
                 context.node().eventLoopCount(),
                 context.certificate());
     InetSocketAddress metricsAddress = context.findBindAddress(Listener.METRICS);

@@ -200,6 +200,11 @@ final class SimulatedNode {
     maxVersionSource = source;
   }
 
+  /** Returns the gateway role of the latest process. */
+  public Gateway getGateway() {
+    return Objects.requireNonNull(gateway);
+  }
+
   /** Returns the highest cluster version of the latest process, or 0 for a gateway. */
   int getMaxClusterVersion() {
     return maxClusterVersion;

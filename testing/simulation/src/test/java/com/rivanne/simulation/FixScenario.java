@@ -55,6 +55,12 @@ abstract class FixScenario {
     return initiator;
   }
 
+  void disconnectBuyer() {
+    buyer.setConnecting(false);
+    buyer.dropConnection(true);
+    runFor(3);
+  }
+
   void closeFirstDay(boolean archives) {
     proposeDayCommand(DayCommand.Type.CLOSE);
     runFor(10);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.simulation.history.History;
+import com.rivanne.testkit.FixText;
 import com.rivanne.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,28 @@ class FixSequenceTest {
     assertMessages(requestResend(missedSequence, 0), "35=4|123=Y", "150=F|14=3|151=9997|97=Y");
     buyer.receiveMessages();
     buyer.disconnect();
+    assertMessages(buyer.logOn(gateway), "35=A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotExecuteMessageWithinGarbledOne(boolean endsAtEmbeddedTrailer) {
+    int sequence = buyer.nextSequence;
+    // The frame decoder emits an empty frame for bytes that it has skipped.
+    buyer.sendText(
+        endsAtEmbeddedTrailer ? FixText.encodeMessage("35=D|58=x|").replace('x', 'y') : "");
+
+    assertMessages(
+        buyer.exchangeMessage("35=F|11=embedded|41=a|55=SIM0|54=1"), "35=2|7=" + sequence);
+  }
+
+  @Test
+  void shouldConfirmReportsAfterLostHeartbeat() {
+    missFill();
+    run.simulator().runFor(Duration.ofSeconds(10));
+    buyer.disconnect();
+    buyer.nextSequence = 1;
+
     assertMessages(buyer.logOn(gateway), "35=A");
   }
 

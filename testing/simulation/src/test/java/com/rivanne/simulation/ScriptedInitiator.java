@@ -78,6 +78,11 @@ final class ScriptedInitiator {
                 : "|");
     String text =
         FixText.encodeMessage(beginString, body.replace("||", "|").replaceFirst("\\|", header));
+    sendText(text);
+  }
+
+  /** Passes {@code text} to the session as one frame. */
+  void sendText(String text) {
     Link current = link;
     current.loop.execute(() -> current.acceptor.onMessage(text));
   }

@@ -14,6 +14,7 @@ import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ import quickfix.SessionSettings;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
+import quickfix.field.OrigSendingTime;
 import quickfix.field.Password;
 import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
@@ -55,10 +57,13 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   final Session session;
   // Null gives each connection its own limits.
   SharedLimits limits;
+  // Unless null, TransactTime has whole seconds, and is this long before SendingTime.
+  Duration requestAge;
   private final RunContext run;
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final List<Message> sentRejects = new ArrayList<>();
+  private final Map<Integer, Long> sendTimesNs = new HashMap<>();
   private SimulatedLink link;
   private int logonSequence;
   private int gapFilledCount;
@@ -122,7 +127,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   static Venue createVenue(RunContext run, SimulatedNode gateway, SharedLimits limits) {
     EventLoop loop = gateway.getHost().getEventLoop(0);
     return new Venue(
-        loop, new SessionGroup(loop), run.simulator().getClientPort(gateway.getId()), limits);
+        loop,
+        new SessionGroup(loop),
+        run.simulator().getClientPort(gateway.getId()),
+        limits,
+        gateway.getGateway()::findDayStartNs);
   }
 
   /** While there is no connection, the engine stores the message for a resend. */
@@ -188,6 +197,26 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
                       - sequence);
       case MsgType.REJECT -> sentRejects.add(message);
       default -> {}
+    }
+  }
+
+  /** The engine's clock is the real one, so this derives earlier timestamps from simulated time. */
+  @Override
+  public void toApp(Message message, SessionID id) {
+    Message.Header header = message.getHeader();
+    int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
+    LocalDateTime now = assertDoesNotThrow(() -> header.getUtcTimeStamp(SendingTime.FIELD));
+    long nowNs = run.simulator().getTimeNs();
+    if (header.isSetField(OrigSendingTime.FIELD)) {
+      long ageNs = nowNs - sendTimesNs.getOrDefault(sequence, nowNs);
+      header.setUtcTimeStamp(OrigSendingTime.FIELD, now.minusNanos(ageNs), true);
+    } else {
+      sendTimesNs.put(sequence, nowNs);
+      if (requestAge != null) {
+        LocalDateTime created = now.minus(requestAge).withNano(0);
+        message.setUtcTimeStamp(TransactTime.FIELD, created, false);
+        header.setUtcTimeStamp(SendingTime.FIELD, created.plus(requestAge), true);
+      }
     }
   }
 

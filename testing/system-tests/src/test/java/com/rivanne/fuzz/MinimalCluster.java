@@ -102,7 +102,8 @@ final class MinimalCluster {
         clientLoop,
         new SessionGroup(clientLoop),
         simulator.getClientPort(GATEWAY_ID),
-        new SharedLimits(16 << 20));
+        new SharedLimits(16 << 20),
+        gateway::findDayStartNs);
   }
 
   OperatorSession createOperatorSession() {

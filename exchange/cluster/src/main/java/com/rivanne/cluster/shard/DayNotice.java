@@ -10,10 +10,20 @@ import com.rivanne.transport.Connection;
  *
  * @param tradingDay a day that every shard has opened
  * @param archivedSequence reports through this sequence can no longer be read
+ * @param ageUs how long ago every shard had opened {@code tradingDay}, at least
+ * @param shardDay the day that this shard has opened
+ * @param shardAgeUs how long ago it opened that day
  */
-public record DayNotice(int shard, int tradingDay, long archivedSequence) {
+public record DayNotice(
+    int shard, int tradingDay, long archivedSequence, long ageUs, int shardDay, long shardAgeUs) {
   public static DayNotice readFrom(ByteReader frame) {
-    return new DayNotice(frame.readVarInt(), frame.readVarInt(), frame.readVarLong());
+    return new DayNotice(
+        frame.readVarInt(),
+        frame.readVarInt(),
+        frame.readVarLong(),
+        frame.readVarLong(),
+        frame.readVarInt(),
+        frame.readVarLong());
   }
 
   public void send(Connection connection) {
@@ -21,6 +31,9 @@ public record DayNotice(int shard, int tradingDay, long archivedSequence) {
     frame.writeVarInt(shard);
     frame.writeVarInt(tradingDay);
     frame.writeVarLong(archivedSequence);
+    frame.writeVarLong(ageUs);
+    frame.writeVarInt(shardDay);
+    frame.writeVarLong(shardAgeUs);
     connection.endFrame();
   }
 }

@@ -202,6 +202,7 @@ public final class ShardRouter implements MatchingLink.Listener {
       case DAY -> {
         DayNotice notice = DayNotice.readFrom(frame);
         getShard(notice.shard()).feed().setArchivedSequence(notice.archivedSequence());
+        listing.getDayStarts().addNotice(notice, loop.getTimeNs());
         listing.advanceTradingDay(notice.tradingDay());
       }
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));

@@ -2,27 +2,33 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.matching.ShardState;
+import com.rivanne.matching.TradingDays;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps a leader's gateways informed of the trading days. Owned by the shard's event loop. */
 final class DayPublisher {
+  private final EventLoop loop;
+  private final int shard;
   private final ShardState state;
   private final List<Connection> connections = new ArrayList<>();
   private DayNotice notice;
 
-  DayPublisher(int shard, ShardState state) {
+  DayPublisher(EventLoop loop, int shard, ShardState state) {
+    this.loop = loop;
+    this.shard = shard;
     this.state = state;
-    notice = new DayNotice(shard, 1, 0);
-    publishChanges();
+    notice = createNotice();
   }
 
   void addConnection(Connection connection) {
     connections.add(connection);
     // A gateway starts on the first day.
-    if (notice.tradingDay() > 1) {
-      notice.send(connection);
+    if (notice.shardDay() > 1) {
+      createNotice().send(connection);
     }
   }
 
@@ -33,9 +39,26 @@ final class DayPublisher {
   void publishChanges() {
     int tradingDay = state.getDays().getVenueDay();
     long archivedSequence = state.getHistory().getDays().getArchivedSequence();
-    if (tradingDay != notice.tradingDay() || archivedSequence != notice.archivedSequence()) {
-      notice = new DayNotice(notice.shard(), tradingDay, archivedSequence);
+    if (tradingDay != notice.tradingDay()
+        || archivedSequence != notice.archivedSequence()
+        || state.getDays().getOpenDay() != notice.shardDay()) {
+      notice = createNotice();
       connections.forEach(notice::send);
     }
+  }
+
+  private DayNotice createNotice() {
+    TradingDays days = state.getDays();
+    return new DayNotice(
+        shard,
+        days.getVenueDay(),
+        state.getHistory().getDays().getArchivedSequence(),
+        computeAgeUs(days.getVenueOpenTimeUs()),
+        days.getOpenDay(),
+        computeAgeUs(days.getOpenTimeUs()));
+  }
+
+  private long computeAgeUs(long timeUs) {
+    return timeUs == Timestamps.NONE ? 0 : Math.max(0, loop.getWallTimeUs() - timeUs);
   }
 }

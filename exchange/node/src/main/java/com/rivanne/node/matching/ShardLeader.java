@@ -68,7 +68,7 @@ final class ShardLeader {
     this.disconnects = new DisconnectWatcher(loop, replica, state.getCommands().getSessions());
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
-    this.dayPublisher = new DayPublisher(shard, state);
+    this.dayPublisher = new DayPublisher(loop, shard, state);
     state.getHistory().setLiveSink(feeds);
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
   }

@@ -1,0 +1,59 @@
+package com.rivanne.fix;
+
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+import quickfix.field.MsgType;
+import quickfix.field.TestReqID;
+
+/**
+ * Discards the input that follows garbled bytes, because it may be text within a field of the
+ * garbled message. The answer to a TestRequest with a random ID cannot be, and ends that. Its
+ * MsgSeqNum shows the gap, so that the discarded messages are resent. Owned by the event loop.
+ */
+final class InputQuarantine {
+  private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final EventLoop loop;
+  private final FixEngine engine;
+  private @Nullable String testRequestId;
+  private long sentAtNs;
+
+  InputQuarantine(EventLoop loop, FixEngine engine) {
+    this.loop = loop;
+    this.engine = engine;
+  }
+
+  void startQuarantine() {
+    if (testRequestId == null) {
+      testRequestId = Long.toHexString(loop.getRandom().nextLong());
+      sendTestRequest(testRequestId);
+    }
+  }
+
+  /** Returns whether {@code message} may be processed. */
+  boolean admitMessage(Message message) {
+    if (testRequestId == null) {
+      return true;
+    }
+    if (Fields.getText(message, TestReqID.FIELD, "").equals(testRequestId)) {
+      testRequestId = null;
+      return true;
+    }
+    // An initiator that has a gap of its own answers only after the resend.
+    return Fields.getMessageType(message).equals(MsgType.RESEND_REQUEST);
+  }
+
+  /** Repeats the TestRequest, whose answer may be garbled too, or which a gap fill may replace. */
+  void onTick() {
+    if (testRequestId != null && loop.getTimeNs() - sentAtNs >= RETRY_INTERVAL_NS) {
+      sendTestRequest(testRequestId);
+    }
+  }
+
+  private void sendTestRequest(String id) {
+    sentAtNs = loop.getTimeNs();
+    engine.sendTestRequest(id);
+  }
+}
