@@ -33,13 +33,21 @@ public record MassCancelResult(
   /** Combines the results of different shards. */
   public MassCancelResult mergeWith(MassCancelResult other) {
     Reason worst = getSeverity(reason) >= getSeverity(other.reason) ? reason : other.reason;
-    // A refusal would claim that the request did nothing.
-    boolean partial = !worst.endsRetries() && (mayHaveExecuted() || other.mayHaveExecuted());
+    boolean mayHaveExecuted = mayHaveExecuted() || other.mayHaveExecuted();
     return new MassCancelResult(
         request,
-        partial ? Reason.TIMEOUT : worst,
+        mayHaveExecuted ? toPartialReason(worst) : worst,
         cancelledOrderCount + other.cancelledOrderCount,
         Math.min(tradingDay, other.tradingDay));
+  }
+
+  /** Replaces a rejection or refusal, which would claim that the request did nothing. */
+  private static Reason toPartialReason(Reason reason) {
+    return switch (reason.getStatus()) {
+      case REJECTED -> Reason.PARTIALLY_EXECUTED;
+      case BUSY, UNAVAILABLE -> Reason.TIMEOUT;
+      case ACCEPTED, UNKNOWN -> reason;
+    };
   }
 
   private boolean mayHaveExecuted() {

@@ -14,9 +14,15 @@ class MassCancelResultTest {
     "NONE, NO_LEADER, TIMEOUT",
     "TIMEOUT, GATEWAY_QUEUE_FULL, TIMEOUT",
     "GATEWAY_QUEUE_FULL, NO_LEADER, NO_LEADER",
-    "NONE, DUPLICATE_CLIENT_ORDER_ID, DUPLICATE_CLIENT_ORDER_ID"
+    "NONE, DUPLICATE_CLIENT_ORDER_ID, PARTIALLY_EXECUTED",
+    "NONE, TRADING_DAY_NOT_OPEN, PARTIALLY_EXECUTED",
+    "PARTIALLY_EXECUTED, UNKNOWN_FIRM, PARTIALLY_EXECUTED",
+    "PARTIALLY_EXECUTED, NONE, PARTIALLY_EXECUTED",
+    "PARTIALLY_EXECUTED, NO_LEADER, TIMEOUT",
+    "UNKNOWN_FIRM, UNKNOWN_FIRM, UNKNOWN_FIRM"
   })
-  void shouldReportARefusalOnlyIfNoShardDidAnything(Reason first, Reason second, Reason expected) {
+  void shouldReportARefusalOrRejectionOnlyIfNoShardDidAnything(
+      Reason first, Reason second, Reason expected) {
     MassCancel request = MassCancel.forFirm(1, "all");
     var left = new MassCancelResult(request, first, 0);
     var right = new MassCancelResult(request, second, 0);

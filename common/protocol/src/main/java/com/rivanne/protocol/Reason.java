@@ -69,12 +69,15 @@ public enum Reason {
   /** The disk of the shard's leader is nearly full. */
   DISK_FULL(70, ResultStatus.BUSY),
 
+  /** The shard has no reachable leader, or has not yet opened an added firm or instrument. */
   NO_LEADER(96, ResultStatus.UNAVAILABLE),
   /** The client library reached no gateway, and never sent the request. */
   NO_GATEWAY(97, ResultStatus.UNAVAILABLE),
 
   /** No final result arrived for an attempt that may have reached the shard. */
-  TIMEOUT(112, ResultStatus.UNKNOWN);
+  TIMEOUT(112, ResultStatus.UNKNOWN),
+  /** The client library's result of a mass cancel that some shards executed and others rejected. */
+  PARTIALLY_EXECUTED(113, ResultStatus.UNKNOWN);
 
   private static final @Nullable Reason[] BY_CODE = new Reason[128];
 
@@ -106,11 +109,13 @@ public enum Reason {
   }
 
   /**
-   * Returns whether the attempt did nothing, but only an archive shows whether an earlier one was
-   * applied. The status is unknown, and an unchanged retry cannot resolve it.
+   * Returns whether the status is unknown, and an unchanged retry cannot resolve it: only an
+   * archive shows whether an earlier attempt was applied, or the shards have decided differently.
    */
   public boolean isUndecidable() {
-    return this == TRADING_DAY_ARCHIVED || this == TRADING_DAY_REQUIRED;
+    return this == TRADING_DAY_ARCHIVED
+        || this == TRADING_DAY_REQUIRED
+        || this == PARTIALLY_EXECUTED;
   }
 
   /** Returns whether the status is final or the request is undecidable. */

@@ -14,7 +14,7 @@ import com.rivanne.protocol.Timestamps;
  *
  * <pre>
  * entry = 0 config
- *       | 1 diskFull:u8 fillEpoch:varint requestRecord*
+ *       | 1 flags:u8 fillEpoch:varint requestRecord*
  *       | 2 throughEpoch:varint settledEpoch:varint daySchedule
  *       | 3
  *       | 4 expectedRevision:signed-varint command
@@ -31,6 +31,15 @@ import com.rivanne.protocol.Timestamps;
 public final class ShardEntries {
   /** The expected revision of a command that neither depends on the revision nor raises it. */
   public static final long ANY_REVISION = -1;
+
+  /** A flag of a batch: refuse the requests that could rest or trade. */
+  static final int DISK_FULL = 1;
+
+  /**
+   * A flag of a batch: refuse a request for a firm or instrument whose addition is unfinished. A
+   * batch without it rejects that request.
+   */
+  static final int REFUSE_UNOPENED = 2;
 
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
@@ -89,7 +98,7 @@ public final class ShardEntries {
   private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
-    entry.writeBoolean(diskFull);
+    entry.writeByte(REFUSE_UNOPENED | (diskFull ? DISK_FULL : 0));
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }

@@ -301,7 +301,7 @@ public final class ShardState {
   }
 
   private boolean applyRequests(ByteReader entry, ResultListener results) {
-    boolean diskFull = entry.readBoolean();
+    int flags = entry.readByte();
     long fillEpoch = entry.readVarLong();
     // The causal cut: an order sent in response to a fill must not settle before that fill. If the
     // window stops the seal short, the window is full and the order is refused.
@@ -318,7 +318,7 @@ public final class ShardState {
       history.preloadRequests(window.getRequests(), window.getCount());
       bookPreloader.preloadRequests(window.getRequests(), window.getCount());
       for (int position = 0; position < window.getCount(); position++) {
-        if (!applyRequest(window.getRecord(position), diskFull, results)) {
+        if (!applyRequest(window.getRecord(position), flags, results)) {
           resumeOffset = window.getOffset(position);
           return false;
         }
@@ -331,7 +331,7 @@ public final class ShardState {
   }
 
   /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
-  private boolean applyRequest(RequestRecord record, boolean diskFull, ResultListener results) {
+  private boolean applyRequest(RequestRecord record, int flags, ResultListener results) {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = validateReferences(request);
@@ -339,7 +339,7 @@ public final class ShardState {
     if (lookup == Lookup.PENDING) {
       return false;
     }
-    Reason refusal = findRefusal(request, inOrder, diskFull);
+    Reason refusal = findRefusal(request, inOrder, (flags & ShardEntries.DISK_FULL) != 0);
     Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
     int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
     if (rejectionDay != PrematureRequests.NOT_REJECTED) {
@@ -347,6 +347,11 @@ public final class ShardState {
     } else if (archiveError != Reason.NONE) {
       results.onResult(archiveError, OrderIds.NONE, 0);
     } else if (referenceError != Reason.NONE) {
+      if ((flags & ShardEntries.REFUSE_UNOPENED) != 0 && isBeingAdded(request, referenceError)) {
+        // Not final, because another attempt may arrive after the addition has finished.
+        results.onResult(Reason.NO_LEADER, OrderIds.NONE, 0);
+        return true;
+      }
       results.onResult(referenceError, OrderIds.NONE, 0);
     } else if (lookup == Lookup.FOUND
         && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
@@ -388,6 +393,14 @@ public final class ShardState {
       return Reason.UNKNOWN_INSTRUMENT;
     }
     return markets.hasFirm(request.getFirm()) ? Reason.NONE : Reason.UNKNOWN_FIRM;
+  }
+
+  /** A gateway forwards a request only for an instrument that some shard has listed. */
+  private boolean isBeingAdded(OrderRequest request, Reason referenceError) {
+    return referenceError == Reason.UNKNOWN_INSTRUMENT
+        ? request.getInstrumentId() < ReferenceData.MAX_INSTRUMENT_COUNT
+        : request.getFirm() >= 1
+            && request.getFirm() <= commands.getControls().listing().firmCount();
   }
 
   private Reason findRefusal(OrderRequest request, boolean inOrder, boolean diskFull) {

@@ -238,7 +238,7 @@ class ControlsTest {
     shard.applyCommand(
         new ExtendListing(
             new Listing(6, List.of(new InstrumentConfig(3, "RIVAL", 1, TestShard.SHARD))), true));
-    assertThat(getReason(order)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    assertThat(getReason(order)).isEqualTo(Reason.NO_LEADER);
     shard.applyCommand(new ExtendListing(listing, true));
     assertThat(getReason(order)).isEqualTo(Reason.NONE);
     shard.applyCommand(new ExtendListing(listing, true));
@@ -248,14 +248,34 @@ class ControlsTest {
     assertThat(shard.queryOrder(6, 3, "first").getFirst().status()).isEqualTo(OrderStatus.LIVE);
     assertThat(getReason(createBuy("tick", 1, 101).setInstrumentId(3)))
         .isEqualTo(Reason.PRICE_OFF_TICK);
-    assertThat(getReason(order.setInstrumentId(4))).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    assertThat(getReason(order.setInstrumentId(4))).isEqualTo(Reason.NO_LEADER);
   }
 
   @Test
-  @ExpectedToFail("An unknown_instrument rejection does not record the client order ID")
-  void shouldNotExecuteARejectedRequestAfterItsInstrumentIsAdded() {
-    assertRejectionSurvivesListingExtension(
-        createBuy("order", 1, 100).setInstrumentId(3), Reason.UNKNOWN_INSTRUMENT);
+  void shouldNotRejectARequestThatExecutesOnceAnAdditionFinishes() {
+    var listing = new Listing(6, List.of(new InstrumentConfig(3, "NEW", 10, TestShard.SHARD)));
+    OrderRequest instrumentOrder = createBuy("instrument", 1, 100).setInstrumentId(3);
+    OrderRequest firmOrder = createBuy("firm", 1, 100).setFirm(6);
+
+    assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NO_LEADER);
+    shard.applyCommand(new ExtendListing(listing, false));
+    assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NO_LEADER);
+    assertThat(getReason(firmOrder)).isEqualTo(Reason.NO_LEADER);
+    shard.applyCommand(new ExtendListing(listing, true));
+
+    assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NONE);
+    assertThat(getReason(firmOrder)).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldReplayTheRejectionOfAnUnopenedInstrumentInAnEntryWithoutFlags() {
+    OrderRequest order = createBuy("order", 1, 100).setInstrumentId(3);
+    byte[] entry = ShardEntries.encodeRequests(shard.encodeRecords(List.of(order)), 0, false);
+    entry[1] = 0;
+
+    assertThat(shard.applyEntry(entry))
+        .map(Result::reason)
+        .containsExactly(Reason.UNKNOWN_INSTRUMENT);
   }
 
   @Test

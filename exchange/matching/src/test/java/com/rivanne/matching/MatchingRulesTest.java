@@ -108,7 +108,7 @@ class MatchingRulesTest {
   void shouldRejectUnknownReferencesAndConflictingOptions() {
     assertAccepted(createBuy("live", 5, 100));
 
-    assertRejected(createBuy("a", 1, 1).setInstrumentId(1), Reason.UNKNOWN_INSTRUMENT);
+    assertRejected(createBuy("a", 1, 1).setInstrumentId(1), Reason.NO_LEADER);
     assertRejected(
         createBuy("b", 1, 1).setInstrumentId(Integer.MAX_VALUE), Reason.UNKNOWN_INSTRUMENT);
     assertRejected(createBuy("c", 1, 1).setFirm(0), Reason.UNKNOWN_FIRM);

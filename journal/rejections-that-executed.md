@@ -1,0 +1,21 @@
+# Rejections of requests that executed
+
+**Found by** code review (a model).
+
+**Symptom.** Two answers said `rejected` about a request that had executed or still could.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A mass cancel of all instruments that one shard rejected, for example because that shard had other content under its ID, while the others cancelled orders | `MassCancelResult.mergeWith` replaced a refusal, but not a rejection | The result is `unknown` with the new reason `partially_executed`. It ends automatic retries, because they cannot change it. |
+| A request for a firm or instrument whose addition was unfinished | Gateways list an addition once any shard has stored it, but shards open it only once all have. In between, a shard rejected the request without using its ID, so a delayed attempt could execute afterwards. | The shard answers `no_leader`, which is not final. Older clients cannot decode a new code. |
+
+**Tests.** `MassCancelResultTest`, and `ControlsTest.shouldNotRejectARequestThatExecutesOnceAnAdditionFinishes`.
+
+**Cost.** A batch of requests in the log has a new flag, so earlier entries replay with their rejections. During an unfinished
+addition, a client that retries such a request holds its later requests for that shard, as behind any refusal.
+
+**What remains.** A request for a symbol or firm that nobody has begun to add is rejected without using its ID, and executes if the
+firm sends it again after the addition. Three promises conflict here: that answer has the status `rejected` on every interface,
+a retry succeeds once the operator has added it, and a rejection is final. Recording the rejection breaks the second, and with it
+the replay of a file after a forgotten listing. Another status breaks the first, and makes clients retry a misspelled symbol without an
+end. Both specific promises stay. `ControlsTest.shouldNotExecuteARejectedRequestAfterItsFirmIsAdded` shows the exception.
