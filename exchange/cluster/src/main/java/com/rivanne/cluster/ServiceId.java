@@ -59,6 +59,9 @@ public final class ServiceId {
   /** The operator's request for a graceful exit, on loop 0 of every node. */
   public static final int SHUTDOWN = 32;
 
+  /** A matching node's samples of the wall clock, on loop 0 of a matching or ledger node. */
+  public static final int CLOCK = 35;
+
   /** The requests of restored machines to join a restore, on loop 0 of the first ledger node. */
   public static final int RESTORE_JOIN = 41;
 

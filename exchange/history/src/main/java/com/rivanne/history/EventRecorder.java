@@ -72,6 +72,11 @@ final class EventRecorder {
     }
   }
 
+  void resetTime(long timeUs) {
+    checkOrderInProgress(false);
+    event.timeUs = timeUs;
+  }
+
   /** Records the day of each later request that was first sent before {@code day}. */
   void setLateBeforeDay(int day) {
     lateBeforeDay = day;

@@ -247,6 +247,10 @@ public final class ShardHistory {
     recorder.advanceTime(timeUs);
   }
 
+  public void resetTime(long timeUs) {
+    recorder.resetTime(timeUs);
+  }
+
   /**
    * Returns the duplicate detection of a new leader, which replaces that of any earlier one.
    *

@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -13,12 +14,12 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * The cancel-on-disconnect sessions that have sent an order to the shard and have not expired, with
- * their grace periods. It is replicated, so any leader knows which sessions to watch. Owned by the
- * shard's event loop.
+ * what remains of their grace periods. It is replicated, so any leader knows which sessions to
+ * watch. Owned by the shard's event loop.
  */
 public final class SessionTable {
   private final Long2LongHashMap gracePeriodsMs = new Long2LongHashMap(0);
-  private LongConsumer additionListener = _ -> {};
+  private LongConsumer changeListener = _ -> {};
 
   SessionTable() {}
 
@@ -31,8 +32,9 @@ public final class SessionTable {
     gracePeriodsMs.forEachLong((sessionId, _) -> visitor.accept(sessionId));
   }
 
-  public void setAdditionListener(LongConsumer listener) {
-    additionListener = listener;
+  /** Sets the listener for each session that is added or gets another period. */
+  public void setChangeListener(LongConsumer listener) {
+    changeListener = listener;
   }
 
   /** Adds the session of {@code record}, and returns its ID or {@link OrderStore#NO_SESSION}. */
@@ -40,10 +42,21 @@ public final class SessionTable {
     if (record.getGracePeriodMs() == 0 || record.getSessionId() == OrderStore.NO_SESSION) {
       return OrderStore.NO_SESSION;
     }
-    if (gracePeriodsMs.put(record.getSessionId(), record.getGracePeriodMs()) == 0) {
-      additionListener.accept(record.getSessionId());
-    }
+    putGracePeriod(record.getSessionId(), record.getGracePeriodMs());
     return record.getSessionId();
+  }
+
+  /** Changes the period of a session, if it is in the table. */
+  void updateSession(GracePeriod period) {
+    if (period.periodMs() > 0 && gracePeriodsMs.containsKey(period.sessionId())) {
+      putGracePeriod(period.sessionId(), period.periodMs());
+    }
+  }
+
+  private void putGracePeriod(long sessionId, long periodMs) {
+    if (gracePeriodsMs.put(sessionId, periodMs) != periodMs) {
+      changeListener.accept(sessionId);
+    }
   }
 
   void removeSession(long sessionId) {

@@ -3,11 +3,14 @@ package com.rivanne.matching;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.protocol.Timestamps;
+import java.util.List;
 
 /**
  * Encodes the entries of a shard's log.
@@ -24,6 +27,8 @@ import com.rivanne.protocol.Timestamps;
  *       | 8 timeUs:varint entry
  *       | 9 clusterVersion:varint hashKey
  *       | 10 throughEpoch:varint
+ *       | 11 timeUs:varint
+ *       | 12 count:varint gracePeriod*
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -55,7 +60,9 @@ public final class ShardEntries {
     VERDICTS,
     TIME,
     RAISE_VERSION_WITH_KEY,
-    REQUIRE_SEAL
+    REQUIRE_SEAL,
+    RESET_TIME,
+    SET_GRACE_PERIODS
   }
 
   private ShardEntries() {}
@@ -157,6 +164,20 @@ public final class ShardEntries {
   public static byte[] encodeRequireSeal(long throughEpoch) {
     ByteWriter entry = beginEntry(Type.REQUIRE_SEAL, 0);
     entry.writeVarLong(throughEpoch);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry that sets the time back, if {@link ShardState#isFarAheadOf} holds. */
+  public static byte[] encodeResetTime(long timeUs) {
+    ByteWriter entry = beginEntry(Type.RESET_TIME, 0);
+    entry.writeVarLong(timeUs);
+    return entry.toByteArray();
+  }
+
+  /** Encodes what remains of the grace periods of sessions in the {@link SessionTable}. */
+  public static byte[] encodeSetGracePeriods(List<GracePeriod> periods) {
+    ByteWriter entry = beginEntry(Type.SET_GRACE_PERIODS, 0);
+    ListCodec.writeList(entry, periods, GracePeriod::writeTo);
     return entry.toByteArray();
   }
 

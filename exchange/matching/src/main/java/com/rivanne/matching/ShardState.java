@@ -2,11 +2,13 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RetryCache;
@@ -21,6 +23,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardState {
   private static final int SNAPSHOT_VERSION = 2;
+  // More than one wrong clock can add to the time.
+  private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
   private final ShardHistory history;
   private final ShardEpochs epochs;
@@ -124,6 +129,11 @@ public final class ShardState {
     return digest.getValue();
   }
 
+  /** Returns whether the shard's time exceeds {@code timeUs} by enough to be set back. */
+  public boolean isFarAheadOf(long timeUs) {
+    return timeUs > 0 && history.getTimeUs() - timeUs > MAX_TIME_LEAD_US;
+  }
+
   public boolean isConfigured() {
     return markets.isConfigured();
   }
@@ -198,6 +208,9 @@ public final class ShardState {
           return false;
         }
       }
+      case RESET_TIME -> resetTime(entry.readVarLong());
+      case SET_GRACE_PERIODS ->
+          ListCodec.readList(entry, GracePeriod::readFrom).forEach(sessions::updateSession);
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case SEAL_EPOCH -> {
@@ -280,6 +293,12 @@ public final class ShardState {
     digest.addTotal(epochs.getFillDigest());
     digest.addTotal(epochs.getOpenEpoch());
     digest.addTotal(commands.getControls().revision());
+  }
+
+  private void resetTime(long timeUs) {
+    if (isFarAheadOf(timeUs)) {
+      history.resetTime(timeUs);
+    }
   }
 
   private void raiseVersion(int version) {

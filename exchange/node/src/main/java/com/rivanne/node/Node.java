@@ -13,6 +13,8 @@ import com.rivanne.gateway.ledger.CredentialPoller;
 import com.rivanne.history.RestoreRounds;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.balancing.LoadBalancer;
+import com.rivanne.node.clock.ClockExchange;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.ledger.LedgerRole;
 import com.rivanne.node.matching.MatchingRole;
 import com.rivanne.node.matching.OperatorServices;
@@ -29,6 +31,7 @@ import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.Host;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -84,6 +87,7 @@ public final class Node {
     var recovered = new RecoveredNode(host, dataDirectory, cluster, nodeId, settings.replication());
     status.setReplicas(recovered.getReplicas());
     OperatorServices services = new OperatorServices(host, cluster.getConfig().getShardCount());
+    ClockExchange.startServing(host);
     if (node.role() == Role.MATCHING) {
       LoadBalancer.start(
           host,
@@ -92,6 +96,8 @@ public final class Node {
           recovered.getReplicas(),
           settings.matching().minBalancedBytesPerSecond());
     }
+    ClusterClock clock =
+        node.role() == Role.MATCHING ? ClockExchange.startSampling(host, cluster, nodeId) : null;
     startLoops(
         host,
         status,
@@ -99,7 +105,14 @@ public final class Node {
             switch (node.role()) {
               case MATCHING -> {
                 var role =
-                    new MatchingRole(host, loopIndex, cluster, node, settings.matching(), services);
+                    new MatchingRole(
+                        host,
+                        loopIndex,
+                        cluster,
+                        node,
+                        settings.matching(),
+                        services,
+                        Objects.requireNonNull(clock));
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(replicas, role::getOpenEpoch, role::collectActivity);
               }

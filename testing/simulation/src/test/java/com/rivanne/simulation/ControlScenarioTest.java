@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timing of cancel-on-disconnect, and the controls that gateways take part in. */
 class ControlScenarioTest {
@@ -114,7 +113,6 @@ class ControlScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("A shard gets the grace period only from an order")
   void shouldUseTheGracePeriodOfTheLatestLogon() {
     var longPeriod = new CancelOnDisconnect(Duration.ofSeconds(60), "desk");
     RivanneClient first =
@@ -127,6 +125,32 @@ class ControlScenarioTest {
     second.close();
 
     scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 20", "true, 20", "true, 2"})
+  void shouldContinueTheLatestGracePeriodUnderANewLeader(boolean restartNodes, int firstPeriodS) {
+    RivanneClient first = connectClient(ports, createMonitoredOptions(firstPeriodS));
+    submitOrder(first, "monitored");
+    first.close();
+    scenario.runFor(Duration.ofSeconds(firstPeriodS).multipliedBy(3).dividedBy(4));
+    RivanneClient second = connectClient(ports, createMonitoredOptions(20));
+    scenario.runFor(Duration.ofSeconds(1));
+    second.close();
+    scenario.runFor(Duration.ofSeconds(12));
+
+    List<SimulatedNode> members = scenario.getMembers(0);
+    if (restartNodes) {
+      members.forEach(SimulatedNode::killProcess);
+      members.forEach(SimulatedNode::restartProcess);
+    } else {
+      members.getFirst().killProcess();
+    }
+
+    scenario.runFor(Duration.ofSeconds(7));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+    scenario.runFor(Duration.ofSeconds(7));
     assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
   }
 
@@ -261,6 +285,11 @@ class ControlScenarioTest {
             new TradingState(false, 9450, 11_550),
             new TradingState(true, 9450, 11_550),
             new TradingState(true, 0, 0));
+  }
+
+  private static ClientOptions createMonitoredOptions(int gracePeriodS) {
+    return ClientOptions.DEFAULT.withCancelOnDisconnect(
+        new CancelOnDisconnect(Duration.ofSeconds(gracePeriodS), "desk"));
   }
 
   private void setMaxRate(long rate) {

@@ -41,6 +41,7 @@ public final class SimulatedHost implements Host {
   private @Nullable SimulatedEventLoop runningLoop;
   private @Nullable MemoryDisk disk;
   private long clockOffsetNs;
+  private long wallClockErrorNs;
   private boolean alive = true;
   private boolean powered = true;
   private boolean paused;
@@ -146,6 +147,11 @@ public final class SimulatedHost implements Host {
     loops.forEach(SimulatedEventLoop::onClockJump);
   }
 
+  /** Makes the wall clock wrong by {@code error}, and leaves the monotonic clock as it is. */
+  public void setWallClockError(Duration error) {
+    wallClockErrorNs = error.toNanos();
+  }
+
   /** Stops the workers of {@code kinds}, or of every kind if none is given, like a hung disk. */
   public void stallWorkers(WorkerKind... kinds) {
     stalledWorkerKinds.addAll(List.of(kinds.length == 0 ? WorkerKind.values() : kinds));
@@ -162,7 +168,7 @@ public final class SimulatedHost implements Host {
 
   /** Hosts disagree by up to {@link #MAX_WALL_CLOCK_SKEW_NS}, and a jump can set one back. */
   long getWallTimeUs() {
-    long skewNs = clockOffsetNs % MAX_WALL_CLOCK_SKEW_NS;
+    long skewNs = clockOffsetNs % MAX_WALL_CLOCK_SKEW_NS + wallClockErrorNs;
     return WALL_TIME_ORIGIN_US + TimeUnit.NANOSECONDS.toMicros(simulator.getTimeNs() + skewNs);
   }
 

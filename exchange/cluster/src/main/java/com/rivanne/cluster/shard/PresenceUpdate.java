@@ -7,18 +7,20 @@ import com.rivanne.transport.Connection;
 import java.util.List;
 
 /**
- * States that cancel-on-disconnect sessions have gained their first connection to the sending
- * gateway loop, or lost their last. A new link starts with no session.
+ * States that cancel-on-disconnect sessions have logged on to the sending gateway loop, or lost
+ * their last connection to it. A new link starts with no session.
  */
-public record PresenceUpdate(boolean connected, List<Long> sessionIds) {
+public record PresenceUpdate(List<GracePeriod> sessions) {
+  /** The period of a session that has lost its last connection. */
+  public static final long DISCONNECTED = 0;
+
   public static PresenceUpdate readFrom(ByteReader frame) {
-    return new PresenceUpdate(frame.readBoolean(), ListCodec.readList(frame, ByteReader::readLong));
+    return new PresenceUpdate(ListCodec.readList(frame, GracePeriod::readFrom));
   }
 
   public void send(Connection connection) {
     ByteWriter frame = ShardMessageType.PRESENCE.beginFrame(connection);
-    frame.writeBoolean(connected);
-    ListCodec.writeList(frame, sessionIds, (id, target) -> target.writeLong(id));
+    ListCodec.writeList(frame, sessions, GracePeriod::writeTo);
     connection.endFrame();
   }
 }

@@ -283,7 +283,7 @@ public final class SessionProtocol {
         readOnly = credential.readOnly();
         session.acceptLogon(credential, usage, logon);
         if (session.cancelsOnDisconnect()) {
-          router.getPresence().addConnection(session.getSessionId());
+          router.getPresence().addConnection(session.getSessionId(), session.getGracePeriodMs());
         }
       }
       return usage != null;

@@ -8,12 +8,12 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
-import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Requester;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Puts the operator's commands into a shard's log during one leader's term, and answers each once
@@ -24,7 +24,7 @@ public final class CommandProposer {
 
   private static final int MAX_PENDING_COMMANDS = 64;
 
-  private final EventLoop loop;
+  private final LongSupplier stampClock;
   private final Replica replica;
   private final ShardState state;
   private final long term;
@@ -34,9 +34,10 @@ public final class CommandProposer {
 
   private record PendingCommand(Requester requester, ShardCommand command) {}
 
-  public CommandProposer(EventLoop loop, Replica replica, ShardState state, GatewayFence fence) {
+  public CommandProposer(
+      LongSupplier stampClock, Replica replica, ShardState state, GatewayFence fence) {
     this.fence = fence;
-    this.loop = loop;
+    this.stampClock = stampClock;
     this.replica = replica;
     this.state = state;
     this.term = replica.getTerm();
@@ -104,7 +105,7 @@ public final class CommandProposer {
   private void proposeEntry(Requester requester, long expectedRevision, ShardCommand command) {
     byte[] payload =
         ShardEntries.addTime(
-            ShardEntries.encodeCommand(expectedRevision, command), loop.getWallTimeUs());
+            ShardEntries.encodeCommand(expectedRevision, command), stampClock.getAsLong());
     Refusal refusal = NOT_LEADER;
     if (payload.length > Replica.MAX_ENTRY_BYTES) {
       refusal =

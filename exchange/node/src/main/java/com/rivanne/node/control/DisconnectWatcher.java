@@ -1,80 +1,137 @@
 package com.rivanne.node.control;
 
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
+import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.matching.SessionTable;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.replication.Replica;
-import com.rivanne.transport.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Proposes the expiry of each session that no gateway has reported for its grace period, during one
- * leader's term. A new leader starts every grace period again. Time is counted in ticks, so a pause
- * of this node expires nothing. Owned by the shard's event loop.
+ * leader's term. It keeps the {@link SessionTable} at what remains of each period, from which the
+ * next leader continues. Owned by the shard's event loop.
  */
 public final class DisconnectWatcher {
-  public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
   private static final int MAX_SESSIONS_PER_TICK = 4096;
+  // A term records at each tick until this many have passed, so that short terms also count.
+  private static final int TICKS_PER_RECORD = 10;
 
-  private final EventLoop loop;
+  private final LongSupplier stampClock;
   private final Replica replica;
   private final SessionTable sessions;
+  private final SessionPresence presence;
   private final long term;
-  // Holds each session that may be disconnected. Whether it is, is checked only at its deadline.
+  // Holds each session that may be disconnected.
   private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
-  private long tick;
+  // The sessions whose periods in the table may be outdated.
+  private final LongHashSet unrecordedIds = new LongHashSet();
+  private long tickCount;
 
-  public DisconnectWatcher(EventLoop loop, Replica replica, SessionTable sessions) {
-    this.loop = loop;
+  public DisconnectWatcher(
+      LongSupplier stampClock, Replica replica, SessionTable sessions, SessionPresence presence) {
+    this.stampClock = stampClock;
     this.replica = replica;
     this.sessions = sessions;
+    this.presence = presence;
     this.term = replica.getTerm();
-    sessions.visitSessions(this::startGracePeriod);
-    // An order can be applied after its sender has disconnected.
-    sessions.setAdditionListener(this::startGracePeriod);
+    sessions.visitSessions(this::watchSession);
+    // An order can be applied after its sender has disconnected, and a record after its return.
+    sessions.setChangeListener(this::watchSession);
+    presence.addWatcher(this);
   }
 
-  /** Call whenever a session loses a connection. */
-  public void startGracePeriod(long sessionId) {
-    long gracePeriodMs = sessions.getGracePeriodMs(sessionId);
-    if (gracePeriodMs != 0) {
-      // The next tick can come at once, so it does not count.
-      deadlineTicks.put(
-          sessionId, tick + 1 + Math.ceilDiv(gracePeriodMs, TICK_INTERVAL.toMillis()));
+  public void stop() {
+    sessions.setChangeListener(_ -> {});
+    presence.removeWatcher(this);
+  }
+
+  void watchSession(long sessionId) {
+    long recordedMs = sessions.getGracePeriodMs(sessionId);
+    if (recordedMs == 0) {
+      deadlineTicks.remove(sessionId);
+    } else if (presence.getConnectedPeriodMs(sessionId) != 0) {
+      deadlineTicks.remove(sessionId);
+      unrecordedIds.add(sessionId);
+    } else if (!deadlineTicks.containsKey(sessionId)) {
+      // This loop may have seen a connection that no leader has recorded.
+      setDeadline(
+          sessionId,
+          Math.max(presence.computeDeadlineTick(recordedMs), presence.getDeadlineTick(sessionId)));
     }
   }
 
-  public void onTick(LongPredicate isConnected) {
-    tick++;
-    if (deadlineTicks.isEmpty() || replica.getTerm() != term) {
+  void setDeadline(long sessionId, long deadlineTick) {
+    if (sessions.getGracePeriodMs(sessionId) != 0) {
+      deadlineTicks.put(sessionId, deadlineTick);
+      unrecordedIds.add(sessionId);
+    }
+  }
+
+  void onTick() {
+    tickCount++;
+    if ((deadlineTicks.isEmpty() && unrecordedIds.isEmpty()) || replica.getTerm() != term) {
       return;
     }
+    expireDueSessions();
+    if (tickCount < TICKS_PER_RECORD || tickCount % TICKS_PER_RECORD == 0) {
+      deadlineTicks.forEachLong((sessionId, _) -> unrecordedIds.add(sessionId));
+    }
+    recordPeriods();
+  }
+
+  private void expireDueSessions() {
     List<Long> dueIds = new ArrayList<>();
     deadlineTicks.forEachLong(
         (sessionId, deadlineTick) -> {
-          if (deadlineTick <= tick && dueIds.size() < MAX_SESSIONS_PER_TICK) {
+          if (deadlineTick <= presence.getTick() && dueIds.size() < MAX_SESSIONS_PER_TICK) {
             dueIds.add(sessionId);
           }
         });
-    List<Long> expiredIds = dueIds.stream().filter(id -> !isConnected.test(id)).toList();
+    List<Long> expiredIds =
+        dueIds.stream()
+            .filter(id -> presence.getConnectedPeriodMs(id) == 0)
+            .filter(id -> sessions.getGracePeriodMs(id) != 0)
+            .toList();
     if (expiredIds.isEmpty() || proposeExpiry(expiredIds)) {
       dueIds.forEach(deadlineTicks::remove);
     }
   }
 
-  public void stop() {
-    sessions.setAdditionListener(_ -> {});
-  }
-
   private boolean proposeExpiry(List<Long> sessionIds) {
     byte[] payload =
         ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, new ExpireSessions(sessionIds));
-    return replica.proposeEntry(ShardEntries.addTime(payload, loop.getWallTimeUs()))
+    return replica.proposeEntry(ShardEntries.addTime(payload, stampClock.getAsLong()))
         != Replica.NOT_PROPOSED;
+  }
+
+  private void recordPeriods() {
+    List<Long> checkedIds = unrecordedIds.stream().limit(MAX_SESSIONS_PER_TICK).toList();
+    List<GracePeriod> changes = new ArrayList<>();
+    for (long sessionId : checkedIds) {
+      long recordedMs = sessions.getGracePeriodMs(sessionId);
+      long remainingMs = computeRemainingMs(sessionId);
+      if (recordedMs != 0 && remainingMs > 0 && remainingMs != recordedMs) {
+        changes.add(new GracePeriod(sessionId, remainingMs));
+      }
+    }
+    if (changes.isEmpty()
+        || replica.proposeEntry(ShardEntries.encodeSetGracePeriods(changes))
+            != Replica.NOT_PROPOSED) {
+      checkedIds.forEach(unrecordedIds::remove);
+    }
+  }
+
+  /** Returns 0 or less for a session that is due or expired. */
+  private long computeRemainingMs(long sessionId) {
+    long connectedPeriodMs = presence.getConnectedPeriodMs(sessionId);
+    return connectedPeriodMs != 0
+        ? connectedPeriodMs
+        : (deadlineTicks.get(sessionId) - presence.getTick())
+            * SessionPresence.TICK_INTERVAL.toMillis();
   }
 }

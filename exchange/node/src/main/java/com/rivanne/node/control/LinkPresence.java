@@ -1,8 +1,8 @@
 package com.rivanne.node.control;
 
+import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.PresenceUpdate;
-import java.util.function.LongConsumer;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The cancel-on-disconnect sessions that are connected through one gateway loop. They count only
@@ -12,42 +12,53 @@ public final class LinkPresence {
   // 3 s, or 15 ping intervals.
   private static final int MAX_SILENT_TICKS = 30;
 
-  private final LongHashSet sessionIds = new LongHashSet();
-  private final LongConsumer disconnectListener;
+  private final Long2LongHashMap gracePeriodsMs = new Long2LongHashMap(0);
+  private final SessionPresence allLinks;
   private int silentTicks;
 
-  public LinkPresence(LongConsumer disconnectListener) {
-    this.disconnectListener = disconnectListener;
-  }
-
-  public boolean isConnected(long sessionId) {
-    return isResponsive() && sessionIds.contains(sessionId);
+  LinkPresence(SessionPresence allLinks) {
+    this.allLinks = allLinks;
   }
 
   public void applyUpdate(PresenceUpdate update) {
     onPing();
-    for (long sessionId : update.sessionIds()) {
-      if (update.connected()) {
-        sessionIds.add(sessionId);
-      } else if (sessionIds.remove(sessionId)) {
-        disconnectListener.accept(sessionId);
+    for (GracePeriod session : update.sessions()) {
+      if (session.periodMs() != PresenceUpdate.DISCONNECTED) {
+        gracePeriodsMs.put(session.sessionId(), session.periodMs());
+        allLinks.onLogon(session);
+      } else if (gracePeriodsMs.containsKey(session.sessionId())) {
+        allLinks.onDisconnect(session.sessionId(), gracePeriodsMs.remove(session.sessionId()));
       }
     }
   }
 
   public void onPing() {
+    boolean wasResponsive = isResponsive();
     silentTicks = 0;
-  }
-
-  public void onTick() {
-    if (isResponsive() && ++silentTicks == MAX_SILENT_TICKS) {
-      sessionIds.forEachLong(disconnectListener);
+    if (!wasResponsive) {
+      gracePeriodsMs.forEachLong((sessionId, _) -> allLinks.onConnect(sessionId));
     }
   }
 
   public void onClose() {
+    allLinks.removeLink(this);
     if (isResponsive()) {
-      sessionIds.forEachLong(disconnectListener);
+      gracePeriodsMs.forEachLong(allLinks::onDisconnect);
+    }
+  }
+
+  /** Returns the grace period of a session, or 0 if it is not connected through this link. */
+  long getGracePeriodMs(long sessionId) {
+    return isResponsive() ? gracePeriodsMs.get(sessionId) : 0;
+  }
+
+  void replaceGracePeriod(GracePeriod session) {
+    gracePeriodsMs.replace(session.sessionId(), session.periodMs());
+  }
+
+  void onTick() {
+    if (isResponsive() && ++silentTicks == MAX_SILENT_TICKS) {
+      gracePeriodsMs.forEachLong(allLinks::onDisconnect);
     }
   }
 

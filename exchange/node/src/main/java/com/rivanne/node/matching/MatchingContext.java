@@ -5,6 +5,7 @@ import com.rivanne.cluster.status.Activity;
 import com.rivanne.history.RetryCache;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.transport.EventLoop;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Map;
  */
 record MatchingContext(
     EventLoop loop,
+    ClusterClock clock,
     ClusterConfig cluster,
     MatchingConfig config,
     ShardService shardService,
@@ -24,4 +26,9 @@ record MatchingContext(
     RetryCache retryCache,
     RecordWindow recordWindow,
     Activity activity,
-    Map<Integer, ShardState> startedShards) {}
+    Map<Integer, ShardState> startedShards) {
+  /** Returns the time with which to stamp a log entry. */
+  long getStampTimeUs() {
+    return clock.getTimeUs(loop);
+  }
+}

@@ -11,7 +11,8 @@ import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
-import com.rivanne.node.control.DisconnectWatcher;
+import com.rivanne.node.clock.ClusterClock;
+import com.rivanne.node.control.SessionPresence;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
@@ -38,7 +39,8 @@ public final class MatchingRole implements StateMachineFactory {
       ClusterView view,
       NodeConfig node,
       MatchingConfig config,
-      OperatorServices operatorServices) {
+      OperatorServices operatorServices,
+      ClusterClock clock) {
     EventLoop loop = host.getEventLoops().get(loopIndex);
     ClusterConfig cluster = view.getConfig();
     hashSeed = loop.getRandom().nextLong();
@@ -47,6 +49,7 @@ public final class MatchingRole implements StateMachineFactory {
     context =
         new MatchingContext(
             loop,
+            clock,
             cluster,
             config,
             shardService,
@@ -57,8 +60,7 @@ public final class MatchingRole implements StateMachineFactory {
             new Activity(0),
             new HashMap<>());
     loop.scheduleRepeating(RetryCache.EVICTION_INTERVAL.toNanos(), retryCache::evictOldGeneration);
-    loop.scheduleRepeating(
-        DisconnectWatcher.TICK_INTERVAL.toNanos(), shardService::checkDisconnects);
+    loop.scheduleRepeating(SessionPresence.TICK_INTERVAL.toNanos(), shardService::onTick);
     host.listen(loopIndex, ServiceId.SHARD, shardService);
   }
 

@@ -15,6 +15,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
+  private final LongSupplier stampClock;
   private final Activity activity;
   private final Replica replica;
   private final MatchingConfig config;
@@ -76,12 +78,14 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   RequestPipeline(
       EventLoop loop,
+      LongSupplier stampClock,
       Activity activity,
       Replica replica,
       BooleanSupplier ledgerSpaceLow,
       ShardState state,
       MatchingConfig config) {
     this.loop = loop;
+    this.stampClock = stampClock;
     this.activity = activity;
     this.replica = replica;
     this.config = config;
@@ -210,7 +214,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   private ByteWriter takeOpenEntry() {
     boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
-    ByteWriter payload = openEntry.takeEntry(openFillEpoch, diskFull, loop.getWallTimeUs());
+    ByteWriter payload = openEntry.takeEntry(openFillEpoch, diskFull, stampClock.getAsLong());
     openFillEpoch = 0;
     openEntryBytes = 0;
     return payload;

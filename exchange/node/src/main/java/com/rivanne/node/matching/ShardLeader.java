@@ -37,6 +37,7 @@ final class ShardLeader {
   private final CommandProposer commands;
   private final ControlsPublisher controlsPublisher;
   private final DisconnectWatcher disconnects;
+  private final TimeCorrector timeCorrector;
 
   /** Proposes {@code shardConfig} first, if the shard has no configuration yet. */
   ShardLeader(
@@ -54,7 +55,13 @@ final class ShardLeader {
     this.tenure = tenure;
     this.pipeline =
         new RequestPipeline(
-            loop, context.activity(), replica, context.sealer()::isLedgerSpaceLow, state, config);
+            loop,
+            context::getStampTimeUs,
+            context.activity(),
+            replica,
+            context.sealer()::isLedgerSpaceLow,
+            state,
+            config);
     this.feeds = new ReportFeeds(state, config, context.shardService().getReportRouter());
     this.checkpoints = new CheckpointProposer(loop, replica, state.getCheckpoints());
     this.marketPublisher =
@@ -63,13 +70,20 @@ final class ShardLeader {
     this.fence =
         new GatewayFence(
             loop, shard, state.getRevocations().getTokenIds(), pipeline::captureBacklog);
-    this.commands = new CommandProposer(loop, replica, state, fence);
+    this.commands = new CommandProposer(context::getStampTimeUs, replica, state, fence);
     this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands(), shardConfig);
-    this.disconnects = new DisconnectWatcher(loop, replica, state.getCommands().getSessions());
+    this.disconnects =
+        new DisconnectWatcher(
+            context::getStampTimeUs,
+            replica,
+            state.getCommands().getSessions(),
+            context.shardService().getPresence());
+    this.timeCorrector = new TimeCorrector(loop, context.clock(), replica, state);
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
     this.dayPublisher = new DayPublisher(loop, shard, state);
     state.getHistory().setLiveSink(feeds);
+    timeCorrector.checkTime();
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
   }
 
@@ -102,10 +116,6 @@ final class ShardLeader {
     return commands;
   }
 
-  DisconnectWatcher getDisconnects() {
-    return disconnects;
-  }
-
   CheckpointProposer getCheckpoints() {
     return checkpoints;
   }
@@ -116,6 +126,12 @@ final class ShardLeader {
 
   ShardReads getReads() {
     return reads;
+  }
+
+  void checkTime() {
+    if (isCurrent()) {
+      timeCorrector.checkTime();
+    }
   }
 
   GatewayChannel openChannel(Connection connection, int linkIndex) {

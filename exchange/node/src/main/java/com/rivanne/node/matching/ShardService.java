@@ -17,6 +17,7 @@ import com.rivanne.cluster.shard.ShardMessageType;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.control.LinkPresence;
+import com.rivanne.node.control.SessionPresence;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
@@ -43,6 +44,7 @@ final class ShardService implements Acceptor {
   private final RequestBatch batch = new RequestBatch();
 
   private final ReportRouter reportRouter = new ReportRouter();
+  private final SessionPresence sessionPresence = new SessionPresence();
   private int connectedGatewayCount;
 
   ShardService(ClusterConfig cluster) {
@@ -56,6 +58,10 @@ final class ShardService implements Acceptor {
 
   ReportRouter getReportRouter() {
     return reportRouter;
+  }
+
+  SessionPresence getPresence() {
+    return sessionPresence;
   }
 
   /** Returns the number of gateways of which at least one loop has pinged recently. */
@@ -73,31 +79,23 @@ final class ShardService implements Acceptor {
     links.forEach(link -> link.closeChannel(leader));
   }
 
-  /** Call once in each {@link DisconnectWatcher#TICK_INTERVAL}. */
-  void checkDisconnects() {
+  /** Call once in each {@link SessionPresence#TICK_INTERVAL}. */
+  void onTick() {
     BitSet connectedGatewayIds = new BitSet();
     for (Link link : links) {
-      link.presence.onTick();
       if (++link.ticksSincePing <= MAX_TICKS_BETWEEN_PINGS) {
         connectedGatewayIds.set(link.connection.getPeerNodeId());
       }
     }
     connectedGatewayCount = connectedGatewayIds.cardinality();
-    leaders.forEach(leader -> leader.getDisconnects().onTick(this::isSessionConnected));
-  }
-
-  private boolean isSessionConnected(long sessionId) {
-    return links.stream().anyMatch(link -> link.presence.isConnected(sessionId));
-  }
-
-  private void startGracePeriods(long sessionId) {
-    leaders.forEach(leader -> leader.getDisconnects().startGracePeriod(sessionId));
+    sessionPresence.onTick();
+    leaders.forEach(ShardLeader::checkTime);
   }
 
   /** The connection from one gateway loop. */
   private final class Link implements ConnectionHandler {
     private final Connection connection;
-    private final LinkPresence presence = new LinkPresence(ShardService.this::startGracePeriods);
+    private final LinkPresence presence = sessionPresence.addLink();
     private final @Nullable GatewayChannel[] channelsByShard =
         new GatewayChannel[cluster.getShardCount()];
 
@@ -145,9 +143,9 @@ final class ShardService implements Acceptor {
     public void onClose(Connection closed, String reason) {
       if (links.remove(this)) {
         leaders.forEach(this::closeChannel);
-        presence.onClose();
         reportRouter.removeLink(linkIndex);
       }
+      presence.onClose();
     }
 
     void openChannel(ShardLeader leader) {

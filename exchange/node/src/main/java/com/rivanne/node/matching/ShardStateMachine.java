@@ -190,7 +190,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
     byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule);
-    return replica.proposeEntry(ShardEntries.addTime(payload, context.loop().getWallTimeUs()))
+    return replica.proposeEntry(ShardEntries.addTime(payload, context.getStampTimeUs()))
         != Replica.NOT_PROPOSED;
   }
 

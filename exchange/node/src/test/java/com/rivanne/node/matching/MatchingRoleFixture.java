@@ -14,6 +14,7 @@ import com.rivanne.cluster.shard.ReportSelection;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.matching.RecordingGateway.Reply;
 import com.rivanne.node.matching.RecordingGateway.Reports;
 import com.rivanne.protocol.ClientOrderId;
@@ -67,7 +68,8 @@ abstract class MatchingRoleFixture {
                   CLUSTER,
                   CLUSTER.getNode(0),
                   MatchingConfig.SMALL,
-                  new OperatorServices(matchingHost, CLUSTER.getShardCount()));
+                  new OperatorServices(matchingHost, CLUSTER.getShardCount()),
+                  new ClusterClock(matchingHost.getEventLoop(0), 0));
           machine = role.restoreMachine(replica, new MemoryDisk(1).getRoot(), null);
           machine.onStart();
         });

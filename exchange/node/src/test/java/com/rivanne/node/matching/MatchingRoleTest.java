@@ -21,6 +21,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ShardEntries;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.matching.RecordingGateway.Reply;
 import com.rivanne.node.matching.RecordingGateway.Reports;
 import com.rivanne.protocol.ClientOrderId;
@@ -407,7 +408,6 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
-  @ExpectedToFail("Each new leader restarts the grace period")
   void shouldExpireSessionAlthoughLeadersChangeWithinItsGracePeriod() {
     ByteWriter records = new ByteWriter();
     new RequestRecord()
@@ -436,7 +436,6 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
-  @ExpectedToFail("A shard's time is the unbounded maximum of its entries' times")
   void shouldReportRealTimeAfterOneEntryWithAFutureTime() {
     commitEntries();
     selectFirm1();
@@ -448,6 +447,7 @@ class MatchingRoleTest extends MatchingRoleFixture {
           byte[] seal = ShardEntries.addTime(ShardEntries.encodeSealEpoch(1, 0), futureTimeUs);
           replica.unappliedEntries.add(new ScriptedReplica.Entry(1, seal));
         });
+    commitEntries();
     sendBatch(gateway, 1, 1, 1, 10);
     commitEntries();
 
@@ -478,7 +478,8 @@ class MatchingRoleTest extends MatchingRoleFixture {
                     cluster,
                     cluster.getNode(0),
                     MatchingConfig.SMALL,
-                    new OperatorServices(host, 1))
+                    new OperatorServices(host, 1),
+                    new ClusterClock(host.getEventLoop(0), 0))
                 .restoreMachine(newReplica, new MemoryDisk(1).getRoot(), null)
                 .onStart());
 

@@ -1,0 +1,109 @@
+package com.rivanne.node.clock;
+
+import com.rivanne.transport.EventLoop;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's wall clock, bounded by the median of its peers' clocks. Between two samples, a peer's
+ * clock advances with this node's monotonic clock. Thread-safe.
+ */
+public final class ClusterClock {
+  // Above the error of a sample, so that synchronized nodes use their own clocks.
+  private static final long MAX_DEVIATION_US = TimeUnit.SECONDS.toMicros(1);
+  private static final long MAX_SAMPLE_AGE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_AGREEING_DIFFERENCE_US = TimeUnit.SECONDS.toMicros(5);
+
+  private final EventLoop monotonicClock;
+  private volatile Estimate estimate;
+
+  /** A peer's wall time, and this node's monotonic time at its receipt. */
+  record Sample(long wallTimeUs, long receiptTimeNs) {
+    long getOffsetUs() {
+      return wallTimeUs - TimeUnit.NANOSECONDS.toMicros(receiptTimeNs);
+    }
+  }
+
+  /** The bounds are offsets from the monotonic time, and mean nothing without {@code samples}. */
+  private record Estimate(
+      int peerCount,
+      List<Sample> samples,
+      long lowerOffsetUs,
+      long upperOffsetUs,
+      long lowerBoundEndNs) {}
+
+  /** Creates a clock that is unbounded until {@link #setSamples}. */
+  public ClusterClock(EventLoop monotonicClock, int peerCount) {
+    this.monotonicClock = monotonicClock;
+    estimate = new Estimate(peerCount, List.of(), 0, 0, 0);
+  }
+
+  /** Returns the microseconds since 1970 UTC. Call on {@code loop}. */
+  public long getTimeUs(EventLoop loop) {
+    Estimate current = estimate;
+    long wallTimeUs = loop.getWallTimeUs();
+    if (current.samples().isEmpty()) {
+      return wallTimeUs;
+    }
+    long nowNs = monotonicClock.getTimeNs();
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    if (wallTimeUs > nowUs + current.upperOffsetUs() + MAX_DEVIATION_US) {
+      return nowUs + current.upperOffsetUs();
+    }
+    // Old samples must not raise the time, because the monotonic clock may have jumped too.
+    return wallTimeUs < nowUs + current.lowerOffsetUs() - MAX_DEVIATION_US
+            && nowNs - current.lowerBoundEndNs() < 0
+        ? nowUs + current.lowerOffsetUs()
+        : wallTimeUs;
+  }
+
+  /** Returns whether the clocks of a majority of all nodes show about {@code timeUs} now. */
+  public boolean isConfirmed(long timeUs, EventLoop loop) {
+    Estimate current = estimate;
+    long nowNs = monotonicClock.getTimeNs();
+    long offsetUs = timeUs - TimeUnit.NANOSECONDS.toMicros(nowNs);
+    long agreeingCount =
+        current.samples().stream()
+            .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs))
+            .count();
+    return 2 * (agreeingCount + (isClose(loop.getWallTimeUs(), timeUs) ? 1 : 0))
+        > current.peerCount() + 1;
+  }
+
+  /** Replaces the samples with the latest one of each peer that has ever answered. */
+  void setSamples(Collection<Sample> samples, int peerCount) {
+    long nowNs = monotonicClock.getTimeNs();
+    List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
+    // One peer cannot outvote this node.
+    boolean hasRecentVotes = recentSamples.size() >= 2;
+    List<Sample> usedSamples = hasRecentVotes ? recentSamples : List.copyOf(samples);
+    if (usedSamples.isEmpty()) {
+      estimate = new Estimate(peerCount, usedSamples, 0, 0, 0);
+      return;
+    }
+    long[] offsetsUs = usedSamples.stream().mapToLong(Sample::getOffsetUs).toArray();
+    Arrays.sort(offsetsUs);
+    // Between these bounds, this node's clock is the lower median of all.
+    estimate =
+        new Estimate(
+            peerCount,
+            usedSamples,
+            offsetsUs[Math.max(0, offsetsUs.length / 2 - 1)],
+            offsetsUs[offsetsUs.length / 2],
+            hasRecentVotes ? findOldestTimeNs(usedSamples, nowNs) + MAX_SAMPLE_AGE_NS : nowNs);
+  }
+
+  private static long findOldestTimeNs(List<Sample> samples, long nowNs) {
+    return nowNs + samples.stream().mapToLong(next -> next.receiptTimeNs() - nowNs).min().orElse(0);
+  }
+
+  private static boolean isRecent(Sample sample, long nowNs) {
+    return nowNs - sample.receiptTimeNs() < MAX_SAMPLE_AGE_NS;
+  }
+
+  private static boolean isClose(long firstUs, long secondUs) {
+    return Math.abs(firstUs - secondUs) <= MAX_AGREEING_DIFFERENCE_US;
+  }
+}

@@ -1,0 +1,92 @@
+package com.rivanne.node.control;
+
+import com.rivanne.cluster.shard.GracePeriod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * What one matching loop has seen of the cancel-on-disconnect sessions on all gateways, whether or
+ * not it leads a shard. Time is counted in ticks, so a pause of this node expires nothing.
+ * Loop-owned.
+ */
+public final class SessionPresence {
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  private final List<LinkPresence> links = new ArrayList<>();
+  private final List<DisconnectWatcher> watchers = new ArrayList<>();
+  // Of the sessions that have lost a connection within their grace periods.
+  private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
+  private long tick;
+
+  public LinkPresence addLink() {
+    var link = new LinkPresence(this);
+    links.add(link);
+    return link;
+  }
+
+  /** Call once in each {@link #TICK_INTERVAL}. */
+  public void onTick() {
+    links.forEach(LinkPresence::onTick);
+    tick++;
+    if (!deadlineTicks.isEmpty()) {
+      deadlineTicks.values().removeIf(deadlineTick -> deadlineTick <= tick);
+    }
+    watchers.forEach(DisconnectWatcher::onTick);
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  /** Returns the tick that ends a period which starts now. The next tick can come at once. */
+  long computeDeadlineTick(long periodMs) {
+    return tick + 1 + Math.ceilDiv(periodMs, TICK_INTERVAL.toMillis());
+  }
+
+  /** Returns the end of the grace period after a recent disconnect of a session, or 0. */
+  long getDeadlineTick(long sessionId) {
+    return deadlineTicks.get(sessionId);
+  }
+
+  /** Returns the grace period of a session's latest logon, or 0 if it is not connected. */
+  long getConnectedPeriodMs(long sessionId) {
+    for (LinkPresence link : links) {
+      long periodMs = link.getGracePeriodMs(sessionId);
+      if (periodMs != 0) {
+        return periodMs;
+      }
+    }
+    return 0;
+  }
+
+  void addWatcher(DisconnectWatcher watcher) {
+    watchers.add(watcher);
+  }
+
+  void removeWatcher(DisconnectWatcher watcher) {
+    watchers.remove(watcher);
+  }
+
+  void removeLink(LinkPresence link) {
+    links.remove(link);
+  }
+
+  void onLogon(GracePeriod session) {
+    // An earlier connection can outlast this one.
+    links.forEach(link -> link.replaceGracePeriod(session));
+    onConnect(session.sessionId());
+  }
+
+  void onConnect(long sessionId) {
+    deadlineTicks.remove(sessionId);
+    watchers.forEach(watcher -> watcher.watchSession(sessionId));
+  }
+
+  void onDisconnect(long sessionId, long periodMs) {
+    long deadlineTick = computeDeadlineTick(periodMs);
+    deadlineTicks.put(sessionId, deadlineTick);
+    watchers.forEach(watcher -> watcher.setDeadline(sessionId, deadlineTick));
+  }
+}

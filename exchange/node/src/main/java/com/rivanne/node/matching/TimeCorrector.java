@@ -1,0 +1,44 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.matching.ShardEntries;
+import com.rivanne.matching.ShardState;
+import com.rivanne.node.clock.ClusterClock;
+import com.rivanne.replication.Replica;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets a led shard's time back if it is far ahead of the clocks of most nodes. Loop-owned. */
+final class TimeCorrector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimeCorrector.class);
+  private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final Replica replica;
+  private final ShardState state;
+  private long nextProposalTimeNs;
+
+  TimeCorrector(EventLoop loop, ClusterClock clock, Replica replica, ShardState state) {
+    this.loop = loop;
+    this.clock = clock;
+    this.replica = replica;
+    this.state = state;
+    nextProposalTimeNs = loop.getTimeNs();
+  }
+
+  void checkTime() {
+    long timeUs = clock.getTimeUs(loop);
+    if (state.isFarAheadOf(timeUs)
+        && loop.getTimeNs() - nextProposalTimeNs >= 0
+        && clock.isConfirmed(timeUs, loop)
+        && replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
+      nextProposalTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
+      LOGGER.warn(
+          "setting the time of shard {} back by {} ms, to that of the nodes' clocks",
+          replica.getGroupId(),
+          TimeUnit.MICROSECONDS.toMillis(state.getHistory().getTimeUs() - timeUs));
+    }
+  }
+}

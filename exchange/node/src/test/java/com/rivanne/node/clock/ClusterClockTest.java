@@ -1,0 +1,64 @@
+package com.rivanne.node.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.rivanne.node.clock.ClusterClock.Sample;
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterClockTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedHost host = simulator.startNode(0, 1);
+  private final EventLoop loop = host.getEventLoop(0);
+  private final ClusterClock clock = new ClusterClock(loop, 5);
+  private final long realTimeUs = loop.getWallTimeUs();
+
+  @ParameterizedTest
+  @CsvSource({
+    "60, 0 0 0 0 0, 0, true",
+    "-60, 0 0 0 0 0, 0, true",
+    "0, 60 60 0 0 0, 0, true",
+    "0, -60 -60 0 0 0, 0, true",
+    "60, 60 0 0, 0, false",
+    "0, 60, 0, false",
+    "-60, 0, -60, false"
+  })
+  void shouldFollowTheMedianAndConfirmOnlyTheTimeOfAMajority(
+      int ownErrorS, String peerErrorsS, int expectedErrorS, boolean expectedConfirmation) {
+    setPeerErrors(peerErrorsS);
+    host.setWallClockError(Duration.ofSeconds(ownErrorS));
+
+    long timeUs = clock.getTimeUs(loop);
+
+    assertThat(timeUs)
+        .isCloseTo(realTimeUs + TimeUnit.SECONDS.toMicros(expectedErrorS), within(1L));
+    assertThat(clock.isConfirmed(timeUs, loop)).isEqualTo(expectedConfirmation);
+  }
+
+  @Test
+  void shouldNotAdvanceWithAJumpOfTheMonotonicClock() {
+    setPeerErrors("0 0 0 0 0");
+
+    host.advanceClock(Duration.ofSeconds(100));
+
+    assertThat(clock.getTimeUs(loop)).isEqualTo(loop.getWallTimeUs());
+    assertThat(clock.isConfirmed(loop.getWallTimeUs(), loop)).isFalse();
+  }
+
+  private void setPeerErrors(String errorsS) {
+    clock.setSamples(
+        Arrays.stream(errorsS.split(" "))
+            .map(error -> TimeUnit.SECONDS.toMicros(Long.parseLong(error)))
+            .map(errorUs -> new Sample(realTimeUs + errorUs, loop.getTimeNs()))
+            .toList(),
+        5);
+  }
+}

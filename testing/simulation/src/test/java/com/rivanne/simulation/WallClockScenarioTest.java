@@ -1,0 +1,108 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.OrderQuery;
+import com.rivanne.client.Request;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.operator.control.VenueControls;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Timestamps;
+import com.rivanne.transport.EventLoop;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The times of a shard's reports while wall clocks are wrong, and afterwards. */
+class WallClockScenarioTest {
+  private static final String SYMBOL = "ADDED";
+  // Simulated hosts disagree by up to 5 s.
+  private static final long MAX_ERROR_S = 10;
+
+  private final Scenario scenario = new Scenario(1);
+  private final EventLoop clientLoop = scenario.cluster.startClientHost().getEventLoop(0);
+  private final int firm = scenario.cluster.getConfig().firmCount() + 1;
+  private RivanneClient client;
+
+  @BeforeEach
+  void connectClient() {
+    scenario.stopWorkload();
+    int id = scenario.cluster.getConfig().instruments().size();
+    var listing = new Listing(firm, List.of(new InstrumentConfig(id, SYMBOL, 100, 0)));
+    scenario.awaitResult(
+        new VenueControls(scenario.operator, Duration.ofSeconds(10)).extendListing(_ -> listing));
+    client =
+        scenario.awaitResult(
+            RivanneClient.connect(
+                clientLoop,
+                scenario.cluster.getClientPorts(),
+                SimulatedCluster.TOKEN,
+                ClientOptions.DEFAULT));
+    scenario.runFor(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void shouldReportRealTimeWhileOneClockIsWrong(int errorDays) {
+    for (SimulatedNode node : scenario.getMembers(0)) {
+      node.getHost().setWallClockError(Duration.ofDays(errorDays));
+      submitOrderAtRealTime("first-" + node.getHost().getHostId());
+      scenario.runFor(Duration.ofSeconds(30));
+      submitOrderAtRealTime("later-" + node.getHost().getHostId());
+      node.getHost().setWallClockError(Duration.ZERO);
+      scenario.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  @Test
+  void shouldReturnToRealTimeOnceAllClocksAreCorrected() {
+    setAllClockErrors(Duration.ofDays(1));
+    Instant futureTime = submitOrder("during");
+    setAllClockErrors(Duration.ZERO);
+
+    Instant correctedTime = submitOrderAtRealTime("corrected");
+    scenario.runFor(Duration.ofSeconds(30));
+    scenario.getMembers(0).getFirst().killProcess();
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(submitOrderAtRealTime("failover")).isAfter(correctedTime).isBefore(futureTime);
+    assertThat(queryTime("during")).isEqualTo(futureTime);
+    assertThat(queryTime("corrected")).isEqualTo(correctedTime);
+  }
+
+  private void setAllClockErrors(Duration error) {
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setWallClockError(error));
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  private Instant submitOrderAtRealTime(String id) {
+    Instant time = submitOrder(id);
+    assertThat(time)
+        .as("time of order %s", id)
+        .isCloseTo(
+            Timestamps.toInstant(clientLoop.getWallTimeUs()),
+            within(MAX_ERROR_S, ChronoUnit.SECONDS));
+    return time;
+  }
+
+  private Instant submitOrder(String id) {
+    Request order = Request.createLimitOrder(firm, id, SYMBOL, Side.BUY, BigDecimal.ONE, 1);
+    assertThat(scenario.awaitResult(client.submitRequest(order)).isAccepted()).isTrue();
+    return queryTime(id);
+  }
+
+  private Instant queryTime(String id) {
+    OrderQuery query = OrderQuery.ofClientOrderId(firm, id).withInstrument(SYMBOL);
+    return scenario.awaitResult(client.queryOrders(query)).getFirst().time();
+  }
+}
