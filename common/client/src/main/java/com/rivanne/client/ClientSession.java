@@ -27,6 +27,7 @@ import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.Endpoint;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class ClientSession {
   private final GatewayProbe probe;
   private final RequestRouter requests;
   private final PendingQueries queries;
+  private final UnlistedRequests unlistedRequests;
   private @Nullable LogonAccepted logon;
   private @Nullable ReportStream reports;
   private @Nullable MarketStream marketStream;
@@ -72,10 +74,14 @@ public final class ClientSession {
     probe = new GatewayProbe(resources, gateways.get(0), token, this::returnToPreferredGateway);
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
+    unlistedRequests = new UnlistedRequests(resources.loop, this, options.maxPendingPerShard());
     link.connect();
   }
 
-  /** Returns the current instruments and permitted firms. Both can grow during a session. */
+  /**
+   * Returns the current instruments and permitted firms. Both can grow during a session, and a
+   * later logon can remove or replace an instrument that a gateway listed but no shard had.
+   */
   public LogonAccepted getLogon() {
     if (logon == null) {
       throw new IllegalStateException("session has not logged on yet");
@@ -101,7 +107,7 @@ public final class ClientSession {
 
   /** Returns the number of submitted requests that have no result yet. */
   public int getPendingCount() {
-    return requests.getPendingCount();
+    return requests.getPendingCount() + unlistedRequests.getRequestCount();
   }
 
   /**
@@ -124,7 +130,22 @@ public final class ClientSession {
         || (request.hasOriginalId() && request.getOriginalClientOrderId().isEmpty())) {
       throw new IllegalArgumentException("a client order ID is missing in " + request);
     }
-    return requests.submitRequest(request, correlationId, getLogon());
+    LogonAccepted current = getLogon();
+    int shard = current.referenceData().findShard(request);
+    return shard >= 0
+        ? requests.submitRequest(request, shard, correlationId, current)
+        : submitUnlistedRequest(new OrderRequest().copyFrom(request), correlationId);
+  }
+
+  private @Nullable Reason submitUnlistedRequest(OrderRequest request, long correlationId) {
+    return unlistedRequests.addRequest(
+        listing -> listing.findShard(request) >= 0,
+        reason -> {
+          Reason result = reason == Reason.NONE ? submitRequest(request, correlationId) : reason;
+          if (result != null) {
+            listener.onResult(correlationId, result, OrderIds.NONE, 0);
+          }
+        });
   }
 
   /**
@@ -251,8 +272,17 @@ public final class ClientSession {
       link.close();
       probe.close();
       requests.forEachSender(ShardSender::abandonRequests);
+      unlistedRequests.abandonRequests();
       queries.abandonQueries();
     }
+  }
+
+  UnlistedRequests getUnlistedRequests() {
+    return unlistedRequests;
+  }
+
+  void flushDueHeartbeat(long nowNs) {
+    link.flushDueHeartbeat(nowNs);
   }
 
   void checkTimeouts(long nowNs) {
@@ -293,6 +323,8 @@ public final class ClientSession {
   private final class LinkHandler implements GatewayLink.Handler {
     // The reference data whose digest the current connection's logon gave.
     private @Nullable ReferenceData offeredReferenceData;
+    private @Nullable ListingCorrection correction;
+    private boolean lastLogonHadChangedListing;
 
     @Override
     public void onConnect(Connection connection) {
@@ -310,6 +342,10 @@ public final class ClientSession {
     public void onFrame(ByteReader frame) {
       MessageDecoder decoder = resources.decoder;
       MessageType type = decoder.wrap(frame);
+      if (correction != null && type != MessageType.SESSION_ERROR) {
+        advanceCorrection(correction, type);
+        return;
+      }
       switch (type) {
         case RESULT -> {
           ResultDecoder result = decoder.readResult();
@@ -351,7 +387,7 @@ public final class ClientSession {
         case LOGON_ACCEPTED -> onLogonAccepted(decoder);
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
         case CHECKPOINT -> listener.onCheckpoint(decoder.readCheckpoint());
-        case HEARTBEAT -> {}
+        case HEARTBEAT -> link.recordHeartbeatAnswer();
         case LOGON,
             REQUEST,
             PACKED_REQUESTS,
@@ -365,6 +401,7 @@ public final class ClientSession {
 
     @Override
     public void onDisconnect(String reason) {
+      correction = null;
       requests.forEachSender(ShardSender::onDisconnect);
       queries.onDisconnect();
       listener.onDisconnect(reason);
@@ -389,7 +426,8 @@ public final class ClientSession {
           decoder.readLogonUpdate(
               this::findReferenceData, getLogon().referenceData().getInstruments());
       resources.referenceData = logon.referenceData();
-      listener.onListingChange(logon);
+      unlistedRequests.onListingChange();
+      listener.onListingChange(getLogon());
     }
 
     private void onLogon(LogonAccepted accepted) {
@@ -399,17 +437,61 @@ public final class ClientSession {
         return;
       }
       historyId = accepted.historyId();
-      if (logon != null && !accepted.referenceData().isExtensionOf(logon.referenceData())) {
-        throw new MalformedDataException("gateway lacks or has changed known instruments");
+      if (logon == null || accepted.referenceData().isExtensionOf(logon.referenceData())) {
+        completeLogon(accepted);
+      } else if (lastLogonHadChangedListing
+          && accepted.referenceData().getShardCount() == logon.referenceData().getShardCount()) {
+        correction = new ListingCorrection(logon.referenceData(), accepted);
+        continueCorrection(correction);
+      } else {
+        // The next gateway is tried first, because an outdated one is probably cut off from shards.
+        lastLogonHadChangedListing = true;
+        link.reconnect("gateway lacks or has changed known instruments");
       }
+    }
+
+    private void advanceCorrection(ListingCorrection pending, MessageType type) {
+      if (type == MessageType.QUERY_RESULT
+          && resources.decoder.readQueryResult().reason() == Reason.NONE) {
+        pending.confirmShard();
+        continueCorrection(pending);
+      } else {
+        link.reconnect("no shard confirmed that the gateway's changed instruments are current");
+      }
+    }
+
+    private void continueCorrection(ListingCorrection pending) {
+      if (!pending.isConfirmed()) {
+        pending.sendNextQuery(resources.encoder, link.getConnection());
+        link.startLogonTimeout();
+        return;
+      }
+      correction = null;
+      logon = pending.getLogon();
+      // These IDs may now name other instruments.
+      BitSet changedIds = pending.getChangedIds();
+      if (marketStream != null) {
+        marketStream.removeInstruments(changedIds);
+      }
+      requests.forEachSender(sender -> sender.abandonInstruments(changedIds));
+      queries.abandonInstruments(changedIds);
+      if (!link.isClosed()) {
+        completeLogon(pending.getLogon());
+      }
+    }
+
+    private void completeLogon(LogonAccepted accepted) {
+      lastLogonHadChangedListing = false;
       logon = accepted;
       resources.referenceData = accepted.referenceData();
       link.markLoggedOn(resources.decoder.getSchemaVersion());
+      queries.onLogon();
       requests.forEachSender(ShardSender::onLogon);
       resumeReports();
       if (marketStream != null) {
         marketStream.resumeStream();
       }
+      unlistedRequests.onListingChange();
       listener.onLogon(accepted);
     }
 
@@ -426,11 +508,13 @@ public final class ClientSession {
     }
 
     private void onReport(ExecutionReport report) {
+      resources.recordEvent();
       checkInstrument(report.getInstrumentId());
       getSubscribedStream().onReport(report);
     }
 
     private void onNet(NetChange net) {
+      resources.recordEvent();
       if (net.getAsset() != NetChange.CASH) {
         checkInstrument(net.getAsset());
       }

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class FutureAdapter implements SessionListener {
   // A mass cancel that only some shards executed is unknown, although no shard's result is.
   private final UnknownRequests unknownMassCancels = new UnknownRequests();
   private @Nullable ClientSession session;
-  private @Nullable UnlistedRequests unlistedRequests;
+
   private ReportListener reportListener = new ReportListener() {};
   private CompletableFuture<ReportCursor> subscribed = new CompletableFuture<>();
   private final BookBuilder books = new BookBuilder();
@@ -61,23 +62,22 @@ final class FutureAdapter implements SessionListener {
   void openSession(
       SessionGroup group, List<Endpoint.ClientPort> gateways, String token, ClientOptions options) {
     session = group.openSession(gateways, token, options, this);
-    unlistedRequests = new UnlistedRequests(session, options.maxPendingPerShard());
+
     group.getLoop().schedule(options.requestTimeout().toNanos(), () -> connectTimedOut = true);
   }
 
   void submitRequest(Request request, int tradingDay, CompletableFuture<Result> future) {
     Instrument instrument = getReferenceData().findInstrument(request.instrument());
     if (instrument == null) {
-      getUnlistedRequests()
-          .addRequest(
-              request.instrument(),
-              reason -> {
-                if (reason == Reason.NONE) {
-                  submitRequest(request, tradingDay, future);
-                } else {
-                  future.complete(new Result(request, reason, OrderIds.NONE));
-                }
-              });
+      awaitSymbol(
+          request.instrument(),
+          reason -> {
+            if (reason == Reason.NONE) {
+              submitRequest(request, tradingDay, future);
+            } else {
+              future.complete(new Result(request, reason, OrderIds.NONE));
+            }
+          });
     } else {
       sendRequest(
           request.copyTo(reusedRequest, instrument.id()),
@@ -90,8 +90,7 @@ final class FutureAdapter implements SessionListener {
     List<OrderRequest> shardRequests = request.toShardRequests(getReferenceData());
     if (shardRequests.isEmpty()) {
       CompletableFuture<Reason> listed = new CompletableFuture<>();
-      getUnlistedRequests()
-          .addRequest(Objects.requireNonNull(request.instrument()), listed::complete);
+      awaitSymbol(Objects.requireNonNull(request.instrument()), listed::complete);
       return listed.thenCompose(
           reason ->
               reason == Reason.NONE
@@ -121,22 +120,30 @@ final class FutureAdapter implements SessionListener {
   }
 
   void searchOrders(OrderQuery query, CompletableFuture<OrderMatches> future) {
-    int instrumentId =
-        query.instrument() == null ? Query.ANY_INSTRUMENT : getInstrument(query.instrument()).id();
+
     String idText = query.clientOrderId();
     ClientOrderId id = idText == null ? new ClientOrderId() : ClientOrderId.of(idText);
-    getSession()
-        .queryOrder(
-            query.firm(),
-            instrumentId,
-            query.orderId(),
-            id,
-            result -> completeQuery(result, future));
+    resolveSymbol(
+        query.instrument(),
+        future,
+        instrumentId ->
+            getSession()
+                .queryOrder(
+                    query.firm(),
+                    instrumentId,
+                    query.orderId(),
+                    id,
+                    result -> completeQuery(result, future)));
   }
 
   void listOrders(
       int firm, @Nullable String symbol, int maxOrderCount, CompletableFuture<OrderList> future) {
-    int instrumentId = symbol == null ? Query.ANY_INSTRUMENT : getInstrument(symbol).id();
+    resolveSymbol(
+        symbol, future, instrumentId -> listOrders(firm, instrumentId, maxOrderCount, future));
+  }
+
+  private void listOrders(
+      int firm, int instrumentId, int maxOrderCount, CompletableFuture<OrderList> future) {
     long historyId = getLatestLogon().historyId();
     OrderLister.listOrders(
         getSession(),
@@ -193,7 +200,6 @@ final class FutureAdapter implements SessionListener {
   @Override
   public void onListingChange(LogonAccepted logon) {
     latestLogon = logon;
-    getUnlistedRequests().onListingChange();
   }
 
   @Override
@@ -312,8 +318,38 @@ final class FutureAdapter implements SessionListener {
     termination.completeExceptionally(failure);
   }
 
-  private UnlistedRequests getUnlistedRequests() {
-    return Objects.requireNonNull(unlistedRequests, "session is not open");
+  /** Calls {@code callback} once, as {@link UnlistedRequests#addRequest} describes. */
+  private void awaitSymbol(String symbol, Consumer<Reason> callback) {
+    Reason refusal =
+        getSession()
+            .getUnlistedRequests()
+            .addRequest(listing -> listing.findInstrument(symbol) != null, callback);
+    if (refusal != null) {
+      callback.accept(refusal);
+    }
+  }
+
+  /**
+   * Gives {@code action} the ID of {@code symbol}, which is null for any, or fails {@code future}.
+   */
+  private void resolveSymbol(
+      @Nullable String symbol, CompletableFuture<?> future, IntConsumer action) {
+    if (symbol == null || getReferenceData().findInstrument(symbol) != null) {
+      action.accept(symbol == null ? Query.ANY_INSTRUMENT : getInstrument(symbol).id());
+      return;
+    }
+    awaitSymbol(
+        symbol,
+        reason -> {
+          try {
+            if (reason != Reason.NONE && reason != Reason.UNKNOWN_INSTRUMENT) {
+              throw new ClientException(reason);
+            }
+            action.accept(getInstrument(symbol).id());
+          } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+          }
+        });
   }
 
   private ClientSession getSession() {

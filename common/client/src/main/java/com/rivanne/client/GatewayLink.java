@@ -47,6 +47,7 @@ final class GatewayLink {
   private final List<Endpoint.ClientPort> gateways;
   private final long heartbeatTimeoutNs;
   private final boolean monitored;
+  private final boolean mayReturn;
   private final long maxHeartbeatIntervalNs;
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
@@ -59,11 +60,16 @@ final class GatewayLink {
   private boolean acceptsPackedRequests;
   private @Nullable String drainReason;
   private boolean returning;
+  // From the planned end of a working connection until the next logon or failure.
+  private boolean switching;
   private long returnDeadlineNs;
   private boolean closed;
   private boolean readingPaused;
   private long loggedOnAtNs;
   private long heartbeatSentAtNs;
+  // Over all connections. The heartbeats of a closed connection count as answered.
+  private long sentHeartbeatCount;
+  private long answeredHeartbeatCount;
   // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
   private long idleSinceNs;
   private long frameCount;
@@ -83,6 +89,8 @@ final class GatewayLink {
     this.handler = handler;
     heartbeatTimeoutNs = options.heartbeatTimeout().toNanos();
     monitored = options.cancelOnDisconnect() != null;
+    long callTimeoutNs = options.requestTimeout().plus(options.lastAttemptTimeout()).toNanos();
+    mayReturn = !monitored && callTimeoutNs >= 2 * RETURN_TIMEOUT_NS;
     maxHeartbeatIntervalNs =
         monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
   }
@@ -100,6 +108,11 @@ final class GatewayLink {
     return drainReason != null;
   }
 
+  /** Returns whether the link is changing its connection without having lost a gateway. */
+  boolean isSwitching() {
+    return switching || isDraining();
+  }
+
   void startDraining(String reason) {
     drainReason = reason;
     returning = false;
@@ -107,12 +120,13 @@ final class GatewayLink {
 
   /** Call once no attempt is in flight. */
   void finishDraining() {
-    reconnect(Objects.requireNonNull(drainReason, "link is not draining"));
+    reconnectTo(
+        getNextGatewayIndex(), Objects.requireNonNull(drainReason, "link is not draining"), true);
   }
 
-  /** A cancel-on-disconnect session stays, because a reconnect could exceed its grace period. */
+  /** A session stays if a reconnect could exceed its grace period or the timeouts of its calls. */
   boolean shouldReturn() {
-    return gatewayIndex != 0 && canSendRequests() && !monitored && !readingPaused;
+    return gatewayIndex != 0 && canSendRequests() && mayReturn && !readingPaused;
   }
 
   /** Starts to drain the connection, and then connects to the preferred gateway. */
@@ -141,10 +155,15 @@ final class GatewayLink {
     if (!closed) {
       attempt = standby != null ? standby : new Attempt(gatewayIndex);
       standby = null;
-      awaitingFrame = true;
-      remainingResponseNs = LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
+      startLogonTimeout();
       handler.onConnect(getConnection());
     }
+  }
+
+  /** Reconnects unless a frame arrives within the timeout of a logon. */
+  void startLogonTimeout() {
+    awaitingFrame = true;
+    remainingResponseNs = LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
   }
 
   boolean acceptsPackedRequests() {
@@ -154,6 +173,7 @@ final class GatewayLink {
   void markLoggedOn(int gatewaySchemaVersion) {
     acceptsPackedRequests = gatewaySchemaVersion >= PackedRequests.SINCE_VERSION;
     loggedOn = true;
+    switching = false;
     loggedOnAtNs = resources.loop.getTimeNs();
     heartbeatSentAtNs = loggedOnAtNs;
   }
@@ -197,7 +217,7 @@ final class GatewayLink {
 
   /** Drops the connection, if any, and connects to the next gateway after a jittered backoff. */
   void reconnect(String reason) {
-    reconnectTo(getNextGatewayIndex(), reason);
+    reconnectTo(getNextGatewayIndex(), reason, false);
   }
 
   /**
@@ -205,13 +225,14 @@ final class GatewayLink {
    */
   void repeatLogon(String reason) {
     dropStandby();
-    reconnectTo(gatewayIndex, reason);
+    reconnectTo(gatewayIndex, reason, loggedOn);
   }
 
-  private void reconnectTo(int nextGatewayIndex, String reason) {
+  private void reconnectTo(int nextGatewayIndex, String reason, boolean planned) {
     if (attempt == null) {
       return;
     }
+    switching = planned;
     boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
     backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
@@ -228,6 +249,34 @@ final class GatewayLink {
           () -> resources.reconnectingLinks.addElement(this));
     }
     handler.onDisconnect(gateway.host() + ":" + gateway.port() + ": " + reason);
+  }
+
+  /**
+   * Sends a heartbeat, and returns its number. Frames arrive in order, so those before its answer
+   * precede the gateway's handling of any later message.
+   */
+  long writeHeartbeat() {
+    Connection connection = getConnection();
+    resources.encoder.writeHeartbeat(connection.beginFrame());
+    connection.endFrame();
+    return ++sentHeartbeatCount;
+  }
+
+  void recordHeartbeatAnswer() {
+    answeredHeartbeatCount++;
+  }
+
+  boolean isHeartbeatAnswered(long heartbeatNumber) {
+    return answeredHeartbeatCount >= heartbeatNumber;
+  }
+
+  /** Sends a heartbeat that cannot wait for the end of the loop's iteration. */
+  void flushDueHeartbeat(long nowNs) {
+    if (loggedOn && nowNs - heartbeatSentAtNs >= maxHeartbeatIntervalNs) {
+      writeHeartbeat();
+      heartbeatSentAtNs = nowNs;
+      getConnection().flushFrames();
+    }
   }
 
   void close() {
@@ -268,13 +317,11 @@ final class GatewayLink {
   }
 
   private void sendHeartbeat(long nowNs) {
-    Connection connection = getConnection();
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (getConnection().getQueuedBytes() > MAX_QUEUED_BYTES) {
       reconnect("send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
       return;
     }
-    resources.encoder.writeHeartbeat(connection.beginFrame());
-    connection.endFrame();
+    writeHeartbeat();
     heartbeatSentAtNs = nowNs;
     idleSinceNs = nowNs;
     if (!awaitingFrame) {
@@ -288,6 +335,7 @@ final class GatewayLink {
       attempt.connection.close();
     }
     attempt = null;
+    answeredHeartbeatCount = sentHeartbeatCount;
     loggedOn = false;
     drainReason = null;
     returning = false;

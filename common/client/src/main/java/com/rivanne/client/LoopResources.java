@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that all sessions of one event loop share. Owned by that loop. */
@@ -22,6 +23,9 @@ final class LoopResources {
 
   private static final int MIN_RECONNECTS_PER_MS = 1;
   private static final int MAX_RECONNECT_DELAY_MS = 5_000;
+
+  // Spares most events a clock read.
+  private static final int EVENTS_PER_CLOCK_READ = 4;
 
   final EventLoop loop;
   final MessageEncoder encoder = new MessageEncoder();
@@ -44,6 +48,9 @@ final class LoopResources {
   /** The number of standby connections of {@link GatewayLink} that may still open in this tick. */
   int standbyPermitCount;
 
+  /** When the sessions last checked whether a heartbeat is due. */
+  long lastHeartbeatCheckNs;
+
   /** The reference data of the latest logon. */
   @Nullable ReferenceData referenceData;
 
@@ -51,12 +58,16 @@ final class LoopResources {
   @Nullable RequestRouter activeRouter;
 
   private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();
+  private final LongConsumer heartbeatFlusher;
+  private int eventCount;
   private long iterationTimeNs;
   private boolean hasIterationTime;
   private final DeferredTask iterationEndTask;
 
-  LoopResources(EventLoop loop) {
+  LoopResources(EventLoop loop, LongConsumer heartbeatFlusher) {
     this.loop = loop;
+    this.heartbeatFlusher = heartbeatFlusher;
+    lastHeartbeatCheckNs = loop.getTimeNs();
     reconnectingLinks =
         new PacedQueue<>(
             loop,
@@ -69,6 +80,20 @@ final class LoopResources {
 
   GatewayActivity getActivity(Endpoint.ClientPort gateway) {
     return activitiesByGateway.computeIfAbsent(gateway, key -> new GatewayActivity());
+  }
+
+  /**
+   * Call before each received event. One iteration can deliver thousands, and a slow listener would
+   * delay the tick and its heartbeats beyond the gateway's timeout.
+   */
+  void recordEvent() {
+    if (++eventCount % EVENTS_PER_CLOCK_READ == 0) {
+      long nowNs = loop.getTimeNs();
+      if (nowNs - lastHeartbeatCheckNs > 2 * SessionGroup.TICK_NS) {
+        lastHeartbeatCheckNs = nowNs;
+        heartbeatFlusher.accept(nowNs);
+      }
+    }
   }
 
   /** Call at the end of each tick. */

@@ -7,6 +7,7 @@ import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import com.rivanne.transport.Connection;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ final class MarketStream {
   private final MarketEvent view = new MarketEvent();
   private final BitSet[] instrumentIdsByShard;
   private final long[] reportSequences;
+  // By instrument ID, the heartbeat whose answer ends the events of the instrument's earlier
+  // subscriptions.
+  private long[] startHeartbeats = {};
 
   MarketStream(
       LoopResources resources, GatewayLink link, int shardCount, SessionListener listener) {
@@ -37,10 +41,16 @@ final class MarketStream {
         reportSequences[shard] = Subscribe.FROM_NOW;
       }
       if (!selections[shard].equals(instrumentIdsByShard[shard])) {
+        markAddedInstruments(shard, selections[shard]);
         instrumentIdsByShard[shard] = selections[shard];
         sendSubscription(shard);
       }
     }
+  }
+
+  /** Call only while the link is not logged on. */
+  void removeInstruments(BitSet instrumentIds) {
+    Arrays.stream(instrumentIdsByShard).forEach(selection -> selection.andNot(instrumentIds));
   }
 
   void resumeStream() {
@@ -58,10 +68,25 @@ final class MarketStream {
     }
     reportSequences[shard] = data.reportSequence();
     for (int index = 0; index < data.eventCount() && !link.isClosed(); index++) {
-      // Events of a removed instrument can still be in transit.
-      if (instrumentIdsByShard[shard].get(data.getEvent(index, view).getInstrumentId())) {
+      resources.recordEvent();
+      int instrumentId = data.getEvent(index, view).getInstrumentId();
+      // Events of a removed instrument can still be in transit, even if it was added again.
+      if (instrumentIdsByShard[shard].get(instrumentId)
+          && link.isHeartbeatAnswered(startHeartbeats[instrumentId])) {
         listener.onMarketEvent(view);
       }
+    }
+  }
+
+  private void markAddedInstruments(int shard, BitSet selection) {
+    if (selection.length() > startHeartbeats.length) {
+      startHeartbeats = Arrays.copyOf(startHeartbeats, selection.length());
+    }
+    BitSet addedIds = (BitSet) selection.clone();
+    addedIds.andNot(instrumentIdsByShard[shard]);
+    if (!addedIds.isEmpty() && link.isLoggedOn()) {
+      long heartbeatNumber = link.writeHeartbeat();
+      addedIds.stream().forEach(id -> startHeartbeats[id] = heartbeatNumber);
     }
   }
 

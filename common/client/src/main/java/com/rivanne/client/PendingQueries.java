@@ -4,6 +4,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.transport.Connection;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +59,17 @@ final class PendingQueries {
     queriesById.values().forEach(pending -> pending.endAttempt(Reason.NO_GATEWAY));
   }
 
+  void onLogon() {
+    queriesById.values().forEach(this::sendQuery);
+  }
+
   void checkTimeouts(long nowNs) {
     if (queriesById.isEmpty()) {
       return;
     }
     for (PendingQuery pending : List.copyOf(queriesById.values())) {
-      long allowedOverdueNs = pending.inFlight ? options.lastAttemptTimeout().toNanos() : 0;
+      long allowedOverdueNs =
+          pending.inFlight || link.isSwitching() ? options.lastAttemptTimeout().toNanos() : 0;
       if (nowNs - pending.deadlineNs >= allowedOverdueNs) {
         completeQuery(pending.createFailure());
       } else if (!pending.inFlight) {
@@ -74,6 +80,15 @@ final class PendingQueries {
 
   void abandonQueries() {
     List.copyOf(queriesById.values()).forEach(pending -> completeQuery(pending.createFailure()));
+  }
+
+  void abandonInstruments(BitSet instrumentIds) {
+    for (PendingQuery pending : List.copyOf(queriesById.values())) {
+      int instrumentId = pending.query.instrumentId();
+      if (instrumentId >= 0 && instrumentIds.get(instrumentId)) {
+        completeQuery(pending.createFailure());
+      }
+    }
   }
 
   private void sendQuery(PendingQuery pending) {

@@ -69,11 +69,8 @@ final class RequestRouter implements PackedResults.Handler {
   }
 
   /** Returns null if the request is now pending, or else its result. */
-  @Nullable Reason submitRequest(OrderRequest request, long correlationId, LogonAccepted logon) {
-    int shard = logon.referenceData().findShard(request);
-    if (shard < 0) {
-      return Reason.UNKNOWN_INSTRUMENT;
-    }
+  @Nullable Reason submitRequest(
+      OrderRequest request, int shard, long correlationId, LogonAccepted logon) {
     if (link.isClosed()) {
       return unknownRequests.recordResult(request, Reason.NO_GATEWAY);
     }
@@ -107,6 +104,7 @@ final class RequestRouter implements PackedResults.Handler {
     if (SHARD_WORDS * shard >= shardWords.length) {
       return;
     }
+    resources.recordEvent();
     prefetchQueues();
     long queue = getQueue(shard);
     if (InFlightRequests.getSize(queue) == 0
@@ -196,6 +194,10 @@ final class RequestRouter implements PackedResults.Handler {
 
   boolean canSendRequests() {
     return link.canSendRequests();
+  }
+
+  boolean isSwitching() {
+    return link.isSwitching();
   }
 
   void writeRequest(

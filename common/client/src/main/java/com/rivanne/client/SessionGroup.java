@@ -24,7 +24,9 @@ public final class SessionGroup {
   private int nextGatewayIndex;
 
   public SessionGroup(EventLoop loop) {
-    resources = new LoopResources(loop);
+    resources =
+        new LoopResources(
+            loop, nowNs -> sessions.forEach(session -> session.flushDueHeartbeat(nowNs)));
   }
 
   /** Starts to connect a new session. Successive sessions prefer successive gateways. */
@@ -57,6 +59,7 @@ public final class SessionGroup {
 
   private void runTick() {
     long nowNs = resources.loop.getTimeNs();
+    resources.lastHeartbeatCheckNs = nowNs;
     resources.probePermitCount = MAX_PROBES_PER_TICK;
     resources.standbyPermitCount = MAX_STANDBYS_PER_TICK;
     // Indexed, because a listener may open a session during the iteration.

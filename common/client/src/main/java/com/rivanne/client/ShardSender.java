@@ -5,6 +5,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -170,9 +171,13 @@ final class ShardSender {
       if (overdueNs < 0) {
         break;
       }
+      boolean isExpired = overdueNs >= options.lastAttemptTimeout().toNanos();
       if (!router.canSendRequests()) {
+        if (!isExpired && router.isSwitching()) {
+          break;
+        }
         abandonRequest(sequence, Reason.NO_GATEWAY);
-      } else if (overdueNs >= options.lastAttemptTimeout().toNanos()) {
+      } else if (isExpired) {
         abandonRequest(sequence, blockingReason);
       } else if (pending.inFlight) {
         predecessorMayRetry |= !pending.lastAttempt || options.strictOrder();
@@ -193,6 +198,17 @@ final class ShardSender {
   void abandonRequests() {
     while (window.getSpan() > 0) {
       abandonRequest(window.getFirstSequence(), Reason.NO_GATEWAY);
+    }
+  }
+
+  /** Gives the pending requests for {@code instrumentIds} their non-final results. */
+  void abandonInstruments(BitSet instrumentIds) {
+    long endSequence = window.getEndSequence();
+    for (long sequence = window.getFirstSequence(); sequence < endSequence; sequence++) {
+      PendingRequest pending = window.findRequest(sequence);
+      if (pending != null && instrumentIds.get(pending.request.getInstrumentId())) {
+        abandonRequest(sequence, Reason.NO_GATEWAY);
+      }
     }
   }
 

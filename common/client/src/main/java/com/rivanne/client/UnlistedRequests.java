@@ -1,61 +1,69 @@
 package com.rivanne.client;
 
-import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.Query;
+import com.rivanne.transport.DeferredTask;
+import com.rivanne.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds requests whose symbol the session does not know, because another gateway may have accepted
- * them. Owned by the session's event loop.
- *
- * <p>Shard 0 records each addition before any shard trades it, and its leader and the gateway
- * announce it ahead of later answers. So the listing is current after any linearizable query there.
+ * Holds requests whose instrument the session does not know, because another gateway may have
+ * accepted them, until a {@link Query#forListingBarrier} ends. Owned by the session's event loop.
  */
 final class UnlistedRequests {
-  private static final Query BARRIER_QUERY =
-      new Query(
-          0,
-          Query.ANY_FIRM,
-          Query.ANY_INSTRUMENT,
-          OrderIds.createOrderId(0, OrderIds.getReportSequence(Long.MAX_VALUE)),
-          new ClientOrderId());
 
   private final ClientSession session;
+  private final DeferredTask queryTask;
   private final int maxRequestCount;
   private final Set<WaitingRequest> requests = new LinkedHashSet<>();
   private long lastRequestNumber;
   private boolean queryPending;
 
-  private record WaitingRequest(long number, String symbol, Consumer<Reason> callback) {}
+  private record WaitingRequest(
+      long number, Predicate<ReferenceData> isListed, Consumer<Reason> callback) {}
 
-  UnlistedRequests(ClientSession session, int maxRequestCount) {
+  UnlistedRequests(EventLoop loop, ClientSession session, int maxRequestCount) {
+    // Deferred, because a refused query would give a result before addRequest returns.
+    queryTask = new DeferredTask(loop, this::startQuery);
     this.session = session;
     this.maxRequestCount = maxRequestCount;
   }
 
-  /**
-   * Calls {@code callback} once: with {@link Reason#NONE} when {@code symbol} gets listed, or else
-   * with the request's result.
-   */
-  void addRequest(String symbol, Consumer<Reason> callback) {
-    if (requests.size() >= maxRequestCount) {
-      callback.accept(Reason.CLIENT_QUEUE_FULL);
-      return;
-    }
-    requests.add(new WaitingRequest(++lastRequestNumber, symbol, callback));
-    startQuery();
+  int getRequestCount() {
+    return requests.size();
   }
 
-  /** Releases the requests whose symbols are now listed, before a later one can overtake them. */
+  /**
+   * Returns null if {@code callback} runs once later: with {@link Reason#NONE} when the listing
+   * satisfies {@code isListed}, or else with the request's result. Otherwise returns that result.
+   */
+  @Nullable Reason addRequest(Predicate<ReferenceData> isListed, Consumer<Reason> callback) {
+    if (session.isClosed()) {
+      return Reason.NO_GATEWAY;
+    }
+    if (requests.size() >= maxRequestCount) {
+      return Reason.CLIENT_QUEUE_FULL;
+    }
+    requests.add(new WaitingRequest(++lastRequestNumber, isListed, callback));
+    queryTask.requestRun();
+    return null;
+  }
+
+  void abandonRequests() {
+    completeRequests(request -> true, Reason.NO_GATEWAY);
+  }
+
+  /**
+   * Releases the requests whose instruments are now listed, before a later one can overtake them.
+   */
   void onListingChange() {
     ReferenceData listing = session.getLogon().referenceData();
-    completeRequests(request -> listing.findInstrument(request.symbol()) != null, Reason.NONE);
+    completeRequests(request -> request.isListed().test(listing), Reason.NONE);
   }
 
   private void startQuery() {
@@ -65,25 +73,24 @@ final class UnlistedRequests {
     queryPending = true;
     // A query proves nothing about the requests that follow it.
     long coveredNumber = lastRequestNumber;
-    session.submitQuery(BARRIER_QUERY, result -> onQueryResult(coveredNumber, result.reason()));
+    session.submitQuery(
+        Query.forListingBarrier(0), result -> onQueryResult(coveredNumber, result.reason()));
   }
 
   private void onQueryResult(long coveredNumber, Reason reason) {
     queryPending = false;
     Reason result =
-        switch (reason.getStatus()) {
-          case ACCEPTED -> Reason.UNKNOWN_INSTRUMENT;
-          case BUSY, UNAVAILABLE -> reason;
-          case REJECTED, UNKNOWN -> Reason.NO_LEADER;
-        };
+        reason == Reason.NONE ? Reason.UNKNOWN_INSTRUMENT : Query.getBarrierReason(reason);
     completeRequests(request -> request.number() <= coveredNumber, result);
     startQuery();
   }
 
   private void completeRequests(Predicate<WaitingRequest> filter, Reason reason) {
     for (WaitingRequest request : requests.stream().filter(filter).toList()) {
-      requests.remove(request);
-      request.callback().accept(reason);
+      // A callback may have closed the session, which completes the others.
+      if (requests.remove(request)) {
+        request.callback().accept(reason);
+      }
     }
   }
 }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BookBuilderTest implements MarketDataListener {
   private final BookBuilder builder = new BookBuilder();
@@ -27,17 +26,6 @@ class BookBuilderTest implements MarketDataListener {
     applyEvent(Kind.SNAPSHOT_START, 0, 20);
 
     assertThat(gaps).containsExactly("A 7-8", "A 10-12");
-  }
-
-  @Test
-  @ExpectedToFail("events in transit do not name their subscription")
-  void shouldNotGiveANewSubscriptionTheTradesOfAnEndedOne() {
-    builder.retainBooks(Set.of());
-    builder.retainBooks(Set.of("A"));
-    applyEvent(Kind.TRADE, 351, 1);
-    applyEvent(Kind.SNAPSHOT_START, 0, 364);
-
-    assertThat(gaps).isEmpty();
   }
 
   @Override

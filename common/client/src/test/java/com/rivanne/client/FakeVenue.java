@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Two simulated gateways in front of a model of duplicate detection, send order and reports. */
 final class FakeVenue {
@@ -58,7 +59,12 @@ final class FakeVenue {
   /** The gateways announce it before the answer to a query. */
   ReferenceData shardListing = REFERENCE_DATA;
 
+  /** What the gateways list at a logon. */
+  ReferenceData logonListing = REFERENCE_DATA;
+
   Reason queryReason = Reason.NONE;
+  int eventsPerInterval = 1;
+  int heartbeatCount;
   boolean resultsDropped;
 
   /** The gateways send nothing to the sessions of these streams. */
@@ -118,7 +124,7 @@ final class FakeVenue {
     private final long[] reportSequences = new long[SHARD_COUNT];
     private long streamId;
     private long sentNetCount;
-    private int announcedCount = REFERENCE_DATA.getInstruments().size();
+    private int announcedCount = logonListing.getInstruments().size();
     private EventLoop.Timer streamTimer = () -> {};
 
     Session(int nodeId, Connection connection) {
@@ -130,7 +136,10 @@ final class FakeVenue {
     public void onFrame(Connection source, ByteReader frame) {
       switch (decoder.wrap(frame)) {
         case LOGON -> onLogon(decoder.readLogon());
-        case HEARTBEAT -> sendMessage(encoder::writeHeartbeat);
+        case HEARTBEAT -> {
+          heartbeatCount++;
+          sendMessage(encoder::writeHeartbeat);
+        }
         case REQUEST, PACKED_REQUESTS -> {
           do {
             onRequest();
@@ -156,7 +165,7 @@ final class FakeVenue {
       }
       streamId = logon.streamId();
       currentNodeId = nodeId;
-      var accepted = new LogonAccepted(1, FIRMS, REFERENCE_DATA);
+      var accepted = new LogonAccepted(1, FIRMS, logonListing);
       sendMessage(writer -> encoder.writeLogonAccepted(writer, accepted, logon.referenceDigest()));
     }
 
@@ -228,7 +237,9 @@ final class FakeVenue {
       streamTimer =
           hosts[nodeId]
               .getEventLoop(0)
-              .scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(20), this::sendNextEvents);
+              .scheduleRepeating(
+                  TimeUnit.MILLISECONDS.toNanos(20),
+                  () -> IntStream.range(0, eventsPerInterval).forEach(_ -> sendNextEvents()));
     }
 
     /**

@@ -1,6 +1,7 @@
 package com.rivanne.protocol;
 
 import com.rivanne.codec.ByteWriter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,8 +96,15 @@ public final class ReferenceData {
   /** Returns whether every instrument of {@code earlier} keeps its ID and its shard here. */
   public boolean isExtensionOf(ReferenceData earlier) {
     return digest == earlier.digest
-        || (shardCount == earlier.shardCount
-            && earlier.instruments.stream().allMatch(this::hasSameIdAndShard));
+        || (shardCount == earlier.shardCount && findChangedIds(earlier).isEmpty());
+  }
+
+  /** Returns the IDs of the instruments of {@code earlier} that lack their ID or shard here. */
+  public BitSet findChangedIds(ReferenceData earlier) {
+    BitSet ids = new BitSet();
+    earlier.instruments.forEach(
+        instrument -> ids.set(instrument.id(), !hasSameIdAndShard(instrument)));
+    return ids;
   }
 
   /** Returns a non-zero hash of the content. */

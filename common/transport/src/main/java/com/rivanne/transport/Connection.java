@@ -54,6 +54,12 @@ public interface Connection {
   }
 
   /**
+   * Writes the ended frames now, for a caller whose loop iteration is overlong. An implementation
+   * whose iterations take no time, or that has no peer with a timeout, may leave them queued.
+   */
+  default void flushFrames() {}
+
+  /**
    * Returns the bytes written but not yet accepted by the socket. The transport never drops a
    * frame, so each sender must bound this number.
    */

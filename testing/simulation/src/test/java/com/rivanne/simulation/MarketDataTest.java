@@ -108,6 +108,22 @@ class MarketDataTest {
     assertThat(tradeSequences).containsExactly(4L);
   }
 
+  @Test
+  void shouldNotGiveANewSubscriptionTheTradesOfAnEndedOne() {
+    awaitResult(reader.subscribeMarketData(List.of(SYMBOL), new MarketDataListener() {}));
+    run.simulator().runFor(Duration.ofSeconds(2));
+    readerHost.pauseProcess();
+    var _ = reader.subscribeMarketData(List.of(), new MarketDataListener() {});
+    var _ = reader.subscribeMarketData(List.of(SYMBOL), listener);
+    executeTrades(1000);
+    readerHost.resumeProcess();
+    run.simulator().runFor(Duration.ofSeconds(2));
+    executeTrades(1);
+
+    assertBookCurrent();
+    assertThat(tradeSequences).containsExactly(1001L);
+  }
+
   /** A matching node's random settings could limit the book to a few orders. */
   private void startNode(SimulatedNode node) {
     if (node.getRole() == Role.MATCHING) {

@@ -168,7 +168,8 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  void flushFrames() {
+  @Override
+  public void flushFrames() {
     if (state != State.OPEN) {
       return;
     }

@@ -2,6 +2,7 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,26 @@ public record Query(
   public static Query forList(int firm, int instrumentId, ListPosition position) {
     return new Query(
         0, firm, instrumentId, OrderIds.NONE, new ClientOrderId(), NO_DETAILS, position);
+  }
+
+  /**
+   * Returns a query that matches nothing. A leader announces its listing ahead of later answers,
+   * and so does a gateway. Shard 0 records each addition before any shard trades it, so its answer
+   * proves that the listing has every addition that preceded the query.
+   */
+  public static Query forListingBarrier(int shard) {
+    long orderId = OrderIds.createOrderId(shard, OrderIds.getReportSequence(Long.MAX_VALUE));
+    return new Query(0, ANY_FIRM, ANY_INSTRUMENT, orderId, new ClientOrderId());
+  }
+
+  /**
+   * Returns the result of an attempt whose {@link #forListingBarrier} ended with {@code reason}.
+   */
+  public static Reason getBarrierReason(Reason reason) {
+    return switch (reason.getStatus()) {
+      case ACCEPTED, BUSY, UNAVAILABLE -> reason;
+      case REJECTED, UNKNOWN -> Reason.NO_LEADER;
+    };
   }
 
   public static Query forDetails(int firm, long orderId, long detailSequence) {

@@ -129,7 +129,8 @@ final class LinkStream implements Connection {
     markClosed(reason);
   }
 
-  private void flushFrames() {
+  @Override
+  public void flushFrames() {
     int length = closed ? 0 : encoder.getLength();
     for (int offset = 0; offset < length; offset += StreamSegment.MAX_BYTES) {
       int byteCount = Math.min(StreamSegment.MAX_BYTES, length - offset);

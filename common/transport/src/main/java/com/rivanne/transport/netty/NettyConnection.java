@@ -269,7 +269,8 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
   }
 
-  private void flushFrames() {
+  @Override
+  public void flushFrames() {
     FrameEncoder frames = encoder;
     if (frames == null || state == State.CONNECTING) {
       return;

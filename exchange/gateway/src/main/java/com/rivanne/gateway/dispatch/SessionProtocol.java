@@ -32,10 +32,11 @@ import com.rivanne.transport.ConnectionHandler;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Decodes, authorizes and dispatches the messages of all clients of one loop. Loop-owned. */
 public final class SessionProtocol {
-  /** The shard in the result of a request whose instrument does not exist. */
+  /** The shard in the result of a request whose instrument is not listed. */
   private static final int NO_SHARD = 0xFFFF;
 
   private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -302,7 +303,44 @@ public final class SessionProtocol {
     private void handleRequest() {
       OrderRequest request = requestRecord.getRequest();
       long sequence = decoder.readRequest(request);
+      boolean requiresPredecessor = decoder.isPredecessorRequired();
       int shard = context.referenceData().findShard(request);
+      if (shard < 0 || isUnlistedFirm(request.getFirm())) {
+        routeAfterConfirmation(new OrderRequest().copyFrom(request), sequence, requiresPredecessor);
+      } else {
+        routeRequest(shard, sequence, requiresPredecessor);
+      }
+    }
+
+    /** A gateway with a later listing may have forwarded an earlier attempt of {@code request}. */
+    private void routeAfterConfirmation(
+        OrderRequest request, long sequence, boolean requiresPredecessor) {
+      confirmListing(
+          reason -> {
+            int shard = context.referenceData().findShard(request);
+            if (reason == Reason.NONE) {
+              requestRecord.getRequest().copyFrom(request);
+              routeRequest(shard, sequence, requiresPredecessor);
+            } else {
+              refuseRequest(shard < 0 ? NO_SHARD : shard, sequence, reason);
+            }
+          });
+    }
+
+    private void confirmListing(Consumer<Reason> callback) {
+      router
+          .getQueries()
+          .confirmListing(
+              session,
+              reason -> {
+                if (!session.isClosed()) {
+                  callback.accept(reason);
+                }
+              });
+    }
+
+    private void routeRequest(int shard, long sequence, boolean requiresPredecessor) {
+      OrderRequest request = requestRecord.getRequest();
       if (shard < 0) {
         refuseRequest(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT);
         return;
@@ -312,8 +350,7 @@ public final class SessionProtocol {
         refusal = Reason.RATE_LIMITED;
       }
       if (refusal == Reason.NONE) {
-        requestRecord.setStreamPosition(
-            session.getStreamId(), sequence, decoder.isPredecessorRequired());
+        requestRecord.setStreamPosition(session.getStreamId(), sequence, requiresPredecessor);
         requestRecord.setSession(session.getSessionId(), session.getGracePeriodMs());
         refusal = router.getRequestQueue(shard).offerRequest(session, requestRecord);
       }
@@ -330,21 +367,65 @@ public final class SessionProtocol {
 
     private void handleQuery(Query query) {
       session.chargeWork(1);
+      if (hasUnlistedInstrument(query) || isUnlistedFirm(query.firm())) {
+        confirmListing(
+            reason -> {
+              if (reason == Reason.NONE) {
+                routeQuery(query);
+              } else {
+                refuseQuery(query, reason);
+              }
+            });
+      } else {
+        routeQuery(query);
+      }
+    }
+
+    private boolean hasUnlistedInstrument(Query query) {
+      return query.instrumentId() != Query.ANY_INSTRUMENT
+          && !context.referenceData().hasInstrument(query.instrumentId());
+    }
+
+    private void routeQuery(Query query) {
       boolean anyFirm = query.firm() == Query.ANY_FIRM && query.orderId() != OrderIds.NONE;
       Reason refusal = anyFirm ? Reason.NONE : authorizeFirm(query.firm());
       if (refusal == Reason.NONE) {
-        refusal = router.getQueries().offerQuery(session, query);
+        refusal =
+            hasUnlistedInstrument(query)
+                ? Reason.UNKNOWN_INSTRUMENT
+                : router.getQueries().offerQuery(session, query);
       }
       if (refusal != Reason.NONE) {
-        session.sendQueryResult(new QueryResult(query.queryId(), refusal, List.of()));
+        refuseQuery(query, refusal);
       }
+    }
+
+    private void refuseQuery(Query query, Reason reason) {
+      session.sendQueryResult(new QueryResult(query.queryId(), reason, List.of()));
+    }
+
+    private void refuseUnlistedMarketData(int instrumentId) {
+      confirmListing(
+          reason -> {
+            boolean isUnknown =
+                reason == Reason.NONE && !context.referenceData().hasInstrument(instrumentId);
+            session.closeWithError(
+                isUnknown ? SessionError.Code.PROTOCOL_VIOLATION : SessionError.Code.UNAVAILABLE,
+                "instrumentId "
+                    + instrumentId
+                    + (isUnknown ? " does not exist" : " was not in this gateway's listing"));
+          });
     }
 
     private void handleSubscribeMarketData(SubscribeMarketData subscribe) {
       int shard = subscribe.shard();
       ReferenceData referenceData = context.referenceData();
       for (int id : subscribe.instrumentIds().stream().toArray()) {
-        if (!referenceData.hasInstrument(id) || referenceData.getShard(id) != shard) {
+        if (!referenceData.hasInstrument(id)) {
+          refuseUnlistedMarketData(id);
+          return;
+        }
+        if (referenceData.getShard(id) != shard) {
           throw new MalformedDataException("instrumentId " + id + " is not on shard " + shard);
         }
       }
@@ -391,13 +472,15 @@ public final class SessionProtocol {
       }
     }
 
+    private boolean isUnlistedFirm(int firm) {
+      return firm > context.listing().getFirmCount() && session.getPermittedFirms().contains(firm);
+    }
+
     private Reason authorizeFirm(int firm) {
-      if (session.getPermittedFirms().contains(firm)) {
-        return Reason.NONE;
+      if (firm < 1 || firm > context.listing().getFirmCount()) {
+        return Reason.UNKNOWN_FIRM;
       }
-      return firm >= 1 && firm <= context.listing().getFirmCount()
-          ? Reason.NOT_AUTHORIZED
-          : Reason.UNKNOWN_FIRM;
+      return session.getPermittedFirms().contains(firm) ? Reason.NONE : Reason.NOT_AUTHORIZED;
     }
   }
 }

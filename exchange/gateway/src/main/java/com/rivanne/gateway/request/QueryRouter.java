@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +57,32 @@ public final class QueryRouter {
     drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
   }
 
-  /** Starts {@code query} and returns {@link Reason#NONE}, or returns why it is refused. */
+  /** Starts {@code query}, whose instrument must be listed, or returns why it is refused. */
   public Reason offerQuery(Session session, Query query) {
-    if (query.instrumentId() != Query.ANY_INSTRUMENT
-        && !listing.getReferenceData().hasInstrument(query.instrumentId())) {
-      return Reason.UNKNOWN_INSTRUMENT;
+    return offerQuery(session, query, session::sendQueryResult);
+  }
+
+  /**
+   * Calls {@code callback} once: with {@link Reason#NONE} when the listing has every addition that
+   * preceded this call, or else with a reason whose status is busy or unavailable.
+   */
+  public void confirmListing(Session session, Consumer<Reason> callback) {
+    Reason refusal =
+        offerQuery(
+            session,
+            Query.forListingBarrier(0),
+            result -> callback.accept(Query.getBarrierReason(result.reason())));
+    if (refusal != Reason.NONE) {
+      callback.accept(refusal);
     }
+  }
+
+  private Reason offerQuery(Session session, Query query, Consumer<QueryResult> callback) {
     if (!FairShare.canAcquire(
         session.getUsage().getShardQueryCount(), shardQueryCount, maxShardQueries)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
-    PendingQuery pending = new PendingQuery(session, query, ++lastQueryId);
+    PendingQuery pending = new PendingQuery(session, query, ++lastQueryId, callback);
     pendingQueries.put(lastQueryId, pending);
     shardQueryCount += pending.shardCount;
     session.addShardQueryCount(pending.shardCount);
@@ -121,6 +137,7 @@ public final class QueryRouter {
 
   private final class PendingQuery {
     private final Session session;
+    private final Consumer<QueryResult> callback;
     private final long clientQueryId;
     private final Query query;
     private final int shardCount;
@@ -133,8 +150,9 @@ public final class QueryRouter {
     private int ageTicks;
     private boolean forwarded;
 
-    PendingQuery(Session session, Query original, long queryId) {
+    PendingQuery(Session session, Query original, long queryId, Consumer<QueryResult> callback) {
       this.session = session;
+      this.callback = callback;
       clientQueryId = original.queryId();
       query = original.withQueryId(queryId);
       selectShards(query).forEach(shard -> queriedGenerations.put(shard, NOT_SENT));
@@ -213,7 +231,7 @@ public final class QueryRouter {
         drainTask.requestRun();
       }
       matches.sort(Comparator.comparingInt(QueryResult.Match::instrumentId));
-      session.sendQueryResult(
+      callback.accept(
           new QueryResult(
               clientQueryId,
               reason,
