@@ -21,6 +21,7 @@ import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import com.rivanne.protocol.wire.SwapCheckpoint;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -173,9 +174,6 @@ class FloodIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each credential takes half of the free queue space",
-      withExceptions = AssertionError.class)
   void shouldQueueQuietRequestWhileManyCredentialsFloodStalledShard() {
     GatewayFixture small = new GatewayFixture();
     small.matchingNodes.get(0).host.pauseProcess();
@@ -190,6 +188,54 @@ class FloodIsolationTest {
     small.runForMs(5);
 
     assertThat(victim.getReasons()).doesNotContain(Reason.GATEWAY_QUEUE_FULL);
+  }
+
+  @Test
+  void shouldAnswerEachDisplacedRequestOnceAndNeverForwardIt() {
+    GatewayFixture small = new GatewayFixture();
+    small.matchingNodes.get(0).host.pauseProcess();
+    List<TestClient> clients = new ArrayList<>();
+    for (int firm = 1; firm <= GatewayFixture.FIRM_COUNT; firm++) {
+      clients.add(small.logOn("firm-" + firm));
+      clients.getLast().sendOrders(firm, 0, 100L * firm + 1, 100L * firm + 100);
+      small.runForMs(5);
+    }
+    small.matchingNodes.get(0).host.resumeProcess();
+    small.runForMs(500);
+
+    List<Long> acceptedSequences = new ArrayList<>();
+    for (TestClient client : clients) {
+      assertThat(client.results)
+          .extracting(TestClient.Result::sequence)
+          .hasSize(100)
+          .doesNotHaveDuplicates();
+      assertThat(client.getReasons()).containsOnly(Reason.NONE, Reason.GATEWAY_QUEUE_FULL);
+      client.results.stream()
+          .filter(result -> result.reason() == Reason.NONE)
+          .forEach(result -> acceptedSequences.add(result.sequence()));
+    }
+    assertThat(small.shards.get(0).appliedRequests)
+        .extracting(RequestRecord::getSequence)
+        .containsExactlyInAnyOrderElementsOf(acceptedSequences);
+  }
+
+  @Test
+  void shouldAnswerQuietQueryWhileManyCredentialsFloodStalledShard() {
+    GatewayFixture small = new GatewayFixture();
+    small.matchingNodes.get(0).host.pauseProcess();
+    for (int firm = 2; firm <= GatewayFixture.FIRM_COUNT; firm++) {
+      TestClient client = small.logOn("firm-" + firm);
+      for (int count = 0; count < GatewayLimits.SMALL.maxShardQueries(); count++) {
+        client.sendQuery(firm, 0, 0, ClientOrderId.of("order"));
+      }
+      small.runForMs(5);
+    }
+
+    TestClient victim = small.logOn("firm-1");
+    victim.sendQuery(1, 1, 0, ClientOrderId.of("order"));
+    small.runUntil(() -> !victim.queryResults.isEmpty());
+
+    assertThat(victim.queryResults.getFirst().reason()).isEqualTo(Reason.NONE);
   }
 
   @Test

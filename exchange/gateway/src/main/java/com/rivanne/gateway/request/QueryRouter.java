@@ -78,8 +78,9 @@ public final class QueryRouter {
   }
 
   private Reason offerQuery(Session session, Query query, Consumer<QueryResult> callback) {
-    if (!FairShare.canAcquire(
-        session.getUsage().getShardQueryCount(), shardQueryCount, maxShardQueries)) {
+    int heldCount = session.getUsage().getShardQueryCount();
+    // A few flooding credentials leave no free capacity, so each credential's first query passes.
+    if (heldCount > 0 && !FairShare.canAcquire(heldCount, shardQueryCount, maxShardQueries)) {
       return Reason.GATEWAY_QUEUE_FULL;
     }
     PendingQuery pending = new PendingQuery(session, query, ++lastQueryId, callback);

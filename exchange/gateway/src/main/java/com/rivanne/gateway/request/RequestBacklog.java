@@ -21,6 +21,15 @@ final class RequestBacklog {
     return batches.isEmpty();
   }
 
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  PendingBatch removeLastBatch() {
+    requestCount -= batches.getLast().getRequestCount();
+    return batches.removeLast();
+  }
+
   /** Counts one more request, and returns the batches to which the caller must append it. */
   ArrayDeque<PendingBatch> reserveRequest() {
     requestCount++;

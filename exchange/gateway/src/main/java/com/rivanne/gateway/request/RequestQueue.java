@@ -20,6 +20,8 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -115,7 +117,7 @@ public final class RequestQueue {
       return Reason.DISK_FULL;
     }
     if (session.followsRefusal(shard, request)
-        || !hasQueueSpace(session, request.getRequest())
+        || !tryFreeQueueSpace(session, request.getRequest())
         || exceedsOverloadLimit(session, request)) {
       session.recordRefusal(shard, request.getSequence());
       return Reason.GATEWAY_QUEUE_FULL;
@@ -243,12 +245,37 @@ public final class RequestQueue {
     }
   }
 
+  /**
+   * Each flooding credential halves the free space, so about 20 leave none. A request within its
+   * credential's window therefore displaces the newest requests of the longest backlog.
+   */
+  private boolean tryFreeQueueSpace(Session session, OrderRequest request) {
+    if (session.getRequestCount(shard) >= limits.maxSessionRequests()) {
+      return false;
+    }
+    CredentialUsage usage = session.getUsage();
+    while (!hasQueueSpace(session, request)) {
+      if (backlogs.isEmpty()
+          || usage.getRequestCount(shard) >= usage.getRequestWindow()
+          || backlogs.containsKey(usage)) {
+        return false;
+      }
+      RequestBacklog longest =
+          Collections.max(
+              backlogs.values(), Comparator.comparingInt(RequestBacklog::getRequestCount));
+      PendingBatch batch = longest.removeLastBatch();
+      backlogs.values().removeIf(RequestBacklog::isEmpty);
+      batch.answerRemainingRequests(Reason.GATEWAY_QUEUE_FULL);
+      releaseBatch(batch);
+    }
+    return true;
+  }
+
   private boolean hasQueueSpace(Session session, OrderRequest request) {
     int shardCapacity = Limits.getQueueCapacity(limits.maxShardRequests(), request);
     int loopCapacity = Limits.getQueueCapacity(limits.maxRequests(), request);
     int credentialRequestCount = session.getUsage().getRequestCount(shard);
-    return session.getRequestCount(shard) < limits.maxSessionRequests()
-        && FairShare.canAcquire(credentialRequestCount, requestCount, shardCapacity)
+    return FairShare.canAcquire(credentialRequestCount, requestCount, shardCapacity)
         && (requestCount < reservedRequestCount
             || FairShare.canAcquire(requestCount, pool.getRequestCount(), loopCapacity));
   }

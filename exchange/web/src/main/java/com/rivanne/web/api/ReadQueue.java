@@ -32,8 +32,10 @@ final class ReadQueue {
   }
 
   private synchronized CompletableFuture<Boolean> acquirePermit(Credential credential) {
-    if (readCounts.getOrDefault(credential, 0) >= MAX_READS_PER_CREDENTIAL
-        || waitingReads.size() >= MAX_WAITING_READS) {
+    int readCount = readCounts.getOrDefault(credential, 0);
+    // A credential's first read always passes, or 17 credentials could lock out all others.
+    if (readCount >= MAX_READS_PER_CREDENTIAL
+        || (readCount > 0 && waitingReads.size() >= MAX_WAITING_READS)) {
       throw new WebException(
           HttpResponseStatus.TOO_MANY_REQUESTS,
           "too many reads of orders, fills or statements are in progress; the limits are "

@@ -47,6 +47,16 @@ class ReadQueueTest {
     assertThat(startedReads).hasSize(SHARE + 1);
   }
 
+  @Test
+  void shouldQueueFirstReadWhileManyCredentialsFillTheQueue() {
+    for (int index = 0; index < 200; index++) {
+      submitReads(Credential.forToken("flooder-" + index, "token", FirmSet.of(1)), 1);
+    }
+    submitReads(FIRST, 1);
+
+    assertThatThrownBy(() -> submitReads(FIRST, 1)).hasMessageContaining("too many reads");
+  }
+
   private void submitReads(Credential credential, int readCount) {
     for (int index = 0; index < readCount; index++) {
       var _ =
