@@ -79,6 +79,7 @@ final class LoadConnection implements SessionListener {
 
   @Override
   public void onLogon(LogonAccepted logon) {
+    context.tracker().recordTradingDay(logon.tradingDay());
     resumeBacklogs();
     hasReconnected = hasLoggedOn;
     if (!hasLoggedOn) {
@@ -138,6 +139,7 @@ final class LoadConnection implements SessionListener {
   @Override
   public void onEpochSettled(long epoch) {
     settledEpoch = epoch;
+    context.tracker().recordTradingDay(session.getLogon().tradingDay());
     context.measurements().recordSettledEpoch(epoch);
     context.answers().checkAnswers();
     unsettledFills.settleFills(epoch, context.loop().getTimeNs());

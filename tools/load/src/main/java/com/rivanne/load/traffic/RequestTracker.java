@@ -25,6 +25,7 @@ import com.rivanne.load.verification.Violations;
 import com.rivanne.load.workload.FirmOptions;
 import com.rivanne.load.workload.Flow.CancelTarget;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
@@ -59,6 +60,7 @@ public final class RequestTracker {
   private final FirmOptions firmOptions;
   private final Violations violations;
   private final RequestKeys keys;
+  private final IssueDays issueDays = new IssueDays();
   private final RequestTable table;
   private final OpenOrders openOrders;
   private final RestingOrders restingOrders;
@@ -99,6 +101,11 @@ public final class RequestTracker {
     keys.setFirstEpoch(epoch);
   }
 
+  /** Notes the venue's open day, which the requests from now on name. */
+  public void recordTradingDay(int day) {
+    issueDays.advanceDay(day, keys.getLastCounter() + 1);
+  }
+
   /** Returns the number of requests and deliberate retries that have no final result yet. */
   public int getPendingCount() {
     return pendingCount;
@@ -133,7 +140,8 @@ public final class RequestTracker {
         .setInstrumentId(instrumentId)
         .setAttributes(table.getInt(slot, ATTRIBUTES))
         .setPrice(table.getLong(slot, PRICE_TICKS) * tickSizes[instrumentId])
-        .setQuantity(table.getLong(slot, QUANTITY));
+        .setQuantity(table.getLong(slot, QUANTITY))
+        .setTradingDay(issueDays.getDay(key), DaySource.CALLER);
     if (firmOptions.preventsSelfTrades(request.getFirm()) && request.hasTerms()) {
       request.setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
     }
@@ -201,8 +209,9 @@ public final class RequestTracker {
       table.setValue(slot, REASON_CODE, reason.getCode());
       recordOrderId(slot, orderId);
       applyOutcome(slot, reason, orderId);
-    } else if (table.getInt(slot, REASON_CODE) != reason.getCode()
-        || table.getLong(slot, ORDER_ID) != orderId) {
+    } else if ((table.getInt(slot, REASON_CODE) != reason.getCode()
+            || table.getLong(slot, ORDER_ID) != orderId)
+        && !(reason == Reason.TRADING_DAY_ARCHIVED && issueDays.mayBeArchived(key))) {
       reportViolation(slot, "got another result on a retry: " + reason + ", order " + orderId);
     }
     table.addValue(slot, PENDING_ATTEMPT_COUNT, -1);
@@ -369,7 +378,11 @@ public final class RequestTracker {
   }
 
   private void applyRejection(int slot, int targetSlot, Reason reason) {
-    if (!reason.getStatus().isFinal() || IMPOSSIBLE_REASONS.contains(reason)) {
+    boolean isTargetArchived =
+        reason == Reason.UNKNOWN_ORDER
+            && issueDays.mayBeArchived(table.getLong(slot, ORIGINAL_KEY));
+    if (!reason.getStatus().isFinal()
+        || (IMPOSSIBLE_REASONS.contains(reason) && !isTargetArchived)) {
       reportViolation(slot, "got the unexpected result " + reason);
     }
     openOrders.removeOrder(slot, openOrders.testOpen(slot));
@@ -377,7 +390,7 @@ public final class RequestTracker {
     if (targetSlot == NO_SLOT) {
       return;
     }
-    if (reason == Reason.ORDER_NOT_LIVE) {
+    if (reason == Reason.ORDER_NOT_LIVE || isTargetArchived) {
       openOrders.endOrder(targetSlot, 1);
     } else {
       restingOrders.addOrder(targetSlot, 1);
