@@ -118,7 +118,7 @@ paths:
     get:
       operationId: listOrders
       summary: List the firm's live orders
-      description: At most 100,000. They reflect exactly the reports through `report_cursor`.
+      description: They reflect exactly the reports through `report_cursor`. A list of over 100,000 gets 400.
       parameters:
         - $ref: "#/components/parameters/firm"
         - $ref: "#/components/parameters/instrument"
@@ -258,7 +258,7 @@ paths:
     get:
       operationId: readStatus
       summary: Show the cluster's nodes, shards and counters
-      description: Needs a credential issued with `--firms all`. Works with any other nodes down.
+      description: Needs a credential issued with `--firms all`. Works with other nodes down, while this gateway serves clients.
       responses:
         "200":
           description: The status. Callers within 200 ms of each other get the same one.
