@@ -10,7 +10,7 @@ the epoch, and sealed 100 epochs beyond it.
 
 **Fix.** The recovery records the epoch that must be sealed. The shard seals as far as its own window reaches, and the
 rest with the ledger's next cut, which carries the schedule. The window stays full until then. A kept log that ends over
-100 epochs before an already settled close still closes that day late.
+100 epochs before an already settled close needed [a second fix](recovery-across-empty-epochs.md).
 
 **Tests.** `MatchingRoleTest.shouldCloseTheDayInItsLastEpochAfterAForcedRecovery`.
 

@@ -7,10 +7,10 @@ import com.rivanne.codec.FormatVersions;
 /**
  * One step of the recovery from a lost majority, answered with a {@link RecoveryResponse}.
  *
- * @param round for the last two steps, a number above that of every earlier recovery of the group
+ * @param round for the last three steps, a number above that of every earlier recovery of the group
  * @param lastLogTerm for {@link Step#FORCE_LEADERSHIP}, the end of the log that was examined, with
  *     {@code lastLogIndex}
- * @param finalCutNumber for {@link Step#FORCE_LEADERSHIP}, the settled epoch of the plan
+ * @param encodedTarget for {@link Step#FORCE_LEADERSHIP}, how far the state machine must advance
  * @param keptIndex for {@link Step#FORCE_LEADERSHIP}, an index through which the log is kept
  * @param keptOutputCount for {@link Step#FORCE_LEADERSHIP}, how many outputs must be kept too,
  *     which are a shard's settled fills
@@ -21,10 +21,10 @@ public record RecoveryRequest(
     long round,
     long lastLogTerm,
     long lastLogIndex,
-    long finalCutNumber,
+    byte[] encodedTarget,
     long keptIndex,
     long keptOutputCount) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   // More elections than the lost replicas can have held without the others noticing.
   private static final long TERMS_PER_ROUND = 1_000_000;
 
@@ -43,13 +43,18 @@ public record RecoveryRequest(
      * Repeat until it is done.
      */
     FENCE,
+    /**
+     * Has a leader ignore the cuts of another group's terms before the round, and then reads its
+     * position. Repeat until it is done.
+     */
+    FENCE_CUTS,
     /** Makes a leaderless replica the leader, so that its log becomes the group's history. */
     FORCE_LEADERSHIP
   }
 
   /** Creates the request for any step but {@link Step#FORCE_LEADERSHIP}. */
   public RecoveryRequest(Step step, int groupId, long round) {
-    this(step, groupId, round, 0, 0, 0, 0, 0);
+    this(step, groupId, round, 0, 0, new byte[0], 0, 0);
   }
 
   /** Returns the last round of recovery, or 0, of a group that is in {@code term}. */
@@ -73,7 +78,7 @@ public record RecoveryRequest(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong(),
+        reader.readByteArray(),
         reader.readVarLong(),
         reader.readVarLong());
   }
@@ -85,7 +90,7 @@ public record RecoveryRequest(
     writer.writeVarLong(round);
     writer.writeVarLong(lastLogTerm);
     writer.writeVarLong(lastLogIndex);
-    writer.writeVarLong(finalCutNumber);
+    writer.writeByteArray(encodedTarget);
     writer.writeVarLong(keptIndex);
     writer.writeVarLong(keptOutputCount);
   }

@@ -93,10 +93,20 @@ public interface StateMachine {
   /**
    * Returns the entries that must follow a log from which committed entries may be missing.
    *
-   * @param finalCutNumber the last cut whose outputs have all been consumed
+   * @param encodedTarget from the operator; replication forwards it unread
    */
-  default List<byte[]> createDataLossEntries(long finalCutNumber, long recoveryRound) {
+  default List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
     return List.of();
+  }
+
+  /**
+   * Has this leader, and every later one, ignore cuts that were announced before {@code minTerm} of
+   * the announcing group.
+   *
+   * @return whether that is committed and applied; otherwise the call must be repeated
+   */
+  default boolean fenceCuts(long minTerm) {
+    return true;
   }
 
   /** Stops serving and submitting tasks to workers. Later worker results must be ignored. */

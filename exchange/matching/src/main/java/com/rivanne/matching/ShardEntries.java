@@ -29,6 +29,8 @@ import java.util.List;
  *       | 10 throughEpoch:varint
  *       | 11 timeUs:varint
  *       | 12 count:varint gracePeriod*
+ *       | 13 settledEpoch:varint daySchedule
+ *       | 14 minLedgerTerm:varint
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -62,7 +64,9 @@ public final class ShardEntries {
     RAISE_VERSION_WITH_KEY,
     REQUIRE_SEAL,
     RESET_TIME,
-    SET_GRACE_PERIODS
+    SET_GRACE_PERIODS,
+    CATCH_UP,
+    FENCE_CUTS
   }
 
   private ShardEntries() {}
@@ -178,6 +182,21 @@ public final class ShardEntries {
   public static byte[] encodeSetGracePeriods(List<GracePeriod> periods) {
     ByteWriter entry = beginEntry(Type.SET_GRACE_PERIODS, 0);
     ListCodec.writeList(entry, periods, GracePeriod::writeTo);
+    return entry.toByteArray();
+  }
+
+  /** Encodes a call of {@link TradingDays#catchUp}. Needs cluster version 4. */
+  public static byte[] encodeCatchUp(long settledEpoch, DaySchedule schedule) {
+    ByteWriter entry = beginEntry(Type.CATCH_UP, 0);
+    entry.writeVarLong(settledEpoch);
+    schedule.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry after which leaders ignore the cuts of terms below {@code minLedgerTerm}. */
+  public static byte[] encodeFenceCuts(long minLedgerTerm) {
+    ByteWriter entry = beginEntry(Type.FENCE_CUTS, 0);
+    entry.writeVarLong(minLedgerTerm);
     return entry.toByteArray();
   }
 

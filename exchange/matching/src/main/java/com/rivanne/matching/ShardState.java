@@ -211,6 +211,12 @@ public final class ShardState {
       case RESET_TIME -> resetTime(entry.readVarLong());
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom).forEach(sessions::updateSession);
+      case CATCH_UP -> {
+        if (!days.catchUp(entry.readVarLong(), DaySchedule.readFrom(entry))) {
+          return false;
+        }
+      }
+      case FENCE_CUTS -> epochs.raiseMinLedgerTerm(entry.readVarLong());
       case SKIP_SEQUENCES -> history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case SEAL_EPOCH -> {

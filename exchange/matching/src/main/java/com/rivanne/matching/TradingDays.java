@@ -134,6 +134,24 @@ public final class TradingDays {
     return sealEpochs(requiredSealEpoch, 0);
   }
 
+  /**
+   * Seals and settles through {@code settledEpoch}, however many windows ahead that is. At most one
+   * day may close on the way, which {@code announced} must name. Returns false as {@link
+   * #sealEpochs} does.
+   */
+  boolean catchUp(long settledEpoch, DaySchedule announced) {
+    do {
+      if (!applySeal(settledEpoch, Math.min(settledEpoch, epochs.getSealedEpoch()), announced)) {
+        return false;
+      }
+    } while (epochs.getSettledEpoch() < settledEpoch);
+    return true;
+  }
+
+  public DaySchedule getSchedule() {
+    return schedule;
+  }
+
   long getRequiredSealEpoch() {
     return requiredSealEpoch;
   }

@@ -97,7 +97,8 @@ public final class Ledger {
     List<SettlementPosition.Totals> listed = new ArrayList<>();
     totalsByShard.forEach(
         (shard, totals) -> listed.add(totals.toPositionTotals(shard, settledEpoch)));
-    return new SettlementPosition(settledEpoch, settledEpoch, listed);
+    return new SettlementPosition(
+        settledEpoch, settledEpoch, listed, getCalendar(), calendar.getNextSchedule());
   }
 
   /** Returns the totals of the settled fills of {@code shard}. */

@@ -29,6 +29,10 @@ final class LedgerCalendar {
     return calendar;
   }
 
+  DaySchedule getNextSchedule() {
+    return nextSchedule;
+  }
+
   TradingCalendar getCalendarWithPendingClose() {
     return new TradingCalendar(
         calendar.closedDays(),

@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
@@ -94,10 +95,10 @@ public final class SealHistory {
   }
 
   /** Returns the position of {@code shard}, given that this history starts at its settled epoch. */
-  public SettlementPosition toPosition(int shard) {
+  public SettlementPosition toPosition(int shard, DaySchedule schedule) {
     List<SettlementPosition.Totals> listed = new ArrayList<>();
     totalsByEpoch.forEach((epoch, totals) -> listed.add(totals.toPositionTotals(shard, epoch)));
-    return new SettlementPosition(getFirstEpoch(), sealedEpoch, listed);
+    return new SettlementPosition(getFirstEpoch(), sealedEpoch, listed, schedule);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -1,11 +1,14 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Limits;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +33,7 @@ public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
   public static final int MAX_LAG_EPOCHS = Limits.MAX_LAG_EPOCHS;
 
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
   private static final int MAX_SPARE_BUFFERS = 2;
 
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
@@ -46,6 +49,7 @@ public final class ShardEpochs {
   private long sealedEpoch;
   // Lower bound on the ledger's settled epoch, so a stale value can only cause a refusal.
   private long settledEpoch;
+  private long minLedgerTerm;
 
   /** Returns the epoch of the next fill. */
   public long getOpenEpoch() {
@@ -58,6 +62,15 @@ public final class ShardEpochs {
 
   public long getSettledEpoch() {
     return settledEpoch;
+  }
+
+  /** Returns the term below which a cut may announce what a forced recovery has discarded. */
+  public long getMinLedgerTerm() {
+    return minLedgerTerm;
+  }
+
+  public void raiseMinLedgerTerm(long ledgerTerm) {
+    minLedgerTerm = Math.max(minLedgerTerm, ledgerTerm);
   }
 
   /** Returns whether requests that could rest or trade must be refused. */
@@ -144,11 +157,23 @@ public final class ShardEpochs {
     return new SealHistory(totalsByEpoch, sealedEpoch);
   }
 
+  /** Returns the position of {@code shard}, with the fills of its open epoch. */
+  public SettlementPosition getPosition(int shard, DaySchedule schedule) {
+    SettlementPosition sealed = getHistoryFrom(settledEpoch).toPosition(shard, schedule);
+    List<SettlementPosition.Totals> totals = new ArrayList<>(sealed.totals());
+    totals.add(
+        sealedTotals
+            .addFills(openFillCount, openDigest, lastFillTerm)
+            .toPositionTotals(shard, getOpenEpoch()));
+    return new SettlementPosition(settledEpoch, sealedEpoch, totals, schedule);
+  }
+
   public Snapshot captureSnapshot() {
     unsharedEpochs.clear();
     ByteWriter fills = new ByteWriter(openFills.getLength());
     fills.writeBytes(openFills);
     return new Snapshot(
+        minLedgerTerm,
         settledEpoch,
         lastFillTerm,
         sealedTotals,
@@ -158,8 +183,9 @@ public final class ShardEpochs {
 
   /** Restores the output of {@link Snapshot#writeTo}. */
   public static ShardEpochs readFrom(ByteReader reader) {
-    FormatVersions.checkVersion(reader, SNAPSHOT_VERSION, "shard epoch snapshot");
+    int version = FormatVersions.readVersion(reader, 1, SNAPSHOT_VERSION, "shard epoch snapshot");
     ShardEpochs epochs = new ShardEpochs();
+    epochs.minLedgerTerm = version >= 2 ? reader.readVarLong() : 0;
     epochs.settledEpoch = reader.readVarLong();
     epochs.lastFillTerm = reader.readVarLong();
     epochs.sealedTotals = FillTotals.readFrom(reader);
@@ -190,6 +216,7 @@ public final class ShardEpochs {
 
   /** An immutable copy of the state, which any thread may encode. */
   public record Snapshot(
+      long minLedgerTerm,
       long settledEpoch,
       long lastFillTerm,
       FillTotals sealedTotals,
@@ -197,6 +224,7 @@ public final class ShardEpochs {
       ShardDelta openDelta) {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(SNAPSHOT_VERSION);
+      writer.writeVarLong(minLedgerTerm);
       writer.writeVarLong(settledEpoch);
       writer.writeVarLong(lastFillTerm);
       sealedTotals.writeTo(writer);

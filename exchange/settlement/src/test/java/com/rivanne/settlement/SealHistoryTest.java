@@ -3,6 +3,7 @@ package com.rivanne.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -52,9 +53,10 @@ class SealHistoryTest {
     SealHistory deposed = createReportInTerm(1, 0, 5);
     history.mergeReport(7, createReportInTerm(2, 0, 5));
 
-    assertThat(history.toPosition(7)).isEqualTo(createReportInTerm(2, 0, 5).toPosition(7));
-    assertThat(history.toPosition(7).getTotals(7, 1))
-        .isNotEqualTo(deposed.toPosition(7).getTotals(7, 1));
+    assertThat(history.toPosition(7, DaySchedule.NONE))
+        .isEqualTo(createReportInTerm(2, 0, 5).toPosition(7, DaySchedule.NONE));
+    assertThat(history.toPosition(7, DaySchedule.NONE).getTotals(7, 1))
+        .isNotEqualTo(deposed.toPosition(7, DaySchedule.NONE).getTotals(7, 1));
     assertDivergence(deposed);
   }
 

@@ -7,6 +7,7 @@ import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionGroup;
 import com.rivanne.client.SessionListener;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
@@ -175,6 +176,9 @@ final class SimulatedClient implements SessionListener {
           reportsBeforeReplay.contains(report), "a recovery reuses no report sequence", report);
       return;
     }
+    if (isRepeatedExpiry(report)) {
+      return;
+    }
     checkRule(report.epoch() >= openEpochByShard[shard], "a sealed epoch gains no report", report);
     onProgress(shard, report.epoch());
     subscription.reports().add(report);
@@ -182,6 +186,17 @@ final class SimulatedClient implements SessionListener {
     if (report.kind() == ReportKind.FILL) {
       seenFillEpoch = Math.max(seenFillEpoch, report.epoch());
     }
+  }
+
+  /** A recovered shard that had missed a day close expires the same orders in the same epoch. */
+  private boolean isRepeatedExpiry(Report report) {
+    return report.cancelCause() == CancelCause.DAY_CLOSED
+        && reportsBeforeReplay.stream()
+            .anyMatch(
+                earlier ->
+                    earlier.cancelCause() == CancelCause.DAY_CLOSED
+                        && earlier.orderId() == report.orderId()
+                        && earlier.epoch() == report.epoch());
   }
 
   @Override

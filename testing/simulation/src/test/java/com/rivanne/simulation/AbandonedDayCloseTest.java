@@ -1,6 +1,7 @@
 package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
@@ -9,7 +10,6 @@ import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.LedgerClient;
-import com.rivanne.operator.recovery.MajorityRecovery;
 import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.settlement.ShardEpochs;
@@ -27,30 +27,57 @@ class AbandonedDayCloseTest {
 
   @Test
   void shouldCloseNoShardOnAScheduleThatTheLedgerHasLost() {
-    long recoveryCount =
-        LongStream.rangeClosed(1, 7)
-            .parallel()
-            .filter(seed -> abandonDayClose(new Scenario(seed)))
-            .count();
-
-    assertThat(recoveryCount).isPositive();
+    assertThat(runSeeds(scenario -> abandonDayClose(scenario, Duration.ofSeconds(4)))).isPositive();
   }
 
-  /** Returns whether the ledger was recovered without the close. */
-  private static boolean abandonDayClose(Scenario scenario) {
+  @Test
+  void shouldCloseNoShardOnACutThatArrivesJustAfterAnImmediateRecovery() {
+    assertThat(runSeeds(scenario -> abandonDayClose(scenario, Duration.ZERO))).isPositive();
+  }
+
+  @Test
+  void shouldNotExecuteAPlanThatADelayedCutHasOutdated() {
+    assertThat(runSeeds(AbandonedDayCloseTest::deliverCutAfterPlan)).isPositive();
+  }
+
+  private static long runSeeds(Predicate<Scenario> script) {
+    return LongStream.rangeClosed(1, 7)
+        .parallel()
+        .filter(seed -> script.test(new Scenario(seed)))
+        .count();
+  }
+
+  /** Returns whether the plan had no refusal before the cut arrived. */
+  private static boolean deliverCutAfterPlan(Scenario scenario) {
+    RecoveryPlan plan = loseLedgerAndCreatePlan(scenario, Duration.ZERO);
+    if (!plan.refusals().isEmpty()) {
+      return false;
+    }
+    scenario.run.simulator().getNetwork().healPartitions();
+    scenario.runFor(Duration.ofMillis(300));
+    assertThatThrownBy(() -> scenario.createRecovery().executePlan(plan))
+        .hasMessageContaining("run 'rivanne recover' again");
+    return true;
+  }
+
+  private static RecoveryPlan loseLedgerAndCreatePlan(Scenario scenario, Duration downtime) {
     List<SimulatedNode> isolated = scenario.getMembers(0).subList(0, 1);
     List<SimulatedNode> others = subtract(scenario.cluster.getNodes(Role.MATCHING), isolated);
     scenario.partitionNodes(isolated, others);
     scenario.runFor(Duration.ofSeconds(3));
     announceCloseAndLoseMajority(scenario, others);
-    scenario.runFor(Duration.ofSeconds(4));
+    scenario.runFor(downtime);
+    scenario.waitUntil(() -> scenario.collectStatus().getLedger().isMajorityLost());
+    return scenario.createRecovery().createPlan();
+  }
 
-    var recovery = new MajorityRecovery(openSession(scenario), scenario::awaitResult, TIMEOUT);
-    RecoveryPlan plan = recovery.createPlan();
+  /** Returns whether the ledger was recovered without the close. */
+  private static boolean abandonDayClose(Scenario scenario, Duration downtime) {
+    RecoveryPlan plan = loseLedgerAndCreatePlan(scenario, downtime);
     if (!plan.refusals().isEmpty()) {
       return false;
     }
-    recovery.executePlan(plan);
+    scenario.createRecovery().executePlan(plan);
     // This also delivers the delayed cuts of the lost leader.
     scenario.run.simulator().getNetwork().healPartitions();
     scenario.reopenAfterRecovery(/* historyChanged= */ false);

@@ -8,7 +8,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
-import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.recovery.MajorityRecovery;
 import com.rivanne.operator.recovery.RecoveryPlan;
@@ -28,7 +27,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostMajorityTest {
   private static final int SEED_COUNT = Integer.getInteger("recovery.seedCount", 12);
@@ -100,10 +98,10 @@ class LostMajorityTest {
   void shouldNotForceASurvivorThatLostItsDiskAfterThePlan() {
     Scenario scenario = new Scenario(1);
     scenario.wipeNodes(partitionPreferredLeader(scenario));
-    RecoveryPlan plan = createRecovery(scenario).createPlan();
+    RecoveryPlan plan = scenario.createRecovery().createPlan();
     scenario.wipeNodes(scenario.getMembers(0).subList(0, 1));
 
-    assertThatThrownBy(() -> createRecovery(scenario).executePlan(plan))
+    assertThatThrownBy(() -> scenario.createRecovery().executePlan(plan))
         .hasMessageContaining("shard 0 did not complete step FORCE_LEADERSHIP");
   }
 
@@ -111,7 +109,7 @@ class LostMajorityTest {
   void shouldWaitForAPausedSurvivorWithinTheStepTimeout() {
     Scenario scenario = new Scenario(1);
     scenario.wipeNodes(partitionPreferredLeader(scenario));
-    MajorityRecovery recovery = createRecovery(scenario);
+    MajorityRecovery recovery = scenario.createRecovery();
     RecoveryPlan plan = recovery.createPlan();
     var survivor = scenario.getMembers(0).getFirst().getHost();
     survivor.pauseProcess();
@@ -128,7 +126,7 @@ class LostMajorityTest {
     scenario.wipeNodes(scenario.getMembers(0).subList(1, 3));
     scenario.wipeNodes(scenario.getMembers(LEDGER).subList(2, 5));
 
-    assertThat(createRecovery(scenario).createPlan().refusals())
+    assertThat(scenario.createRecovery().createPlan().refusals())
         .singleElement()
         .asString()
         .contains("both the ledger and shard 0");
@@ -140,7 +138,7 @@ class LostMajorityTest {
     scenario.wipeNodes(scenario.getMembers(LEDGER).subList(2, 5));
     scenario.getMembers(LEDGER).getFirst().killProcess();
 
-    assertThat(createRecovery(scenario).createPlan().refusals())
+    assertThat(scenario.createRecovery().createPlan().refusals())
         .singleElement()
         .asString()
         .contains("is down and may hold newer data");
@@ -160,7 +158,7 @@ class LostMajorityTest {
     members.forEach(SimulatedNode::restartProcess);
     scenario.runFor(Duration.ofSeconds(5));
 
-    RecoveryPlan plan = createRecovery(scenario).createPlan();
+    RecoveryPlan plan = scenario.createRecovery().createPlan();
     scenario.runFor(Duration.ofSeconds(2));
 
     assertThat(plan.survivors())
@@ -176,17 +174,7 @@ class LostMajorityTest {
     scenario.getMembers(0).getFirst().killProcess();
     scenario.wipeNodes(scenario.getMembers(0).subList(1, 2));
 
-    assertThat(createRecovery(scenario).createPlan().survivors()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("Recovery cannot seal the epochs that a shard lacks, even if they have no fills")
-  void shouldRecoverAShardThatLacksOnlyEpochsWithoutFills() {
-    Scenario scenario = new Scenario(1);
-    scenario.stopWorkload();
-    scenario.runFor(Duration.ofSeconds(10));
-
-    assertThat(loseMajority(scenario, 0, Duration.ofSeconds(3))).isEqualTo(Outcome.LOST_NOTHING);
+    assertThat(scenario.createRecovery().createPlan().survivors()).isEmpty();
   }
 
   private static Map<Outcome, Long> runSeeds(Function<Scenario, Outcome> script) {
@@ -273,9 +261,10 @@ class LostMajorityTest {
     deleteLog(third);
     scenario.run.schedule(Duration.ZERO, stopSettlement);
     scenario.wipeNodes(members.subList(1, 2));
-    RecoveryPlan plan = createRecovery(scenario).createPlan();
+    RecoveryPlan plan = scenario.createRecovery().createPlan();
     scenario.partitionNodes(List.of(third), members.subList(0, 2));
-    createRecovery(scenario)
+    scenario
+        .createRecovery()
         .executePlan(
             new RecoveryPlan(plan.survivors().subList(0, 1), plan.settledEpoch(), plan.refusals()));
     scenario.runFor(Duration.ofSeconds(6));
@@ -330,7 +319,7 @@ class LostMajorityTest {
 
   private static Outcome recoverAndCheck(Scenario scenario, List<Report> unchangedReports) {
     assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("rivanne recover"));
-    MajorityRecovery recovery = createRecovery(scenario);
+    MajorityRecovery recovery = scenario.createRecovery();
     RecoveryPlan plan = recovery.createPlan();
     assertThat(plan.survivors())
         .flatExtracting(survivor -> survivor.decodePosition().totals())
@@ -372,12 +361,5 @@ class LostMajorityTest {
         .filter(file -> SimulatedNode.isRetainedFile(file.getKey()))
         .filter(file -> file.getKey().contains(GroupNames.getDirectoryName(groupId) + "/"))
         .collect(Collectors.toMap(Map.Entry::getKey, file -> Arrays.hashCode(file.getValue())));
-  }
-
-  private static MajorityRecovery createRecovery(Scenario scenario) {
-    // Each run of the command has new connections.
-    var session =
-        new OperatorSession(scenario.cluster.getConfig(), scenario.operator.getEventLoop());
-    return new MajorityRecovery(session, scenario::awaitResult, Duration.ofSeconds(20));
   }
 }

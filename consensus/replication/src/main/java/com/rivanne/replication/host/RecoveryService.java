@@ -84,6 +84,12 @@ final class RecoveryService implements ConnectionHandler {
           driver != null && driver.getHandle().isLeader()
               ? driver.getMachine().encodePosition()
               : null;
+      case FENCE_CUTS ->
+          driver != null
+                  && driver.getHandle().isLeader()
+                  && driver.getMachine().fenceCuts(request.getFenceTerm())
+              ? driver.getMachine().encodePosition()
+              : null;
       case RESIGN -> runIf(raft.isLeader(), raft::stepDown);
       case DRY_RUN -> leaderless ? lifecycle.pollDryRun() : null;
       case FENCE ->
@@ -136,7 +142,7 @@ final class RecoveryService implements ConnectionHandler {
     raft.forceLeadership(keptIndex);
     // These precede the first heartbeat, so no follower becomes trusted without them.
     machine
-        .createDataLossEntries(request.finalCutNumber(), request.round())
+        .createDataLossEntries(request.encodedTarget(), request.round())
         .forEach(raft::proposeEntry);
   }
 }

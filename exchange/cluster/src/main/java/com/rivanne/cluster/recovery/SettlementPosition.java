@@ -1,5 +1,7 @@
 package com.rivanne.cluster.recovery;
 
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
@@ -10,10 +12,24 @@ import java.util.List;
  *
  * @param settledEpoch on a shard, the epoch through which it has discarded its deltas
  * @param sealedEpoch on the ledger, the same as {@code settledEpoch}
- * @param totals each shard's totals at {@code settledEpoch} and at each later change, by epoch
+ * @param totals each shard's totals at {@code settledEpoch} and at each later change, by epoch. A
+ *     shard includes its open epoch.
+ * @param calendar the ledger's published calendar
+ * @param schedule the latest that the group knows, which the ledger may not have published yet
  */
-public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Totals> totals) {
-  public static final SettlementPosition NONE = new SettlementPosition(0, 0, List.of());
+public record SettlementPosition(
+    long settledEpoch,
+    long sealedEpoch,
+    List<Totals> totals,
+    TradingCalendar calendar,
+    DaySchedule schedule) {
+  public static final SettlementPosition NONE =
+      new SettlementPosition(0, 0, List.of(), DaySchedule.NONE);
+
+  public SettlementPosition(
+      long settledEpoch, long sealedEpoch, List<Totals> totals, DaySchedule schedule) {
+    this(settledEpoch, sealedEpoch, totals, TradingCalendar.INITIAL, schedule);
+  }
 
   /** The count, digest and last Raft term of all fills of {@code shard} through {@code epoch}. */
   public record Totals(int shard, long epoch, long fillCount, long digest, long lastFillTerm) {
@@ -35,7 +51,7 @@ public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Total
     }
   }
 
-  /** Returns the totals at {@code epoch}, from {@code settledEpoch} to {@code sealedEpoch}. */
+  /** Returns the totals at {@code epoch}, which must be at least {@code settledEpoch}. */
   public Totals getTotals(int shard, long epoch) {
     Totals result = new Totals(shard, epoch, 0, 0, 0);
     for (Totals listed : totals) {
@@ -54,7 +70,11 @@ public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Total
     }
     ByteReader reader = new ByteReader(encoded);
     return new SettlementPosition(
-        reader.readVarLong(), reader.readVarLong(), ListCodec.readList(reader, Totals::readFrom));
+        reader.readVarLong(),
+        reader.readVarLong(),
+        ListCodec.readList(reader, Totals::readFrom),
+        TradingCalendar.readFrom(reader),
+        DaySchedule.readFrom(reader));
   }
 
   public byte[] encode() {
@@ -62,6 +82,8 @@ public record SettlementPosition(long settledEpoch, long sealedEpoch, List<Total
     writer.writeVarLong(settledEpoch);
     writer.writeVarLong(sealedEpoch);
     ListCodec.writeList(writer, totals, Totals::writeTo);
+    calendar.writeTo(writer);
+    schedule.writeTo(writer);
     return writer.toByteArray();
   }
 }

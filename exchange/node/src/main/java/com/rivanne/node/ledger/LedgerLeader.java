@@ -51,6 +51,10 @@ final class LedgerLeader implements SettlementLink.Listener {
     return term;
   }
 
+  long getClosedEpoch() {
+    return proposer.getClosedEpoch();
+  }
+
   void startLeading() {
     LOGGER.info("Leading the ledger in term {} after epoch {}", term, ledger.getSettledEpoch());
     links.attachListener(this);
@@ -125,7 +129,7 @@ final class LedgerLeader implements SettlementLink.Listener {
             ledger.getSettledEpoch(),
             replica.isDiskSpaceLow(),
             ledger.getCalendar().schedule(),
-            link.getAcknowledgedAgeNs()));
+            term));
   }
 
   /**

@@ -6,6 +6,7 @@ import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
+import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
@@ -131,7 +132,11 @@ final class LedgerStateMachine implements StateMachine {
     if (ledger.getSettledEpoch() > previousEpoch) {
       store.applyCalendar(ledger.getCalendar());
       netsService.onEpochSettled();
-      if (leader != null && leader.getTerm() == term) {
+      if (leader != null && leader.getClosedEpoch() < ledger.getSettledEpoch()) {
+        // The entries of a forced recovery can settle epochs after the leader has started.
+        stopLeader();
+        onLeadershipChange();
+      } else if (leader != null && leader.getTerm() == term) {
         leader.onEpochSettled();
       }
     }
@@ -197,8 +202,14 @@ final class LedgerStateMachine implements StateMachine {
   }
 
   @Override
-  public List<byte[]> createDataLossEntries(long settledEpoch, long recoveryRound) {
-    return List.of(credentials.createClosureEntry(recoveryRound));
+  public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
+    RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
+    byte[] closure = credentials.createClosureEntry(recoveryRound);
+    if (target.survivorEpoch() >= target.settledEpoch()) {
+      return List.of(closure);
+    }
+    var close = new LedgerEntry.Close(target.survivorEpoch(), target.settledEpoch(), 0, List.of());
+    return List.of(closure, close.toPayload());
   }
 
   @Override

@@ -39,7 +39,6 @@ final class SettlementLink implements ConnectionHandler {
   private @Nullable Listener listener;
   private long connectionNumber;
   private long lastFrameAtNs;
-  private long acknowledgedAgeNs;
   private long silentTicks;
   private boolean deltaOverdue;
 
@@ -81,10 +80,6 @@ final class SettlementLink implements ConnectionHandler {
   /** Returns a number that changes whenever messages in transit may have been lost. */
   long getConnectionNumber() {
     return connectionNumber;
-  }
-
-  long getAcknowledgedAgeNs() {
-    return acknowledgedAgeNs;
   }
 
   /** Returns whether the matching loop, which acknowledges every cut, has responded recently. */
@@ -155,7 +150,7 @@ final class SettlementLink implements ConnectionHandler {
     }
     lastFrameAtNs = loop.getTimeNs();
     switch (message) {
-      case CutAcknowledgement(long connectionAgeNs) -> acknowledgedAgeNs = connectionAgeNs;
+      case CutAcknowledgement _ -> {}
       case SealReport report -> {
         recordReport(report);
         listener.onSealReport(report.shard());
@@ -199,7 +194,6 @@ final class SettlementLink implements ConnectionHandler {
     connection = null;
     connectionNumber++;
     deltaOverdue = false;
-    acknowledgedAgeNs = 0;
     historiesByShard.clear();
     partialRows.clear();
   }

@@ -1,6 +1,8 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
@@ -15,6 +17,7 @@ import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.MovableExecutor;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   private MatchingContext context;
   private @Nullable ShardLeader leader;
   private long lastTenure;
+  private long proposedMinLedgerTerm;
 
   ShardStateMachine(
       MatchingContext context, MovableExecutor executor, Replica replica, ShardState state) {
@@ -138,10 +142,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public byte[] encodePosition() {
-    return getEpochs()
-        .getHistoryFrom(getEpochs().getSettledEpoch())
-        .toPosition(replica.getGroupId())
-        .encode();
+    return getEpochs().getPosition(replica.getGroupId(), state.getDays().getSchedule()).encode();
   }
 
   @Override
@@ -150,19 +151,41 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public List<byte[]> createDataLossEntries(long settledEpoch, long recoveryRound) {
+  public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
+    RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
+    List<byte[]> entries = new ArrayList<>();
+    entries.add(createVersionEntry(ClusterVersions.V4));
+    entries.add(ShardEntries.encodeSkipSequences(recoveryRound));
+    // The kept log can end any number of days before the settled epoch.
+    for (ClosedDay day : target.calendar().closedDays()) {
+      if (day.closeEpoch() > getEpochs().getSettledEpoch()) {
+        var schedule = new DaySchedule(day.day(), day.closeEpoch(), 0);
+        entries.add(addTime(ShardEntries.encodeCatchUp(day.closeEpoch(), schedule)));
+      }
+    }
+    entries.add(
+        addTime(ShardEntries.encodeCatchUp(target.settledEpoch(), target.calendar().schedule())));
     // The lost replicas may have told clients that any epoch of the window is sealed.
-    long lastWindowEpoch = settledEpoch + ShardEpochs.MAX_LAG_EPOCHS;
-    // The kept log can end two windows before the settled epoch. This seal opens no later epoch.
-    byte[] catchUpSeal =
-        ShardEntries.encodeSealEpoch(
-            settledEpoch, Math.max(0, settledEpoch - ShardEpochs.MAX_LAG_EPOCHS));
-    return List.of(
-        createVersionEntry(ClusterVersions.V4),
-        ShardEntries.encodeSkipSequences(recoveryRound),
-        catchUpSeal,
-        catchUpSeal,
-        ShardEntries.encodeRequireSeal(lastWindowEpoch));
+    entries.add(
+        addTime(
+            ShardEntries.encodeRequireSeal(target.settledEpoch() + ShardEpochs.MAX_LAG_EPOCHS)));
+    return entries;
+  }
+
+  @Override
+  public boolean fenceCuts(long minTerm) {
+    if (getEpochs().getMinLedgerTerm() >= minTerm) {
+      return true;
+    }
+    // No seal that follows the entry may come from a fenced cut.
+    proposedMinLedgerTerm = Math.max(proposedMinLedgerTerm, minTerm);
+    replica.proposeEntry(ShardEntries.encodeFenceCuts(minTerm));
+    return false;
+  }
+
+  @Override
+  public long getMinLedgerTerm() {
+    return Math.max(proposedMinLedgerTerm, getEpochs().getMinLedgerTerm());
   }
 
   @Override
@@ -190,8 +213,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
     byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule);
-    return replica.proposeEntry(ShardEntries.addTime(payload, context.getStampTimeUs()))
-        != Replica.NOT_PROPOSED;
+    return replica.proposeEntry(addTime(payload)) != Replica.NOT_PROPOSED;
+  }
+
+  private byte[] addTime(byte[] payload) {
+    return ShardEntries.addTime(payload, context.getStampTimeUs());
   }
 
   private void registerWithLoop() {

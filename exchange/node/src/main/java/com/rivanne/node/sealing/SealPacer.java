@@ -39,6 +39,10 @@ final class SealPacer {
   }
 
   void onCut(Cut cut) {
+    // A partition can hold a cut back until a forced recovery has discarded what it announces.
+    if (cut.ledgerTerm() < shard.getMinLedgerTerm()) {
+      return;
+    }
     recordCut(cut, loop.getTimeNs());
     proposeSealIfDue(cut.settledEpoch(), cut.schedule());
   }

@@ -11,6 +11,11 @@ public interface SealableShard {
   /** Returns the applied epoch state, which the caller only reads. */
   ShardEpochs getEpochs();
 
+  /** As {@link ShardEpochs#getMinLedgerTerm}, but a leader includes what it has proposed. */
+  default long getMinLedgerTerm() {
+    return getEpochs().getMinLedgerTerm();
+  }
+
   /**
    * Proposes an entry that passes the arguments to {@link ShardEpochs#sealEpochs}.
    *

@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sealer {
   private static final long TIMER_PERIOD_NS = ShardEpochs.EPOCH_DURATION_NS / 2;
-  // Less than it takes to restart a majority of the ledger and plan its forced recovery.
-  private static final long MAX_CUT_DELAY_NS = 30 * ShardEpochs.EPOCH_DURATION_NS;
 
   private final EventLoop loop;
   private final CutRelay relay;
@@ -122,7 +120,6 @@ public final class Sealer {
   private final class LedgerSession implements ConnectionHandler {
     private final Connection connection;
     private final Map<Integer, Long> reportedEpochs = new HashMap<>();
-    private final long openTimeNs = loop.getTimeNs();
 
     LedgerSession(Connection connection) {
       this.connection = connection;
@@ -149,11 +146,8 @@ public final class Sealer {
         subscribers.add(this);
         shards.values().forEach(hosted -> reportSeals(hosted.shard()));
       }
-      long connectionAgeNs = loop.getTimeNs() - openTimeNs;
-      new CutAcknowledgement(connectionAgeNs).send(connection);
-      // A partition can hold a cut back until a forced recovery has discarded what it announces.
-      boolean recent = connectionAgeNs - cut.acknowledgedAgeNs() < MAX_CUT_DELAY_NS;
-      relay.onDirectCut(recent ? cut : cut.withoutSettlement());
+      new CutAcknowledgement().send(connection);
+      relay.onDirectCut(cut);
     }
 
     private void handleDeltaRequest(DeltaRequest request) {

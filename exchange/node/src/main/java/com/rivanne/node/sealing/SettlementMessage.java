@@ -11,7 +11,7 @@ import com.rivanne.transport.Connection;
 
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
-  int VERSION = 2;
+  int VERSION = 3;
 
   /** A connection with more unsent bytes has a peer that stopped reading, and is closed. */
   long MAX_QUEUED_BYTES = 256L << 20;
@@ -41,7 +41,7 @@ public sealed interface SettlementMessage {
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
               frame.readVarLong());
-      case CutAcknowledgement.TYPE -> new CutAcknowledgement(frame.readVarLong());
+      case CutAcknowledgement.TYPE -> new CutAcknowledgement();
       case Probe.TYPE -> new Probe();
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
@@ -66,21 +66,16 @@ public sealed interface SettlementMessage {
    * @param settledEpoch an epoch that the ledger has committed
    * @param ledgerSpaceLow whether shards must refuse new orders, whose nets would not fit
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
-   * @param acknowledgedAgeNs that of the last {@link CutAcknowledgement} on the connection, or 0
+   * @param ledgerTerm the sender's Raft term
    */
   record Cut(
       long throughEpoch,
       long settledEpoch,
       boolean ledgerSpaceLow,
       DaySchedule schedule,
-      long acknowledgedAgeNs)
+      long ledgerTerm)
       implements SettlementMessage {
     private static final int TYPE = 1;
-
-    /** Returns a cut that sets the pace, but announces nothing that the ledger has committed. */
-    Cut withoutSettlement() {
-      return new Cut(throughEpoch, 0, ledgerSpaceLow, DaySchedule.NONE, acknowledgedAgeNs);
-    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -89,22 +84,17 @@ public sealed interface SettlementMessage {
       writer.writeVarLong(settledEpoch);
       writer.writeBoolean(ledgerSpaceLow);
       schedule.writeTo(writer);
-      writer.writeVarLong(acknowledgedAgeNs);
+      writer.writeVarLong(ledgerTerm);
     }
   }
 
-  /**
-   * Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal.
-   *
-   * @param connectionAgeNs by the sender's clock; later cuts repeat it, which bounds their delay
-   */
-  record CutAcknowledgement(long connectionAgeNs) implements SettlementMessage {
+  /** Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal. */
+  record CutAcknowledgement() implements SettlementMessage {
     private static final int TYPE = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeVarLong(connectionAgeNs);
     }
   }
 

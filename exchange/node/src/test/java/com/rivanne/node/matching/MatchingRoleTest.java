@@ -7,6 +7,9 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.cluster.recovery.RecoveryTarget;
+import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
@@ -361,14 +364,13 @@ class MatchingRoleTest extends MatchingRoleFixture {
     DaySchedule schedule = new DaySchedule(1, 106, 0);
 
     machine
-        .createDataLossEntries(20, 1)
+        .createDataLossEntries(
+            new RecoveryTarget(20, 20, new TradingCalendar(List.of(), schedule)).encode(), 1)
         .forEach(entry -> replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry)));
     commitEntries();
 
-    assertThat(role.getOpenEpoch(0)).isLessThanOrEqualTo(schedule.closeEpoch());
-    replica.unappliedEntries.add(
-        new ScriptedReplica.Entry(1, ShardEntries.encodeSealEpoch(21, 20, schedule)));
-    commitEntries();
+    assertThat(((ShardStateMachine) machine).getEpochs().getSettledEpoch()).isEqualTo(20);
+    assertThat(SettlementPosition.decode(machine.encodePosition()).schedule()).isEqualTo(schedule);
     assertThat(role.getOpenEpoch(0)).isEqualTo(121);
   }
 

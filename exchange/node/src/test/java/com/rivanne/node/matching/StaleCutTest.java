@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleCutTest {
   private final Simulator simulator = new Simulator(1);
@@ -27,9 +26,9 @@ class StaleCutTest {
   private final List<DaySchedule> proposedSchedules = new ArrayList<>();
 
   @Test
-  @ExpectedToFail("Cuts are fenced by their age, not by the ledger's term")
   void shouldIgnoreDayCloseInADelayedCutOfASupersededLedgerLeader() {
     epochs.sealEpochs(5, 0);
+    epochs.raiseMinLedgerTerm(1_000_000);
     matchingHost
         .getEventLoop(0)
         .execute(
@@ -37,8 +36,8 @@ class StaleCutTest {
                 new Sealer(matchingHost, 0, CLUSTER, CLUSTER.getNode(0))
                     .addShard(new RecordingShard()));
     simulator.runFor(Duration.ofMillis(100));
-    Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 0);
-    Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 0);
+    Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7);
+    Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001);
 
     sendOnNewConnection(recoveredLeaderCut);
     sendOnNewConnection(lostLeaderCut);

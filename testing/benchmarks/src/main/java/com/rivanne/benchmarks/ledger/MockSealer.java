@@ -41,7 +41,7 @@ final class MockSealer implements ConnectionHandler {
 
   private void handleCut(Connection connection, Cut cut) {
     progress.recordCut(connection.getPeerNodeId(), cut);
-    new CutAcknowledgement(0).send(connection);
+    new CutAcknowledgement().send(connection);
     long sealedEpoch = progress.takeSample().sealedEpoch();
     long firstEpoch = Math.max(reportedEpoch, cut.settledEpoch());
     if (sealedEpoch > firstEpoch) {

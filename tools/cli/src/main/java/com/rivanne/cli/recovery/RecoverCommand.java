@@ -74,6 +74,13 @@ public final class RecoverCommand extends ClusterCommand {
               survivor.getGroupName(),
               survivor.node().name(),
               survivor.decodePosition().sealedEpoch());
+      if (survivor.groupId() != ClusterConfig.LEDGER_GROUP_ID
+          && survivor.decodePosition().sealedEpoch() < plan.settledEpoch()) {
+        getOut()
+            .printf(
+                "  It has every fill through settled epoch %d, but not the orders and cancels of the epochs in between.%n",
+                plan.settledEpoch());
+      }
     }
     if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
       getOut().println("Epochs that only the lost replicas had settle again with the same nets.");

@@ -3,11 +3,15 @@ package com.rivanne.operator.recovery;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.recovery.RecoveryPlan.Survivor;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
+import com.rivanne.operator.status.NodeReport;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.replicationapi.RecoveryRequest.Step;
 import com.rivanne.replicationapi.RecoveryResponse;
@@ -16,8 +20,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Restarts the groups in which a majority has lost its data, each from its most complete replica,
@@ -70,6 +77,10 @@ public final class MajorityRecovery {
       for (NodeConfig node : survivor.replicas()) {
         client.runStep(node, new RecoveryRequest(Step.FENCE, groupId, survivor.round()));
       }
+      if (groupId == LEDGER) {
+        fenceCuts(survivor.round(), plan.settledEpoch());
+      }
+      SettlementPosition position = survivor.decodePosition();
       client.runStep(
           survivor.node(),
           new RecoveryRequest(
@@ -78,17 +89,36 @@ public final class MajorityRecovery {
               survivor.round(),
               survivor.state().lastLogTerm(),
               survivor.state().lastLogIndex(),
-              plan.settledEpoch(),
+              new RecoveryTarget(position.sealedEpoch(), plan.settledEpoch(), survivor.calendar())
+                  .encode(),
               survivor.keptIndex(),
-              survivor.decodePosition().getTotals(groupId, plan.settledEpoch()).fillCount()));
+              position.getTotals(groupId, plan.settledEpoch()).fillCount()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
     }
   }
 
+  /**
+   * The network can deliver a cut of a lost ledger leader at any time. Every ledger replica must
+   * have stored {@code round}, so that the fence also admits a leader that is not forced.
+   */
+  private void fenceCuts(long round, long settledEpoch) {
+    for (GroupView shard : client.collectStatus().getShards()) {
+      var request = new RecoveryRequest(Step.FENCE_CUTS, shard.groupId(), round);
+      long seenEpoch =
+          SettlementPosition.decode(client.runStepOnLeader(request, 0).encodedPosition())
+              .settledEpoch();
+      if (seenEpoch > settledEpoch) {
+        throw new OperatorException(
+            "shard %d has seen epoch %d settle since the plan was made; run 'rivanne recover' again"
+                .formatted(shard.groupId(), seenEpoch));
+      }
+    }
+  }
+
   private RecoveryPlan planShards(ClusterStatus status, List<GroupView> lostShards) {
-    List<String> refusals = findUnresponsiveMembers(lostShards);
+    List<String> refusals = findUnresponsiveReplicas(status, lostShards);
     if (status.getLedger().findLeader().isEmpty()) {
       refusals.add("the ledger has no leader, so its settled epoch is unknown");
     }
@@ -101,7 +131,8 @@ public final class MajorityRecovery {
     RecoveryResponse response =
         client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
     SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
-    List<Survivor> survivors = lostShards.stream().map(this::selectSurvivor).toList();
+    List<Survivor> survivors =
+        lostShards.stream().map(shard -> selectSurvivor(shard, ledger.calendar())).toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
   }
@@ -110,12 +141,15 @@ public final class MajorityRecovery {
     int shard = survivor.groupId();
     long epoch = ledger.settledEpoch();
     SettlementPosition position = survivor.decodePosition();
-    if (position.sealedEpoch() < epoch) {
+    boolean hasSettledFills =
+        position.getTotals(shard, epoch).equals(ledger.getTotals(shard, epoch));
+    // The survivor seals the epochs that it lacks if they have no fills, unless it has no state.
+    if (position.sealedEpoch() < epoch && (!hasSettledFills || position.sealedEpoch() == 0)) {
       return Optional.of(
           "the best copy of shard %d, on %s, ends after epoch %d, but epoch %d is settled"
               .formatted(shard, survivor.node().name(), position.sealedEpoch(), epoch));
     }
-    if (!position.getTotals(shard, epoch).equals(ledger.getTotals(shard, epoch))) {
+    if (!hasSettledFills) {
       return Optional.of(
           "the best copy of shard %d, on %s, has other fills than those settled through epoch %d"
               .formatted(shard, survivor.node().name(), epoch));
@@ -126,10 +160,11 @@ public final class MajorityRecovery {
   /**
    * An epoch is a pure function of the shards' deltas. One that the survivor lacks therefore
    * settles again with the same rows and hash, provided that every shard still has its delta.
+   * Epochs without fills need none.
    */
   private RecoveryPlan planLedger(ClusterStatus status) {
-    List<String> refusals = findUnresponsiveMembers(List.of(status.getLedger()));
-    long discardedEpoch = 0;
+    List<String> refusals = findUnresponsiveReplicas(status, List.of(status.getLedger()));
+    Map<Integer, SettlementPosition> positionsByShard = new TreeMap<>();
     for (GroupView shard : status.getShards()) {
       Optional<NodeConfig> leader = shard.findLeader();
       if (leader.isEmpty()) {
@@ -139,27 +174,45 @@ public final class MajorityRecovery {
       } else {
         var response =
             client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
-        discardedEpoch =
-            Math.max(
-                discardedEpoch,
-                SettlementPosition.decode(response.encodedPosition()).settledEpoch());
+        positionsByShard.put(
+            shard.groupId(), SettlementPosition.decode(response.encodedPosition()));
       }
     }
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
-    Survivor survivor = selectSurvivor(status.getLedger());
-    long epoch = survivor.decodePosition().settledEpoch();
-    if (epoch < discardedEpoch) {
+    Survivor survivor = selectSurvivor(status.getLedger(), TradingCalendar.INITIAL);
+    SettlementPosition ledger = survivor.decodePosition();
+    SettlementPosition furthest =
+        Collections.max(
+            positionsByShard.values(), Comparator.comparingLong(SettlementPosition::settledEpoch));
+    long epoch = ledger.settledEpoch();
+    long discardedEpoch = furthest.settledEpoch();
+    boolean lacksOnlyEmptyEpochs =
+        epoch > 0
+            && ledger.schedule().equals(furthest.schedule())
+            && hasEqualTotals(ledger, positionsByShard, discardedEpoch);
+    if (epoch < discardedEpoch && !lacksOnlyEmptyEpochs) {
       refusals.add(
           "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"
               .formatted(survivor.node().name(), epoch, discardedEpoch));
     }
-    return new RecoveryPlan(List.of(survivor), epoch, refusals);
+    return new RecoveryPlan(List.of(survivor), Math.max(epoch, discardedEpoch), refusals);
+  }
+
+  private static boolean hasEqualTotals(
+      SettlementPosition ledger, Map<Integer, SettlementPosition> positionsByShard, long epoch) {
+    return positionsByShard.entrySet().stream()
+        .allMatch(
+            shard ->
+                shard
+                    .getValue()
+                    .getTotals(shard.getKey(), epoch)
+                    .equals(ledger.getTotals(shard.getKey(), epoch)));
   }
 
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
-  private Survivor selectSurvivor(GroupView group) {
+  private Survivor selectSurvivor(GroupView group, TradingCalendar calendar) {
     int groupId = group.groupId();
     List<NodeConfig> replicas = group.listReplicas();
     List<RecoveryResponse> logs =
@@ -174,15 +227,36 @@ public final class MajorityRecovery {
         groupId == LEDGER ? state.lastLogIndex() : Math.min(commitIndex, state.lastLogIndex());
     long highestTerm = logs.stream().mapToLong(RecoveryResponse::term).max().orElseThrow();
     return new Survivor(
-        groupId, best, replicas, state, keptIndex, RecoveryRequest.computeNextRound(highestTerm));
+        groupId,
+        best,
+        replicas,
+        state,
+        keptIndex,
+        RecoveryRequest.computeNextRound(highestTerm),
+        calendar);
   }
 
-  private static List<String> findUnresponsiveMembers(List<GroupView> groups) {
+  private static List<String> findUnresponsiveReplicas(
+      ClusterStatus status, List<GroupView> groups) {
     return groups.stream()
-        .flatMap(group -> group.findUnresponsiveMembers().stream())
+        .flatMap(
+            group ->
+                Stream.concat(
+                    group.findUnresponsiveMembers().stream(), findDownLearners(status, group)))
         .distinct()
         .map(node -> node.name() + " is down and may hold newer data; start or replace it")
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** A running node may have no replica yet, so only a node without any status counts. */
+  private static Stream<NodeConfig> findDownLearners(ClusterStatus status, GroupView group) {
+    return status.getNodes().stream()
+        .filter(report -> report.status() == null)
+        .map(NodeReport::node)
+        .filter(
+            node ->
+                group.answers().values().stream()
+                    .anyMatch(replica -> replica.learnerIds().contains(node.id())));
   }
 
   private static RecoveryPlan createEmptyPlan(List<String> refusals) {

@@ -2,6 +2,7 @@ package com.rivanne.operator.recovery;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.replicationapi.RecoveryResponse;
 import java.util.List;
@@ -16,6 +17,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
    * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
    *
    * @param keptIndex entries after it are kept only as far as settled fills need them
+   * @param calendar the ledger's, if {@code groupId} is a shard
    */
   public record Survivor(
       int groupId,
@@ -23,7 +25,8 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
       List<NodeConfig> replicas,
       RecoveryResponse state,
       long keptIndex,
-      long round) {
+      long round,
+      TradingCalendar calendar) {
     public SettlementPosition decodePosition() {
       return SettlementPosition.decode(state.encodedPosition());
     }

@@ -76,9 +76,15 @@ public record GroupView(
             <= members.size();
   }
 
-  /** Returns whether the group has no leader and a majority runs without its data. */
+  /**
+   * Returns whether the group has no leader and a majority runs without its data, which during a
+   * move may be a majority of the previous voters.
+   */
   public boolean isMajorityLost() {
-    return findLeader().isEmpty() && 2 * findMembers(GroupStatus::damaged).size() > members.size();
+    return findLeader().isEmpty()
+        && (2 * findMembers(GroupStatus::damaged).size() > members.size()
+            || !findMembers(status -> status.phase() == GroupStatus.Phase.MAJORITY_DAMAGED)
+                .isEmpty());
   }
 
   /** Returns the members, and then any joining or leaving replicas that answered. */

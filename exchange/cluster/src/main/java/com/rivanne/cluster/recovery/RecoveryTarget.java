@@ -1,0 +1,28 @@
+package com.rivanne.cluster.recovery;
+
+import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * How far a recovered group must advance. It has no fills in the epochs that it skips.
+ *
+ * @param survivorEpoch the last epoch that the survivor's whole log has sealed
+ * @param settledEpoch the last epoch that any group has seen settle
+ * @param calendar the ledger's as of {@code settledEpoch}; only a shard needs it
+ */
+public record RecoveryTarget(long survivorEpoch, long settledEpoch, TradingCalendar calendar) {
+  public static RecoveryTarget decode(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    return new RecoveryTarget(
+        reader.readVarLong(), reader.readVarLong(), TradingCalendar.readFrom(reader));
+  }
+
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(survivorEpoch);
+    writer.writeVarLong(settledEpoch);
+    calendar.writeTo(writer);
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,112 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.archive.DayCommands;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.operator.read.ClusterHistory;
+import com.rivanne.operator.recovery.RecoveryPlan;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Subscription;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries from a survivor that has missed only epochs without fills. */
+class IdleRecoveryTest {
+  private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+
+  private final Scenario scenario = new Scenario(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, LEDGER})
+  void shouldRecoverAndServeEveryReaderWithoutANewRequest(int groupId) {
+    stopSurvivors(groupId);
+    scenario.runFor(Duration.ofSeconds(35));
+
+    recoverGroup(groupId);
+
+    Subscription history = scenario.auditAndReadHistory();
+    assertThat(history.reports()).containsExactlyInAnyOrderElementsOf(getLiveReports());
+    assertThat(history.nets()).isEqualTo(scenario.liveStream.nets());
+    MarketReaders readers = new MarketReaders(scenario.run, scenario.cluster);
+    scenario.runFor(Duration.ofSeconds(2));
+    scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
+    readers.checkTrades(history.reports());
+  }
+
+  @Test
+  void shouldCloseEachMissedDayInItsLastEpoch() {
+    stopSurvivors(0);
+    scenario.runFor(Duration.ofSeconds(25));
+    long closeEpoch = closeDay(1);
+    closeDay(2);
+    scenario.runFor(Duration.ofSeconds(25));
+
+    recoverGroup(0);
+
+    assertThat(scenario.auditAndReadHistory().reports())
+        .filteredOn(report -> report.cancelCause() == CancelCause.DAY_CLOSED)
+        .isNotEmpty()
+        .allMatch(report -> report.epoch() == closeEpoch);
+    closeDay(3);
+    for (int day = 1; day <= 3; day++) {
+      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
+    }
+  }
+
+  @Test
+  void shouldRecoverAShardThatMissedTheArchivingOfADay() {
+    stopSurvivors(0);
+    closeDay(1);
+    assertThat(scenario.archiveNextDay().isPassed()).isTrue();
+
+    recoverGroup(0);
+
+    assertThat(scenario.auditAndReadHistory().reports()).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseALedgerThatMissedADayClose() {
+    stopSurvivors(LEDGER);
+    closeDay(1);
+    wipeMajority(LEDGER);
+
+    assertThat(scenario.createRecovery().createPlan().refusals())
+        .singleElement()
+        .asString()
+        .contains("but shards saw epoch");
+  }
+
+  private List<Report> getLiveReports() {
+    return scenario.liveStream.reports();
+  }
+
+  private void stopSurvivors(int groupId) {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    List<SimulatedNode> members = scenario.getMembers(groupId);
+    members.subList(0, members.size() / 2).forEach(SimulatedNode::losePower);
+  }
+
+  private void wipeMajority(int groupId) {
+    List<SimulatedNode> members = scenario.getMembers(groupId);
+    scenario.wipeNodes(members.subList(members.size() / 2, members.size()));
+  }
+
+  private void recoverGroup(int groupId) {
+    wipeMajority(groupId);
+    RecoveryPlan plan = scenario.createRecovery().createPlan();
+    assertThat(plan.refusals()).isEmpty();
+    scenario.createRecovery().executePlan(plan);
+    scenario.reopenAfterRecovery(/* historyChanged= */ groupId != LEDGER);
+  }
+
+  private long closeDay(int day) {
+    var history = new ClusterHistory(scenario.operator, Duration.ofSeconds(20));
+    return scenario.awaitResult(new DayCommands(history).closeDay(day, 0)).lastEpoch();
+  }
+}
