@@ -41,15 +41,22 @@ final class AnswerSequencer {
 
   /**
    * As {@link #sendInOrder}, but also after the reports that {@code queried} reflects. {@code
-   * sender} gets the order as the reports so far describe it.
+   * sender} gets the order as the reports so far describe it. {@code refuser} runs instead if the
+   * answer must precede a report at which the order's state is not known.
    */
   void sendAfterReports(
-      ShardQueues.Entry entry, OrderLookup.FoundOrder queried, Consumer<TrackedOrder> sender) {
+      ShardQueues.Entry entry,
+      OrderLookup.FoundOrder queried,
+      Consumer<TrackedOrder> sender,
+      Runnable refuser) {
     entry.attemptInOrder(
         () -> {
           TrackedOrder order = findReportedState(entry, queried);
           if (order != null) {
             sender.accept(order.copyAcceptanceTime(queried.order()));
+          } else if (blocksNextReport(entry) && relay.lacksStateBeforeQueue(queried)) {
+            refuser.run();
+            return true;
           }
           return order != null;
         });
@@ -80,11 +87,15 @@ final class AnswerSequencer {
     if (relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())) {
       return relayed != null ? relayed : queried.order();
     }
-    boolean blocksReport = nextReported != null && entry.isBefore(nextReported);
+    boolean blocksReport = blocksNextReport(entry);
     if (relayed == null) {
       return blocksReport ? relay.findStateBeforeQueue(queried) : null;
     }
     return blocksReport || relayed.hasSameState(queried.order()) ? relayed : null;
+  }
+
+  private boolean blocksNextReport(ShardQueues.Entry entry) {
+    return nextReported != null && entry.isBefore(nextReported);
   }
 
   private void resumeReports(int shard) {

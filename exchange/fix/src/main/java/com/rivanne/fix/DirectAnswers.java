@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ResultStatus;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import quickfix.Message;
@@ -143,7 +144,8 @@ final class DirectAnswers {
       sequencer.sendAfterReports(
           open.position(),
           result.found(),
-          order -> sendNow(request, Answers.createRejection(request, reason, text, order)));
+          order -> sendNow(request, Answers.createRejection(request, reason, text, order)),
+          () -> refuseUnorderedAnswer(request));
     }
   }
 
@@ -162,8 +164,15 @@ final class DirectAnswers {
               sendNow(
                   open.request(),
                   DayNotes.appendNote(
-                      ExecutionReports.describeStatus(open.request(), order), result.dayNote())));
+                      ExecutionReports.describeStatus(open.request(), order), result.dayNote())),
+          () -> refuseUnorderedAnswer(open.request()));
     }
+  }
+
+  /** The request has changed nothing, but its answer cannot state an order. */
+  private void refuseUnorderedAnswer(FixRequest request) {
+    refusals.recordRefusal(request);
+    sendNow(request, Answers.createBusinessRefusal(request, Reason.GATEWAY_QUEUE_FULL));
   }
 
   private void removeRequest(FixRequest request) {
@@ -175,7 +184,10 @@ final class DirectAnswers {
     FixRequest request = open.request();
     TrackedOrder namesake = relay.findOrder(open.order().key());
     // An order that may be live under this ClOrdID must not be reported as rejected.
-    boolean mayBeLive = request.isPossibleDuplicate() || (namesake != null && namesake.isLive());
+    boolean mayBeLive =
+        request.isPossibleDuplicate()
+            || reason.getStatus() == ResultStatus.UNKNOWN
+            || (namesake != null && namesake.isLive());
     sendRefusal(
         open,
         open.isNewOrder() && !mayBeLive

@@ -76,14 +76,12 @@ final class FieldRules {
   /** The tags that may restate what the venue does anyway. */
   private static final Map<Integer, Restriction> RESTRICTIONS =
       Map.ofEntries(
-          restrictValue(15, "Currency", "USD"),
           restrictValue(18, "ExecInst", "6"),
           restrictValue(63, "SettlType", "0"),
           restrictValue(78, "NoAllocs", "0"),
           restrictValue(81, "ProcessCode", "0"),
           restrictValue(100, "ExDestination", "RIVANNE"),
           restrictValue(114, "LocateReqd", "N"),
-          restrictValue(120, "SettlCurrency", "USD"),
           restrictValue(121, "ForexReq", "N"),
           restrictValue(167, "SecurityType", "CS"),
           restrictNumber(228, "Factor", 1),
@@ -103,10 +101,16 @@ final class FieldRules {
 
   private record Restriction(String fieldName, String description, Pattern pattern) {}
 
-  private FieldRules() {}
+  private final Map<Integer, Restriction> currencyRestrictions;
+
+  FieldRules(String currency) {
+    currencyRestrictions =
+        Map.ofEntries(
+            restrictValue(15, "Currency", currency), restrictValue(120, "SettlCurrency", currency));
+  }
 
   /** Checks the body of {@code message}. A repeating group is judged by its count field. */
-  static void checkFields(Message message) throws InvalidFieldException {
+  void checkFields(Message message) throws InvalidFieldException {
     boolean cancel = Fields.getMessageType(message).equals(MsgType.ORDER_CANCEL_REQUEST);
     for (var fields = message.iterator(); fields.hasNext(); ) {
       Field<?> field = fields.next();
@@ -120,8 +124,8 @@ final class FieldRules {
     }
   }
 
-  private static void checkValue(int tag, String value) throws InvalidFieldException {
-    Restriction restriction = RESTRICTIONS.get(tag);
+  private void checkValue(int tag, String value) throws InvalidFieldException {
+    Restriction restriction = currencyRestrictions.getOrDefault(tag, RESTRICTIONS.get(tag));
     if (restriction == null) {
       throw new InvalidFieldException("tag " + tag + " is not supported");
     }

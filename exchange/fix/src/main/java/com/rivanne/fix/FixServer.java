@@ -33,6 +33,7 @@ public final class FixServer {
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
       DayStartSource dayStarts,
+      String currency,
       int loopCount,
       Supplier<NodeCredential> certificate)
       throws IOException {
@@ -42,7 +43,10 @@ public final class FixServer {
         (loop, channel) -> {
           Venue venue =
               venuesByLoop.computeIfAbsent(
-                  loop, _ -> new Venue(loop, new SessionGroup(loop), gateway, limits, dayStarts));
+                  loop,
+                  _ ->
+                      new Venue(
+                          loop, new SessionGroup(loop), gateway, limits, dayStarts, currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

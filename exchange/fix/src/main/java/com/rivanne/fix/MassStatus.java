@@ -206,7 +206,8 @@ final class MassStatus {
             position,
             new OrderLookup.FoundOrder(
                 TrackedOrder.fromUnfilled(order, key), reportSequences[shard], 0),
-            this::sendStatus);
+            this::sendStatus,
+            this::refuseAsBusy);
         return;
       }
       // Only the history has the average price.
@@ -222,7 +223,8 @@ final class MassStatus {
               finishRequest(Answers.createBusinessRefusal(request, result.reason()));
               sequencer.releaseAnswer(position);
             } else {
-              sequencer.sendAfterReports(position, result.found(), this::sendStatus);
+              sequencer.sendAfterReports(
+                  position, result.found(), this::sendStatus, this::refuseAsBusy);
             }
           });
     }
@@ -235,6 +237,10 @@ final class MassStatus {
       } else if (!finished) {
         answers.sendPart(request, status);
       }
+    }
+
+    private void refuseAsBusy() {
+      finishRequest(Answers.createBusinessRefusal(request, Reason.GATEWAY_QUEUE_FULL));
     }
 
     private Message addCounts(Message status) {

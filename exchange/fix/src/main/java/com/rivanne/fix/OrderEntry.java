@@ -67,7 +67,12 @@ final class OrderEntry implements ReportRelay.Gate {
     loop = venue.getLoop();
     client = venue.getClient();
     submitter = venue.getSubmitter();
-    parser = new RequestParser(client, venue.getFirms(), venue.getOptions().selfTradePrevention());
+    parser =
+        new RequestParser(
+            client,
+            venue.getFirms(),
+            venue.getOptions().selfTradePrevention(),
+            new FieldRules(venue.getCurrency()));
     relay = venue.getRelay();
     failedRequests = new FailedRequests(client, venue.getLoadedState().failedReplaces());
     int shardCount = client.getLogon().referenceData().getShardCount();

@@ -53,7 +53,10 @@ final class OrderLookup {
                 addDayNote(
                     result,
                     result.matches().stream()
-                        .filter(match -> match.status() == OrderStatus.REJECTED)
+                        .filter(
+                            match ->
+                                match.status() == OrderStatus.REJECTED
+                                    && match.reason() != Reason.TIMEOUT)
                         .map(match -> new Result(match.reason(), null))
                         .findFirst()
                         .orElseGet(() -> selectOrder(reference, result)))));
@@ -84,13 +87,13 @@ final class OrderLookup {
         && OrderIds.getShard(reference.orderId()) == reference.shard()) {
       queries.add(createQuery(reference, reference.orderId()));
     }
-    queryUntilFound(reference, queries, callback);
+    queryUntilFound(reference, queries, Result.NOT_FOUND, callback);
   }
 
   private void queryUntilFound(
-      OrderReference reference, Queue<Query> queries, Consumer<Result> callback) {
+      OrderReference reference, Queue<Query> queries, Result fallback, Consumer<Result> callback) {
     if (queries.isEmpty()) {
-      callback.accept(Result.NOT_FOUND);
+      callback.accept(fallback);
       return;
     }
     client.submitQuery(
@@ -98,7 +101,14 @@ final class OrderLookup {
         queryResult -> {
           Result result = selectOrder(reference, queryResult);
           if (result.found() == null && result.isAnswered()) {
-            queryUntilFound(reference, queries, callback);
+            // The shard has not reached the start of the chain, so there may be an order.
+            boolean incomplete =
+                queryResult.matches().stream().anyMatch(match -> match.reason() == Reason.TIMEOUT);
+            queryUntilFound(
+                reference,
+                queries,
+                incomplete ? new Result(Reason.TIMEOUT, null) : fallback,
+                callback);
           } else {
             callback.accept(result);
           }

@@ -159,23 +159,38 @@ final class ReportRelay {
   }
 
   /**
+   * Returns whether {@link #findStateBeforeQueue} can never succeed while the queue waits: the
+   * order's acceptance is still queued, or a full queue has paused the stream before its reports.
+   */
+  boolean lacksStateBeforeQueue(OrderLookup.FoundOrder queried) {
+    QueuedReport queued = findOldestReport(queried.order().getOrderId());
+    return queued == null
+        ? isFull() && !hasReceivedReports(queried)
+        : queued.report.getKind() == ReportKind.ACCEPTED;
+  }
+
+  /**
    * Returns the state before the queued reports of an order that {@link #findOrder} does not know.
-   * Returns null until the stream shows whether {@code queried} reflects an unsent report. A full
-   * queue pauses the stream, so {@code queried} then counts as current.
+   * Returns null until the stream shows whether {@code queried} reflects an unsent report.
    */
   @Nullable TrackedOrder findStateBeforeQueue(OrderLookup.FoundOrder queried) {
-    long orderId = queried.order().getOrderId();
-    int shard = OrderIds.getShard(orderId);
-    for (QueuedReport queued : queuesByShard.get(shard)) {
-      if (queued.report.getOrderId() == orderId) {
-        if (!queued.tryRestorePrecedingState()) {
-          return null;
-        }
-        return queued.order.hasTerms() ? queued.order : queried.order();
-      }
+    QueuedReport queued = findOldestReport(queried.order().getOrderId());
+    if (queued == null) {
+      return hasReceivedReports(queried) ? queried.order() : null;
     }
-    boolean received = queried.reportSequence() <= stream.getReportSequence(shard);
-    return received || isFull() ? queried.order() : null;
+    return queued.tryRestorePrecedingState() && queued.order.hasTerms() ? queued.order : null;
+  }
+
+  private @Nullable QueuedReport findOldestReport(long orderId) {
+    return queuesByShard.get(OrderIds.getShard(orderId)).stream()
+        .filter(queued -> queued.report.getOrderId() == orderId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasReceivedReports(OrderLookup.FoundOrder queried) {
+    int shard = OrderIds.getShard(queried.order().getOrderId());
+    return queried.reportSequence() <= stream.getReportSequence(shard);
   }
 
   /**

@@ -44,10 +44,15 @@ final class RequestParser {
 
   private final ClientSession client;
   private final FirmSet firms;
+  private final FieldRules fieldRules;
   private final SelfTradePrevention defaultSelfTradePrevention;
 
   RequestParser(
-      ClientSession client, FirmSet firms, SelfTradePrevention defaultSelfTradePrevention) {
+      ClientSession client,
+      FirmSet firms,
+      SelfTradePrevention defaultSelfTradePrevention,
+      FieldRules fieldRules) {
+    this.fieldRules = fieldRules;
     this.client = client;
     this.firms = firms;
     this.defaultSelfTradePrevention = defaultSelfTradePrevention;
@@ -68,7 +73,7 @@ final class RequestParser {
 
   OrderRequest parseOrder(Message message, Action action, OrderReference named)
       throws FieldNotFound, InvalidFieldException {
-    FieldRules.checkFields(message);
+    fieldRules.checkFields(message);
     checkRestatedFields(message, named.key());
     OrderRequest request =
         new OrderRequest()
@@ -89,7 +94,7 @@ final class RequestParser {
   }
 
   MassCancel parseMassCancel(Message message) throws FieldNotFound, InvalidFieldException {
-    FieldRules.checkFields(message);
+    fieldRules.checkFields(message);
     String symbol =
         switch (message.getChar(MassCancelRequestType.FIELD)) {
           case MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY ->

@@ -15,7 +15,8 @@ public record Venue(
     SessionGroup sessions,
     Endpoint.ClientPort gateway,
     SharedLimits limits,
-    DayStartSource dayStarts) {
+    DayStartSource dayStarts,
+    String currency) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   ClientSession openSession(String token, ClientOptions options, SessionListener listener) {

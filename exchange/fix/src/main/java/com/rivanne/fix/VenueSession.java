@@ -77,6 +77,10 @@ final class VenueSession implements StateStore.Listener {
     return venue.dayStarts();
   }
 
+  String getCurrency() {
+    return venue.currency();
+  }
+
   SessionOptions getOptions() {
     return options;
   }

@@ -12,6 +12,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.wire.OrderDetails;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
@@ -81,6 +82,7 @@ final class HistoryReader {
       ClientOrderId id,
       DayEnds dayEnds,
       int maxLookups,
+      Set<ClientOrderId> visitedIds,
       LongConsumer callback) {
     searchRequest(
         firm,
@@ -89,11 +91,19 @@ final class HistoryReader {
         dayEnds,
         /* latest= */ false,
         use -> {
-          if (use != null && use.isRejectedChange() && maxLookups > 1) {
-            ClientOrderId originalId = use.getRequest().getOriginalClientOrderId();
-            queryNamedOrder(firm, instrumentId, originalId, dayEnds, maxLookups - 1, callback);
-          } else {
+          if (use == null || !use.isRejectedChange()) {
             callback.accept(use == null ? OrderIds.NONE : use.getOrderId(shard));
+            return;
+          }
+          var originalId =
+              new ClientOrderId().copyFrom(use.getRequest().getOriginalClientOrderId());
+          if (!visitedIds.add(originalId)) {
+            callback.accept(OrderIds.NONE);
+          } else if (visitedIds.size() >= maxLookups) {
+            callback.accept(ShardHistory.CHAIN_TOO_LONG);
+          } else {
+            queryNamedOrder(
+                firm, instrumentId, originalId, dayEnds, maxLookups, visitedIds, callback);
           }
         });
   }

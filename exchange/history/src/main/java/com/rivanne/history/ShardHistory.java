@@ -27,6 +27,7 @@ import com.rivanne.storage.Directory;
 import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.RetainedFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -45,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * queries and pages in flight.
  */
 public final class ShardHistory {
+  /** What {@link #queryNamedOrder} gives in place of an order ID if its lookups do not suffice. */
+  public static final long CHAIN_TOO_LONG = -1;
+
   private static final int STATE_VERSION = 3;
   // The format until enableVersion2.
   private static final int FIRST_STATE_VERSION = 2;
@@ -497,7 +501,8 @@ public final class ShardHistory {
    */
   public void queryNamedOrder(
       int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
-    reader.queryNamedOrder(firm, instrumentId, id, days.getDayEnds(), maxLookups, callback);
+    reader.queryNamedOrder(
+        firm, instrumentId, id, days.getDayEnds(), maxLookups, new HashSet<>(), callback);
   }
 
   /**

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderQueries {
   // Bounds the work for a chain of rejected requests that name each other.
-  private static final int MAX_CHAIN_LOOKUPS = 16;
+  private static final int MAX_CHAIN_LOOKUPS = 256;
   // Bounds the work of one query in a loop iteration, and its tasks in the worker's queue.
   private static final int INSTRUMENTS_PER_BATCH = 64;
 
@@ -160,11 +160,28 @@ public final class OrderQueries {
           });
     }
 
-    /** Adds the order that a rejected cancel or replace left unchanged. */
+    /**
+     * Adds the order that a rejected cancel or replace left unchanged, or a match with {@link
+     * Reason#TIMEOUT} if too many rejections lie between them.
+     */
     private void lookUpNamedOrder(int instrumentId) {
       pendingLookupCount++;
       history.queryNamedOrder(
-          query.firm(), instrumentId, query.clientOrderId(), MAX_CHAIN_LOOKUPS, this::lookUpOrder);
+          query.firm(),
+          instrumentId,
+          query.clientOrderId(),
+          MAX_CHAIN_LOOKUPS,
+          orderId -> {
+            if (orderId == ShardHistory.CHAIN_TOO_LONG) {
+              int day = history.getDays().getOpenDay();
+              finishWithMatch(
+                  query.firm(),
+                  new Match(
+                      instrumentId, OrderIds.NONE, OrderStatus.REJECTED, Reason.TIMEOUT, 0, day));
+            } else {
+              lookUpOrder(orderId);
+            }
+          });
     }
 
     private void lookUpOrder(long orderId) {

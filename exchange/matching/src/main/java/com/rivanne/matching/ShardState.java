@@ -304,6 +304,7 @@ public final class ShardState {
   private void resetTime(long timeUs) {
     if (isFarAheadOf(timeUs)) {
       history.resetTime(timeUs);
+      days.limitOpenTimes(timeUs);
     }
   }
 

@@ -108,6 +108,12 @@ public final class TradingDays {
             && days.mightHaveArchivedId(request.getFirm(), request.getOriginalClientOrderId()));
   }
 
+  /** Call when the shard's time falls back to {@code timeUs}, which follows the day's open. */
+  void limitOpenTimes(long timeUs) {
+    openTimeUs = Math.min(openTimeUs, timeUs);
+    venueOpenTimeUs = Math.min(venueOpenTimeUs, timeUs);
+  }
+
   PrematureRequests getPrematureRequests() {
     return prematureRequests;
   }

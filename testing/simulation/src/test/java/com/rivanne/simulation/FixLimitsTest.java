@@ -42,6 +42,20 @@ class FixLimitsTest extends FixScenario {
     assertThat(initiator.isClosedByGateway()).isFalse();
   }
 
+  @Test
+  void shouldNotRetainInvalidIdsOfRejectedRequests() {
+    String terms = "|55=SIM0|54=1|40=2|44=10|38=10";
+    assertAnswers(buyer, "35=D|11=a" + terms, "150=0");
+    assertAnswers(buyer, "35=G|11=b|41=a" + terms + "|59=1", "35=9|39=0");
+    // If these were kept, they would evict b, of which only the gateway knows.
+    for (int index = 0; index < 2100; index++) {
+      buyer.sendMessage("35=F|41=a|55=SIM0|54=1|11=" + "x".repeat(41) + index);
+    }
+    waitUntil(() -> buyer.received.size() == 2102);
+
+    assertAnswers(buyer, "35=F|11=c|41=b|55=SIM0|54=1", "35=9|39=0");
+  }
+
   private ScriptedInitiator logOnAndStopShards() {
     var initiator = new ScriptedInitiator(run, "OTHER", 1);
     assertMessages(initiator.logOn(buyer.getGateway()), "35=A");

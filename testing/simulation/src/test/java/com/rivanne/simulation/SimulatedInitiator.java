@@ -131,7 +131,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         new SessionGroup(loop),
         run.simulator().getClientPort(gateway.getId()),
         limits,
-        gateway.getGateway()::findDayStartNs);
+        gateway.getGateway()::findDayStartNs,
+        "USD");
   }
 
   /** While there is no connection, the engine stores the message for a resend. */

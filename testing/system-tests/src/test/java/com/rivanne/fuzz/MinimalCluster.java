@@ -103,7 +103,8 @@ final class MinimalCluster {
         new SessionGroup(clientLoop),
         simulator.getClientPort(GATEWAY_ID),
         new SharedLimits(16 << 20),
-        gateway::findDayStartNs);
+        gateway::findDayStartNs,
+        "USD");
   }
 
   OperatorSession createOperatorSession() {

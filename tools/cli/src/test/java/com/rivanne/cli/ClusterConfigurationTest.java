@@ -8,6 +8,7 @@ import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
+import com.rivanne.deployment.ClusterFileWriter;
 import com.rivanne.deployment.InstrumentFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,18 @@ class ClusterConfigurationTest {
   }
 
   @Test
+  void shouldKeepCurrencyWhenClusterFileIsRewritten() throws IOException {
+    runCommand("init").assertSuccess();
+    Path file = directory.getConfigFile();
+    Files.writeString(file, Files.readString(file).replace("USD", "EUR"));
+
+    var deployment = ClusterFileReader.readDeployment(directory);
+    ClusterFileWriter.writeDeployment(directory, deployment.withConfig(deployment.config()));
+
+    assertThat(ClusterFileReader.readDeployment(directory).currency()).isEqualTo("EUR");
+  }
+
+  @Test
   void shouldReadInstrumentFileAsSpreadsheetsSaveIt() throws IOException {
     Path file =
         writeInstruments("\uFEFFListing\r\n\r\nTick Size;Symbol\r\n0,05;BRK.B\r\n1;A,B\r\n");
@@ -88,6 +101,7 @@ class ClusterConfigurationTest {
         "version = 1 | version = 2 | expected version 1, found 2",
         "version = 1 | version 1 | line 2",
         "version = 1 | version\u00A0= 1 | line 2: Unknown token (the line has U+00A0 NO-BREAK SPACE)",
+        "USD | euro | invalid currency: expected three capital letters",
         "firm_count | firms | unknown key 'firms'",
         "40000 | 0 | firm_count must be an integer from 1",
         "shard = 1, | shard = 0, | shard 0 appears twice",

@@ -52,6 +52,7 @@ public final class ClusterFileReader {
         "version",
         "cluster_id",
         "firm_count",
+        "currency",
         "election_timeout_ms",
         "min_free_disk_mib",
         "trust_restarted_disk",
@@ -73,9 +74,23 @@ public final class ClusterFileReader {
             root.hasKey("revision") ? root.getInt("revision", 0, Integer.MAX_VALUE - 1) : 0);
     checkRoles(root, config);
     Deployment deployment =
-        new Deployment(config, List.copyOf(reader.addresses), StorageOptions.readFrom(root));
+        new Deployment(
+            config,
+            List.copyOf(reader.addresses),
+            StorageOptions.readFrom(root),
+            root.hasKey("currency")
+                ? root.parseString("currency", ClusterFileReader::checkCurrency)
+                : Deployment.DEFAULT_CURRENCY);
     FailureDomains.checkPlacement(root, deployment);
     return deployment;
+  }
+
+  private static String checkCurrency(String code) {
+    if (!code.matches("[A-Z]{3}")) {
+      throw new IllegalArgumentException(
+          "expected three capital letters, such as EUR, found '" + code + "'");
+    }
+    return code;
   }
 
   private void addNode(TomlTable table) {

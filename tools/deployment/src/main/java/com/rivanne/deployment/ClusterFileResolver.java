@@ -129,7 +129,7 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
           merged.set(node.id(), listed);
         }
       }
-      deployment = new Deployment(current.config(), merged, current.storage());
+      deployment = new Deployment(current.config(), merged, current.storage(), current.currency());
     } catch (InputException | IOException exception) {
       LOGGER.warn("Keeping the previous node addresses: {}", exception.getMessage());
     }

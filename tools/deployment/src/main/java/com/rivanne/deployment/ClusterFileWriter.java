@@ -28,6 +28,8 @@ public final class ClusterFileWriter {
 
       # Firms are numbered from 1.
       firm_count = %s
+      # The currency of all prices and balances. FIX requests may name only this one.
+      currency = "%s"
 
       # How long a follower waits for a silent leader.
       election_timeout_ms = %s
@@ -51,6 +53,7 @@ public final class ClusterFileWriter {
             ClusterFileReader.VERSION,
             config.clusterId(),
             config.firmCount(),
+            deployment.currency(),
             config.electionTimeoutMs(),
             deployment.storage().minFreeDiskMib(),
             deployment.storage().trustRestartedDisk(),

@@ -12,11 +12,14 @@ import java.util.stream.Stream;
  * The content of {@code cluster.toml}.
  *
  * @param addresses indexed by node ID
+ * @param currency the ISO 4217 code of the venue's cash
  */
 public record Deployment(
-    ClusterConfig config, List<NodeAddresses> addresses, StorageOptions storage) {
+    ClusterConfig config, List<NodeAddresses> addresses, StorageOptions storage, String currency) {
+  public static final String DEFAULT_CURRENCY = "USD";
+
   public Deployment(ClusterConfig config, List<NodeAddresses> addresses) {
-    this(config, addresses, StorageOptions.DEFAULT);
+    this(config, addresses, StorageOptions.DEFAULT, DEFAULT_CURRENCY);
   }
 
   public NodeAddresses getAddresses(NodeConfig node) {
@@ -43,7 +46,7 @@ public record Deployment(
   }
 
   public Deployment withConfig(ClusterConfig newConfig) {
-    return new Deployment(newConfig, addresses, storage);
+    return new Deployment(newConfig, addresses, storage, currency);
   }
 
   public List<String> getNodeNames() {

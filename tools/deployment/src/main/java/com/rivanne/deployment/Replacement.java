@@ -80,7 +80,7 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
         ClusterFileEdits.writeVerifiedText(
             directory,
             editText(Files.readString(directory.getConfigFile()), nodes),
-            new Deployment(stored.config(), nodes, stored.storage()),
+            new Deployment(stored.config(), nodes, stored.storage(), stored.currency()),
             "the addresses and incarnation of " + stored.config().getNodeName(nodeId));
       }
     }

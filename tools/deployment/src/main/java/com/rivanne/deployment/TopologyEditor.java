@@ -107,7 +107,7 @@ public final class TopologyEditor {
         local
             .config()
             .withTopology(source.config().revision(), nodes, source.config().shardReplicas());
-    return new Deployment(config, addresses, local.storage());
+    return new Deployment(config, addresses, local.storage(), local.currency());
   }
 
   private static List<NodeConfig> listAppendedNodes(Deployment longer, Deployment shorter) {

@@ -150,6 +150,6 @@ public final class RestoreCommand extends ClusterCommand {
               old.incarnation() + INCARNATION_STEP,
               old.zone()));
     }
-    return new Deployment(original.config(), addresses, original.storage());
+    return new Deployment(original.config(), addresses, original.storage(), original.currency());
   }
 }

@@ -133,7 +133,8 @@ public final class AddNodeCommand extends TopologyCommand {
     return new Deployment(
         config.withTopology(config.revision(), nodes, config.shardReplicas()),
         addresses,
-        deployment.storage());
+        deployment.storage(),
+        deployment.currency());
   }
 
   private NodeAddresses createAddresses(NodeAddresses model) {

@@ -70,7 +70,8 @@ public final class ProxyNetwork {
         addresses.set(peer.id(), direct.withNodePort(port));
       }
     }
-    return new Deployment(deployment.config(), addresses, deployment.storage());
+    return new Deployment(
+        deployment.config(), addresses, deployment.storage(), deployment.currency());
   }
 
   synchronized void closeProxies() throws IOException {

@@ -1,0 +1,55 @@
+package com.rivanne.simulation;
+
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.VenueControls;
+import com.rivanne.protocol.FirmSet;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
+class FixResendTest extends FixScenario {
+  private static final String TERMS = "|54=1|40=2|44=10|38=10";
+
+  @Test
+  void shouldNotCountStaleOrdersAgainstOrderRate() {
+    submitCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_RATE, 10));
+    disconnectBuyer();
+    for (int index = 0; index < 300; index++) {
+      buyer.sendMessage("35=D|55=SIM0|11=s" + index + TERMS);
+    }
+
+    expectMessages(
+        buyer,
+        () -> buyer.setConnecting(true),
+        Collections.nCopies(300, "150=8|103=8").toArray(String[]::new));
+    assertAnswers(buyer, "35=D|55=SIM0|11=a" + TERMS, "150=0");
+  }
+
+  @Test
+  void shouldReportCancelBehindResentOrderOfUnopenedInstrument() {
+    int instrumentId = cluster.getConfig().instruments().size();
+    var listing = new Listing(0, List.of(new InstrumentConfig(instrumentId, "NEW", 100, 0)));
+    submitCommand(new ExtendListing(listing, /* open= */ false));
+    assertAnswers(buyer, "35=D|55=SIM0|11=a" + TERMS, "150=0");
+
+    buyer.sendMessage("35=D|97=Y|55=NEW|11=b" + TERMS);
+    buyer.sendMessage("35=F|11=c|41=a|55=SIM0|54=1");
+    runFor(10);
+
+    assertMessages(buyer.received, "150=0", "35=j|58=unknown: timeout", "150=4");
+  }
+
+  private void submitCommand(ShardCommand command) {
+    var operator =
+        new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
+    waitUntil(new VenueControls(operator, Duration.ofSeconds(10)).submitCommand(command)::isDone);
+  }
+}
