@@ -10,8 +10,7 @@ gateway refuses a fill epoch for good if it is over 200 epochs ahead while epoch
 
 **Tests.** `ForeignCursorTest` and `CausalEpochTest`.
 
-**Cost.** None in formats. Existing clusters keep ID 0 so that stored cursors stay valid. Two of those still
-accept a cursor of each other that they have passed.
+**Cost.** None in formats. Existing clusters keep ID 0 so that stored cursors stay valid. [A later fix](cursors-with-history-zero.md) tells those clusters apart.
 
 **Rejected.** A cluster ID in the cursor: the client of release 0.2.0 could not parse the cursors of the HTTP
 API.

@@ -21,5 +21,10 @@
       <artifactId>rivanne-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -38,6 +38,7 @@
     <field name="sessionId" id="5" type="int64" description="Owns the cancel-on-disconnect orders; kept across reconnects"/>
     <field name="gracePeriodMs" id="6" type="uint16" description="1 to 60,000 for cancel-on-disconnect, or 0"/>
     <field name="historyId" id="7" type="int64" sinceVersion="1" description="The history of the client's cursors and fill epoch; 0 if it has none"/>
+    <field name="acceptsClusterId" id="8" type="uint8" sinceVersion="1" description="1 to get ClusterIdentity; the block may end before this field"/>
     <data name="token" id="4" type="shortText"/>
   </sbe:message>
 
@@ -225,4 +226,8 @@
   <sbe:message name="PackedNets" id="19" description="Gateway: packed Nets follow, to the end of the frame"/>
 
   <sbe:message name="PackedRequests" id="20" sinceVersion="1" description="Client: packed Requests follow, to the end of the frame"/>
+
+  <sbe:message name="ClusterIdentity" id="21" sinceVersion="1" description="Gateway: precedes a LogonAccepted with history ID 0, if Logon accepts it">
+    <field name="clusterId" id="1" type="int64" description="Differs between clusters; never 0"/>
+  </sbe:message>
 </sbe:messageSchema>

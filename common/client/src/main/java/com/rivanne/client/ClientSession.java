@@ -13,7 +13,6 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.sbe.ResultDecoder;
-import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
@@ -58,6 +57,8 @@ public final class ClientSession {
   private long historyId;
   // Whether the current connection's logon named historyId, as one that carries a cursor must.
   private boolean historyAnnounced;
+  // Gateways give it only while the history ID is 0. Otherwise it stays 0.
+  private long clusterId;
 
   ClientSession(
       LoopResources resources,
@@ -228,8 +229,8 @@ public final class ClientSession {
             shardCount,
             cursor.hasHistory() ? cursor.getHistoryId() : historyId,
             listener);
-    if (cursor.hasHistory() && cursor.getHistoryId() != historyId) {
-      SessionError error = SessionError.forChangedHistory(cursor.getHistoryId(), historyId);
+    SessionError error = findCursorError(cursor);
+    if (error != null) {
       close();
       // Deferred, so that the caller is ready for the failure.
       resources.loop.defer(() -> listener.onFailure(error));
@@ -239,6 +240,15 @@ public final class ClientSession {
     } else {
       resumeReports();
     }
+  }
+
+  private @Nullable SessionError findCursorError(ReportCursor cursor) {
+    if (cursor.hasHistory() && cursor.getHistoryId() != historyId) {
+      return SessionError.forChangedHistory(cursor.getHistoryId(), historyId);
+    }
+    return clusterId == 0 || cursor.getClusterId() == 0 || cursor.getClusterId() == clusterId
+        ? null
+        : SessionError.forOtherCluster(cursor.getClusterId(), clusterId);
   }
 
   /** Delivers the reports after each shard's earlier {@link #getReportSequence} again. */
@@ -258,7 +268,7 @@ public final class ClientSession {
 
   /** Returns the position after the last delivered event, which includes one being delivered. */
   public ReportCursor getCursor() {
-    return requireSubscription().getCursor();
+    return requireSubscription().getCursor(clusterId);
   }
 
   /** Returns the cursor's report sequence for {@code shard}, or -1 while that is still "now". */
@@ -334,7 +344,8 @@ public final class ClientSession {
       Logon request = new Logon(token, streamId, fillEpoch, digest).withHistoryId(historyId);
       resources.encoder.writeLogon(
           connection.beginFrame(),
-          cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request));
+          cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request),
+          /* acceptsClusterId= */ true);
       connection.endFrame();
     }
 
@@ -384,6 +395,10 @@ public final class ClientSession {
           result.matches().forEach(match -> checkInstrument(match.instrumentId()));
           queries.onAnswer(result);
         }
+        case CLUSTER_IDENTITY -> {
+          clusterId = decoder.readClusterId();
+          link.startLogonTimeout();
+        }
         case LOGON_ACCEPTED -> onLogonAccepted(decoder);
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
         case CHECKPOINT -> listener.onCheckpoint(decoder.readCheckpoint());
@@ -431,7 +446,7 @@ public final class ClientSession {
     }
 
     private void onLogon(LogonAccepted accepted) {
-      historyAnnounced = HistoryIds.matchesHistory(historyId, accepted.historyId());
+      historyAnnounced = historyId == accepted.historyId();
       if (logon != null && accepted.historyId() != historyId) {
         onSessionError(SessionError.forChangedHistory(historyId, accepted.historyId()));
         return;

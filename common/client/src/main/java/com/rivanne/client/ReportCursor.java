@@ -27,7 +27,9 @@ public final class ReportCursor {
   /** Stands for the position of each shard and of the ledger when the subscription starts. */
   public static final ReportCursor NOW = new ReportCursor(new long[0], Subscribe.FROM_NOW, 0, 0, 0);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  // Written unless there is a cluster ID, because release 0.2.0 reads no later format.
+  private static final int FORMAT_WITHOUT_CLUSTER_ID = 2;
 
   // Empty in the three constants, where every shard's position equals settledEpoch.
   private final long[] reportSequences;
@@ -35,6 +37,8 @@ public final class ReportCursor {
   private final long netCount;
   private final long highestFillEpoch;
   private final long historyId;
+  // Tells apart the clusters whose history ID is 0. It is 0 if unknown or not needed.
+  private final long clusterId;
 
   ReportCursor(
       long[] reportSequences,
@@ -42,6 +46,17 @@ public final class ReportCursor {
       long netCount,
       long highestFillEpoch,
       long historyId) {
+    this(reportSequences, settledEpoch, netCount, highestFillEpoch, historyId, 0);
+  }
+
+  ReportCursor(
+      long[] reportSequences,
+      long settledEpoch,
+      long netCount,
+      long highestFillEpoch,
+      long historyId,
+      long clusterId) {
+    this.clusterId = clusterId;
     this.reportSequences = reportSequences.clone();
     this.settledEpoch = settledEpoch;
     this.netCount = netCount;
@@ -71,7 +86,8 @@ public final class ReportCursor {
               reader.readSignedVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
-              version == 1 ? 0 : reader.readVarLong());
+              version == 1 ? 0 : reader.readVarLong(),
+              version <= FORMAT_WITHOUT_CLUSTER_ID ? 0 : reader.readVarLong());
       if (computeChecksum(reader.getArray(), reader.getPosition()) != reader.readInt()
           || reader.hasRemaining()) {
         throw new MalformedDataException("checksum mismatch");
@@ -105,6 +121,10 @@ public final class ReportCursor {
     return historyId;
   }
 
+  long getClusterId() {
+    return clusterId;
+  }
+
   long getSettledEpoch() {
     return settledEpoch;
   }
@@ -132,7 +152,7 @@ public final class ReportCursor {
   @Override
   public String toString() {
     ByteWriter writer = new ByteWriter();
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(clusterId == 0 ? FORMAT_WITHOUT_CLUSTER_ID : FORMAT_VERSION);
     writer.writeVarInt(reportSequences.length);
     for (long sequence : reportSequences) {
       writer.writeSignedVarLong(sequence);
@@ -141,6 +161,9 @@ public final class ReportCursor {
     writer.writeVarLong(netCount);
     writer.writeVarLong(highestFillEpoch);
     writer.writeVarLong(historyId);
+    if (clusterId != 0) {
+      writer.writeVarLong(clusterId);
+    }
     writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }

@@ -45,9 +45,9 @@ final class ReportStream {
     highestFillEpoch = cursor.getHighestFillEpoch();
   }
 
-  ReportCursor getCursor() {
+  ReportCursor getCursor(long clusterId) {
     return new ReportCursor(
-        reportSequences, settledEpoch, deliveredNetCount, highestFillEpoch, historyId);
+        reportSequences, settledEpoch, deliveredNetCount, highestFillEpoch, historyId, clusterId);
   }
 
   long getReportSequence(int shard) {

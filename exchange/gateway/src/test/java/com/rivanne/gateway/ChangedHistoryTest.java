@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.HistoryIds;
+import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +59,30 @@ class ChangedHistoryTest {
 
     assertThat(stale.errorCode).isEqualTo(SessionError.Code.HISTORY_CHANGED);
     assertThat(current.closed).isFalse();
+  }
+
+  @Test
+  void shouldRefuseACursorWithoutAHistoryIdInAClusterThatHasOne() {
+    long historyId = HistoryIds.deriveInitialId(new UUID(0, 1));
+    setAccess(new ClientAccess(3, false, 1, historyId));
+    TestClient unnamed = sendLogon(new Logon("bureau", 1, 0, 0));
+    TestClient named = sendLogon(new Logon("bureau", 2, 0, 0).withHistoryId(historyId));
+    TestClient lister = sendLogon(new Logon("bureau", 3, 0, 0));
+    lister.sendFrame(
+        frame ->
+            encoder.writeQuery(
+                frame, Query.forList(1, Query.ANY_INSTRUMENT, ListPosition.startOf(0))));
+
+    for (TestClient client : List.of(unnamed, named, lister)) {
+      client.sendSubscribe(FirmSet.of(1), ReportTopic.ALL_MASK, 0, 1, 0);
+    }
+    fixture.runForMs(50);
+
+    assertThat(unnamed.errorCode).isEqualTo(SessionError.Code.INVALID_CURSOR);
+    assertThat(sendLogon(new Logon("bureau", 4, 1, 0)).errorCode)
+        .isEqualTo(SessionError.Code.INVALID_CURSOR);
+    assertThat(named.closed).isFalse();
+    assertThat(lister.closed).isFalse();
   }
 
   @Test

@@ -219,6 +219,7 @@ class ClientProtocolFuzzTest {
             case CHECKPOINT -> decoder.readCheckpoint();
             case QUERY -> decoder.readQuery();
             case QUERY_RESULT -> decoder.readQueryResult();
+            case CLUSTER_IDENTITY -> decoder.readClusterId();
             case HEARTBEAT -> {}
           }
         });

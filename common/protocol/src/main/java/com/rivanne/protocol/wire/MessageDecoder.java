@@ -18,6 +18,7 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
+import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
 import com.rivanne.protocol.sbe.LogonDecoder;
@@ -106,6 +107,17 @@ public final class MessageDecoder {
 
   public Logon readLogon() {
     return readRecord(this::decodeLogon);
+  }
+
+  /** Returns the flag of the wrapped logon, whose block ends before it in release 0.2.0. */
+  public boolean isClusterIdAccepted() {
+    return blockLength > LogonDecoder.acceptsClusterIdEncodingOffset()
+        && new LogonDecoder().wrap(buffer, BODY_OFFSET, blockLength, version).acceptsClusterId()
+            == 1;
+  }
+
+  public long readClusterId() {
+    return new ClusterIdentityDecoder().wrap(buffer, BODY_OFFSET, blockLength, version).clusterId();
   }
 
   /** Reads the answer to a logon. {@code cache} finds known reference data by its digest. */

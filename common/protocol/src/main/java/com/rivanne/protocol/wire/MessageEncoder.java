@@ -10,6 +10,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointEncoder;
+import com.rivanne.protocol.sbe.ClusterIdentityEncoder;
 import com.rivanne.protocol.sbe.EpochSettledEncoder;
 import com.rivanne.protocol.sbe.HeartbeatEncoder;
 import com.rivanne.protocol.sbe.LogonAcceptedEncoder;
@@ -56,6 +57,11 @@ public final class MessageEncoder {
   private final EpochSettledEncoder epochSettledEncoder = new EpochSettledEncoder();
 
   public void writeLogon(ByteWriter writer, Logon logon) {
+    writeLogon(writer, logon, false);
+  }
+
+  /** With {@code acceptsClusterId}, a {@code ClusterIdentity} can precede the answer. */
+  public void writeLogon(ByteWriter writer, Logon logon, boolean acceptsClusterId) {
     ensureCapacity(MAX_UTF8_BYTES_PER_CHAR * logon.token().length());
     LogonEncoder encoder =
         new LogonEncoder()
@@ -66,7 +72,14 @@ public final class MessageEncoder {
             .sessionId(logon.sessionId())
             .gracePeriodMs(logon.gracePeriodMs())
             .historyId(logon.historyId())
+            .acceptsClusterId((short) (acceptsClusterId ? 1 : 0))
             .token(logon.token());
+    appendMessage(writer, encoder.limit());
+  }
+
+  public void writeClusterIdentity(ByteWriter writer, long clusterId) {
+    var encoder =
+        new ClusterIdentityEncoder().wrapAndApplyHeader(buffer, 0, header).clusterId(clusterId);
     appendMessage(writer, encoder.limit());
   }
 

@@ -1,9 +1,9 @@
 package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.sbe.CheckpointDecoder;
+import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
-import com.rivanne.protocol.sbe.LogonDecoder;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.NetDecoder;
 import com.rivanne.protocol.sbe.ProgressDecoder;
@@ -37,7 +37,7 @@ final class MinimumLengths {
   static int getBlockBytes(MessageType type, int schemaVersion) {
     boolean original = schemaVersion == 0;
     return switch (type) {
-      case LOGON -> original ? 34 : LogonDecoder.BLOCK_LENGTH;
+      case LOGON -> original ? 34 : 42;
       case LOGON_ACCEPTED -> original ? 12 : LogonAcceptedDecoder.BLOCK_LENGTH;
       case SESSION_ERROR -> original ? 1 : SessionErrorDecoder.BLOCK_LENGTH;
       case REQUEST -> original ? 51 : RequestDecoder.BLOCK_LENGTH;
@@ -53,6 +53,7 @@ final class MinimumLengths {
       case MARKET_DATA -> original ? 10 : MarketDataDecoder.BLOCK_LENGTH;
       case SWAP_CHECKPOINT -> original ? 8 : SwapCheckpointDecoder.BLOCK_LENGTH;
       case CHECKPOINT -> original ? 9 : CheckpointDecoder.BLOCK_LENGTH;
+      case CLUSTER_IDENTITY -> ClusterIdentityDecoder.BLOCK_LENGTH;
       case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }

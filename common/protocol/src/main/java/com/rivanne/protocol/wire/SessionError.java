@@ -17,6 +17,14 @@ public record SessionError(Code code, String message) {
             .formatted(clientHistoryId, historyId));
   }
 
+  /** Describes the refusal of a cursor with history ID 0 that another cluster's ID marks. */
+  public static SessionError forOtherCluster(long cursorClusterId, long clusterId) {
+    return new SessionError(
+        Code.INVALID_CURSOR,
+        "the cursor belongs to another cluster: its cluster ID is %d, and this cluster's is %d"
+            .formatted(cursorClusterId, clusterId));
+  }
+
   /** The cause. The ordinal is the code on the wire, so only append constants. */
   public enum Code {
     /** A message was malformed, of another schema, or not allowed in the session's state. */

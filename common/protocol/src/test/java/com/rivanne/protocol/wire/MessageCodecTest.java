@@ -258,6 +258,7 @@ class MessageCodecTest {
       case LOGON_ACCEPTED ->
           new Sample(
               LOGON_ACCEPTED, writer -> encoder.writeLogonAccepted(writer, LOGON_ACCEPTED, 0));
+      case CLUSTER_IDENTITY -> new Sample(8L, writer -> encoder.writeClusterIdentity(writer, 8));
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
       case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
       case REQUEST ->
@@ -349,6 +350,7 @@ class MessageCodecTest {
     return switch (type) {
       case LOGON -> decoder.readLogon();
       case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
+      case CLUSTER_IDENTITY -> decoder.readClusterId();
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();
       case REQUEST, PACKED_REQUESTS -> {

@@ -113,6 +113,9 @@ public final class SessionProtocol {
   private final class SessionHandler implements ConnectionHandler {
     private final Session session;
     private boolean logonReceived;
+    private boolean acceptsClusterId;
+    // Whether the client can have got a cursor on this connection, from a list or a checkpoint.
+    private boolean hasReadPositions;
     private boolean readOnly;
     private int earlyHeartbeatCount;
     private String credentialName = "";
@@ -172,6 +175,7 @@ public final class SessionProtocol {
               handleSubscribeMarketData(decoder.readSubscribeMarketData());
           case QUERY -> handleQuery(decoder.readQuery());
           case SWAP_CHECKPOINT -> {
+            hasReadPositions = true;
             session.pinToLoop();
             router
                 .getCheckpoints()
@@ -181,6 +185,7 @@ public final class SessionProtocol {
         }
       } else if (type == MessageType.LOGON && !logonReceived) {
         logonReceived = true;
+        acceptsClusterId = decoder.isClusterIdAccepted();
         handleLogon(decoder.readLogon());
       } else if (type != MessageType.HEARTBEAT) {
         throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
@@ -209,7 +214,10 @@ public final class SessionProtocol {
      */
     private boolean closeIfHistoryChanged(Logon logon) {
       long historyId = context.authenticator().getAccess().historyId();
-      if (HistoryIds.matchesHistory(logon.historyId(), historyId)) {
+      // Otherwise ID 0 can be that of another cluster. Schema version 0 cannot name a history.
+      boolean mayOmitId = hasReadPositions || decoder.getSchemaVersion() == 0;
+      if (logon.historyId() == historyId
+          || (mayOmitId && HistoryIds.matchesHistory(logon.historyId(), historyId))) {
         return false;
       }
       SessionError error = SessionError.forChangedHistory(logon.historyId(), historyId);
@@ -231,7 +239,11 @@ public final class SessionProtocol {
       boolean listingConfirmed = context.listing().isConfirmed();
       if (listingConfirmed && context.epochs().tryAdoptFillEpoch(logon.highestFillEpoch())) {
         if (tryAdmitSession(logon, credential)) {
-          session.sendLogonAccepted(describeVenue(credential.firms()), credential.name());
+          LogonAccepted accepted = describeVenue(credential.firms());
+          if (acceptsClusterId && accepted.historyId() == 0) {
+            session.sendClusterId(HistoryIds.deriveInitialId(context.cluster().clusterId()));
+          }
+          session.sendLogonAccepted(accepted, credential.name());
         }
       } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
         context
@@ -367,6 +379,10 @@ public final class SessionProtocol {
 
     private void handleQuery(Query query) {
       session.chargeWork(1);
+      if (query.listPosition() != null && session.getLogon().historyId() == 0) {
+        hasReadPositions = true;
+        session.pinToLoop();
+      }
       if (hasUnlistedInstrument(query) || isUnlistedFirm(query.firm())) {
         confirmListing(
             reason -> {

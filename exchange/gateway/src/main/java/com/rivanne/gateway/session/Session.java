@@ -98,6 +98,11 @@ public final class Session {
     silentSweepCount = 0;
   }
 
+  public void sendClusterId(long clusterId) {
+    encoder.writeClusterIdentity(beginFrame(), clusterId);
+    connection.endFrame();
+  }
+
   public void sendLogonAccepted(LogonAccepted accepted, String credentialName) {
     NodeEvent.LOGON.logEvent("credential", credentialName, "address", connection.describeAddress());
     encoder.writeLogonAccepted(beginFrame(), accepted, getLogon().referenceDigest());

@@ -1,0 +1,59 @@
+package com.rivanne.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.client.ClientException;
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ReportCursor;
+import com.rivanne.client.ReportListener;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.gateway.limits.GatewayLimits;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.wire.SessionError;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The Java client's cursors in clusters that were created before 0.3.0, and so have history ID 0.
+ */
+class ClusterIdentityTest {
+  @Test
+  void shouldRefuseTheCursorOfAnotherClusterWithTheSameHistoryId() {
+    ReportCursor cursor = subscribeFrom(1, ReportCursor.NOW);
+    ReportCursor stored = ReportCursor.parse(cursor.toString());
+
+    assertThat(subscribeFrom(1, stored)).isEqualTo(cursor);
+    assertThatThrownBy(() -> subscribeFrom(2, stored))
+        .hasMessageContaining("another cluster")
+        .cause()
+        .isInstanceOfSatisfying(
+            ClientException.class,
+            failure ->
+                assertThat(failure.getSessionErrorCode())
+                    .isEqualTo(SessionError.Code.INVALID_CURSOR));
+  }
+
+  @Test
+  void shouldAcceptACursorOfAnEarlierRelease() {
+    assertThat(subscribeFrom(1, ReportCursor.ofReports(new long[] {0, 0}, 0, 0))).isNotNull();
+  }
+
+  private static ReportCursor subscribeFrom(long clusterSeed, ReportCursor cursor) {
+    GatewayFixture fixture = new GatewayFixture(clusterSeed, 1, GatewayLimits.SMALL);
+    var subscribed =
+        RivanneClient.connect(
+                fixture.simulator.startClient(1).getEventLoop(0),
+                List.of(fixture.simulator.getClientPort(GatewayFixture.GATEWAY_ID)),
+                "firm-1",
+                ClientOptions.DEFAULT)
+            .thenCompose(
+                client ->
+                    client.subscribe(
+                        FirmSet.of(1), Set.of(ReportTopic.FILLS), cursor, new ReportListener() {}));
+    fixture.runUntil(subscribed::isDone);
+    return subscribed.join();
+  }
+}
