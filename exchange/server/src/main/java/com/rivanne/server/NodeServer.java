@@ -4,6 +4,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.console.AsyncOutputStream;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.FatalErrors;
@@ -80,6 +81,7 @@ public final class NodeServer {
     }
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
     ProcessEventSink.startLog(nodeName);
+    AsyncOutputStream.installAsStandardError();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));

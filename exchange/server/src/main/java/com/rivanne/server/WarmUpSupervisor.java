@@ -101,10 +101,12 @@ final class WarmUpSupervisor {
     var threads = new WarmUpThreads();
     Thread thread = Thread.ofPlatform().group(threads).daemon().name("warm-up").start(task);
     String outcome = "finished";
+    boolean stoppedBeforeFailure = false;
     while (!thread.join(POLL_INTERVAL)) {
       boolean isTrading = statePoller.get() == ClusterState.TRADING;
       if (isTrading || shouldStop(startNs) || threads.findFailure().isPresent()) {
         outcome = isTrading ? "was stopped by requests" : "was stopped";
+        stoppedBeforeFailure = threads.findFailure().isEmpty();
         thread.interrupt();
         break;
       }
@@ -116,7 +118,8 @@ final class WarmUpSupervisor {
     System.gc();
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     Optional<Throwable> failure = threads.findFailure();
-    if (failure.isPresent()) {
+    // An interrupt closes the channels that the thread is using, which makes others fail.
+    if (failure.isPresent() && !stoppedBeforeFailure) {
       LOGGER.warn("The warm-up failed after {} ms; the node continues", elapsedMs, failure.get());
     } else {
       LOGGER.info("The warm-up {} after {} ms", outcome, elapsedMs);

@@ -7,6 +7,7 @@ import com.rivanne.server.WarmUpPolicy.ClusterState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 
 class WarmUpSupervisorTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
@@ -105,6 +108,36 @@ class WarmUpSupervisorTest {
         () -> ClusterState.IDLE);
 
     assertThat(interrupted).isTrue();
+  }
+
+  @Test
+  @ResourceLock(Resources.SYSTEM_ERR)
+  void shouldLogAFailureOnlyIfItPrecedesTheStop() throws InterruptedException {
+    var output = new ByteArrayOutputStream();
+    PrintStream original = System.err;
+    System.setErr(new PrintStream(output, true, original.charset()));
+    try {
+      runSupervisor(
+          Duration.ZERO,
+          (role, path) -> {
+            blockUntilInterrupted(role, path);
+            throw new ClosedByInterruptException();
+          },
+          () -> ClusterState.IDLE);
+      assertThat(output.toString(original.charset()))
+          .contains("was stopped")
+          .doesNotContain("failed");
+
+      runSupervisor(
+          LONG_TIMEOUT,
+          (_, _) -> {
+            throw new IOException("injected failure");
+          },
+          () -> ClusterState.IDLE);
+      assertThat(output.toString(original.charset())).contains("The warm-up failed");
+    } finally {
+      System.setErr(original);
+    }
   }
 
   @Test

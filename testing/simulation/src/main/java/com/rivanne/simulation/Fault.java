@@ -46,5 +46,7 @@ enum Fault {
   /** A byte of any file of a stopped node is lost, and reads of it fail. */
   READ_ERROR,
   /** A stopped node's snapshot files are all empty. */
-  EMPTY_SNAPSHOTS
+  EMPTY_SNAPSHOTS,
+  /** A bit flips in a live batch of the write-ahead log of a node, which keeps running. */
+  LOG_BIT_FLIP
 }

@@ -86,7 +86,7 @@ final class FaultInjector {
   private boolean isApplicable(Fault fault, SimulatedNode node) {
     boolean hasDisk = node.getRole() != Role.GATEWAY;
     return switch (fault) {
-      case BIT_FLIP, READ_ERROR, EMPTY_SNAPSHOTS, WIPED_DISK, ROLLED_BACK_DISK ->
+      case BIT_FLIP, LOG_BIT_FLIP, READ_ERROR, EMPTY_SNAPSHOTS, WIPED_DISK, ROLLED_BACK_DISK ->
           hasDisk && cluster.toleratesDataLoss(node);
       case POWER_LOSS_DURING_WRITE,
           FAILED_SYNC,
@@ -116,6 +116,10 @@ final class FaultInjector {
           cutPower(choices.drawPercent(50) ? cluster.getNodes() : cluster.getNodes(node.getRole()));
       case FAILED_SYNC -> failNode(node, node::failNextSync);
       case BIT_FLIP -> failNode(node, node::flipBit);
+      case LOG_BIT_FLIP -> {
+        node.flipLogBit();
+        yield () -> {};
+      }
       case FULL_DISK -> {
         node.fillDisk();
         yield node::freeDisk;

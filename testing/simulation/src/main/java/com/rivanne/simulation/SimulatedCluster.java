@@ -136,7 +136,7 @@ final class SimulatedCluster {
     return true;
   }
 
-  /** A wiped node is up without a shard that is moving away, although its vote may still count. */
+  /** A wiped node starts without a shard that is moving away, although its vote may still count. */
   private boolean hasAllVotingReplicas(SimulatedNode node) {
     List<Integer> groupIds = node.getLatestGroups().stream().map(GroupStatus::groupId).toList();
     return nodes.stream()

@@ -36,6 +36,7 @@ final class SimulatedNode {
   private final NodeConfig config;
   private final Choices choices;
   private final MemoryDisk disk;
+  private final LogDamage logDamage;
   private final Set<Map.Entry<String, ByteBuffer>> damagedSnapshots = new HashSet<>();
   private final List<MemoryDisk.Image> backups = new ArrayList<>();
   private final List<BitFlip> bitFlips = new ArrayList<>();
@@ -58,6 +59,7 @@ final class SimulatedNode {
     this.config = config;
     choices = run.createChoices();
     disk = new MemoryDisk(choices.random().nextLong());
+    logDamage = new LogDamage(disk);
     if (config.role() != Role.GATEWAY) {
       Node.formatDataDirectory(disk.getRoot(), cluster, config.id(), NodeSettings.SMALL);
     }
@@ -114,7 +116,7 @@ final class SimulatedNode {
 
   /** Returns false from a loss of data until the node is next found to be up. */
   boolean isIntact() {
-    dataLost &= !isUp();
+    dataLost &= !isUp() || hasDamagedLog();
     if (dataLost) {
       recordDataLoss();
     }
@@ -254,6 +256,17 @@ final class SimulatedNode {
     BitFlip.findChange(this, before, run.getTimeNs()).ifPresent(bitFlips::add);
   }
 
+  void flipLogBit() {
+    if (logDamage.tryFlipBit(choices)) {
+      recordDataLoss();
+      run.coverage().countEvent("log of a running node damaged");
+    }
+  }
+
+  boolean hasDamagedLog() {
+    return logDamage.isPresent();
+  }
+
   void makeByteUnreadable() {
     flipBit(
         () -> {
@@ -293,7 +306,7 @@ final class SimulatedNode {
 
   /** Skips a stopped node, whose disk may hold a flipped bit. */
   void takeBackup() {
-    if (isRunning()) {
+    if (isRunning() && !hasDamagedLog()) {
       backups.add(disk.captureImage());
     }
   }

@@ -141,6 +141,9 @@ public final class Simulation {
     waitUntil(
         "every node recovers under load",
         () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    waitUntil(
+        "every damaged log is replaced",
+        () -> cluster.getNodes().stream().noneMatch(SimulatedNode::hasDamagedLog));
     if (releases != null) {
       waitUntil("the next cluster version starts", releases::hasNextVersionStarted);
     }

@@ -51,6 +51,24 @@ class DiskRecoveryTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void shouldReplaceTheDamagedLogsOfAllRunningNodes(FileDamage damage) {
+    Scenario scenario = new Scenario(damage.ordinal());
+
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> damageFiles(node, damage, path -> path.endsWith(".wal")));
+    scenario.runFor(Duration.ofSeconds(8));
+    scenario.cluster.getNodes().forEach(SimulatedNode::losePower);
+    scenario.cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    scenario.waitUntilUp();
+
+    assertThat(scenario.cluster.getNodes()).noneMatch(node -> hasFile(node, ".damaged"));
+    assertNothingIsLost(scenario);
+  }
+
+  @ParameterizedTest
   @MethodSource("listGroupsAndSeeds")
   void shouldRefuseOrdersWhileAMajorityLacksSpace(int groupId, long seed) {
     Scenario scenario = new Scenario(seed);

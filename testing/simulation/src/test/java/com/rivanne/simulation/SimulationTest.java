@@ -41,6 +41,7 @@ class SimulationTest {
             "loop move requested",
             "replica move requested",
             "node added",
+            "log of a running node damaged",
             "node refused a cluster version",
             "session resumed from a cursor",
             "node lost power during a write",

@@ -13,6 +13,7 @@ public final class FatalErrors {
   public static void haltProcess(Throwable failure) {
     try {
       LOGGER.error("Stopping the process", failure);
+      AsyncOutputStream.drainStandardError();
     } finally {
       Runtime.getRuntime().halt(ExitCode.FAILURE);
     }

@@ -79,6 +79,7 @@ final class BatchWriter implements AutoCloseable {
   void replaceSegments() {
     startBatch();
     liveSegments.markSegmentsDamaged().forEach(pool::markDamaged);
+    pool.listSpares().forEach(pool::tryDeleteSpare);
     mustEndSegment = true;
     writeBatch(List.of());
     mustEndSegment = false;

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +45,7 @@ final class SegmentPool {
   /** Returns a segment whose name and length are durable. */
   Segment takeSegment() {
     for (Segment spare = spares.poll(); spare != null; spare = spares.poll()) {
-      if (passesCheck(spare, _ -> {})) {
+      if (hasCompleteFile(spare)) {
         return spare;
       }
       deleteDamagedSegment(spare);
@@ -59,18 +58,17 @@ final class SegmentPool {
     damagedNumbers.add(segment.number());
   }
 
-  /** Deletes the spares whose first batch is unreadable, because a start reads it. Blocks. */
-  void deleteDamagedSpares() {
-    Consumer<SegmentReader> readFirstBatch =
-        reader -> {
-          reader.readBatch(0);
-          reader.evictFile();
-        };
-    for (Segment spare : List.copyOf(spares)) {
-      if (!passesCheck(spare, readFirstBatch) && spares.remove(spare)) {
-        deleteDamagedSegment(spare);
-      }
+  List<Segment> listSpares() {
+    return List.copyOf(spares);
+  }
+
+  /** Deletes {@code segment}, unless it is no spare any more. */
+  boolean tryDeleteSpare(Segment segment) {
+    boolean isSpare = spares.remove(segment);
+    if (isSpare) {
+      deleteDamagedSegment(segment);
     }
+    return isSpare;
   }
 
   /** Keeps a released segment as a spare, unless it is damaged, legacy, short, or one too many. */
@@ -95,10 +93,9 @@ final class SegmentPool {
     }
   }
 
-  /** Returns false if the file is missing or too short, or {@code check} finds it corrupt. */
-  private boolean passesCheck(Segment segment, Consumer<SegmentReader> check) {
-    try (SegmentReader reader = new SegmentReader(files, segment)) {
-      check.accept(reader);
+  /** Returns false if the file is missing or too short. */
+  private boolean hasCompleteFile(Segment segment) {
+    try (var _ = new SegmentReader(files, segment)) {
       return true;
     } catch (CorruptDataException e) {
       return false;

@@ -49,9 +49,18 @@ final class SegmentReader implements AutoCloseable {
     return batch;
   }
 
-  /** Throws {@link CorruptDataException} if the device cannot read a header at {@code position}. */
-  void verifyHeaderIsReadable(long position) {
-    BatchHeader.readFrom(file, segment, position);
+  /**
+   * Reads up to {@code maxBytes} from the device and returns their number, or throws {@link
+   * CorruptDataException}.
+   */
+  int verifyBytesAreReadable(long position, long maxBytes) {
+    int length = Math.clamp(file.getLength() - position, 0, Math.toIntExact(maxBytes));
+    if (length > 0) {
+      evictFile();
+      file.readBytes(position, length);
+      evictFile();
+    }
+    return length;
   }
 
   /** Makes the next reads come from the device. */

@@ -2,13 +2,16 @@ package com.rivanne.storage.wal;
 
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.wal.SegmentReader.Batch;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats on a running log the reads that its recovery would need, concurrently with the writer.
- * Used by one worker at a time.
+ * Reads a running log concurrently with its writer: first the live batches, and then the unused
+ * blocks, because a log that ended just before an unreadable one would count as damaged. Used by
+ * one worker at a time.
  */
 final class WalScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalScrubber.class);
@@ -18,7 +21,9 @@ final class WalScrubber {
   private final LiveSegments liveSegments;
   private final BatchWriter batchWriter;
   private final Runnable requestReplacement;
-  // The next batch to verify, or null between two passes.
+  // The starts of the unused ranges that this pass has yet to read.
+  private final Deque<LogTail> unusedRanges = new ArrayDeque<>();
+  // The next batch to verify, or null outside that part of a pass.
   private @Nullable LogTail cursor;
 
   WalScrubber(
@@ -36,48 +41,80 @@ final class WalScrubber {
 
   /** Implements {@link WriteAheadLog#scrubNextBatches}. */
   boolean scrubNextBatches(long maxBytes) {
+    if (unusedRanges.isEmpty()) {
+      scrubLiveBatches(maxBytes);
+    }
+    long remainingBytes = maxBytes;
+    while (remainingBytes > 0 && !unusedRanges.isEmpty()) {
+      remainingBytes -= scrubUnusedRange(unusedRanges.removeFirst(), remainingBytes);
+    }
+    return cursor == null && unusedRanges.isEmpty();
+  }
+
+  private void scrubLiveBatches(long maxBytes) {
     LogTail head = liveSegments.getFirstIntactBatch();
     LogTail tail = batchWriter.getTail();
-    if (head == null) {
-      return true;
-    }
-    LogTail start = cursor == null || cursor.sequence() < head.sequence() ? head : cursor;
+    LogTail start = cursor;
     cursor = null;
+    if (head == null) {
+      return;
+    }
+    if (start == null || start.sequence() < head.sequence()) {
+      start = head;
+    }
     try {
-      cursor = verifyBatches(start, tail, maxBytes);
+      LogTail next = verifyBatches(start, tail, maxBytes);
+      if (next.sequence() < tail.sequence()) {
+        cursor = next;
+      } else {
+        unusedRanges.add(tail);
+        pool.listSpares().forEach(spare -> unusedRanges.add(new LogTail(spare, 0, 0)));
+      }
     } catch (CorruptDataException e) {
       // A segment that was released meanwhile may have been overwritten or deleted.
       if (head.equals(liveSegments.getFirstIntactBatch())) {
-        LOGGER.warn("Rewriting the write-ahead log from memory: {}", e.getMessage());
-        requestReplacement.run();
+        reportDamage(e);
       }
     }
-    if (cursor == null) {
-      pool.deleteDamagedSpares();
-    }
-    return cursor == null;
   }
 
-  /** Returns the next batch to verify, or null if the log is intact through {@code tail}. */
-  private @Nullable LogTail verifyBatches(LogTail start, LogTail tail, long maxBytes) {
+  /** Returns the number of bytes read, and queues the rest of the range. */
+  private long scrubUnusedRange(LogTail start, long maxBytes) {
+    Segment segment = start.segment();
+    try (SegmentReader reader = new SegmentReader(files, segment)) {
+      long readBytes = reader.verifyBytesAreReadable(start.position(), maxBytes);
+      if (readBytes == maxBytes) {
+        unusedRanges.addFirst(new LogTail(segment, start.position() + readBytes, 0));
+      }
+      return readBytes;
+    } catch (CorruptDataException e) {
+      if (!pool.tryDeleteSpare(segment)
+          && batchWriter.getTail().segment().number() == segment.number()) {
+        reportDamage(e);
+      }
+      return 0;
+    }
+  }
+
+  private void reportDamage(CorruptDataException cause) {
+    LOGGER.warn("Rewriting the write-ahead log from memory: {}", cause.getMessage());
+    unusedRanges.clear();
+    requestReplacement.run();
+  }
+
+  /** Returns the location after the verified batches. */
+  private LogTail verifyBatches(LogTail start, LogTail tail, long maxBytes) {
     LogTail next = start;
     long readBytes = 0;
-    while (readBytes < maxBytes) {
+    while (readBytes < maxBytes && next.sequence() < tail.sequence()) {
       try (SegmentReader reader = new SegmentReader(files, next.segment())) {
         reader.evictFile();
-        try {
-          do {
-            if (next.sequence() >= tail.sequence()) {
-              reader.verifyHeaderIsReadable(next.position());
-              return null;
-            }
-            Batch batch = reader.readDurableBatch(next);
-            readBytes += files.alignToBlock((long) BatchHeader.BYTES + batch.body().length);
-            next = batch.next();
-          } while (readBytes < maxBytes && next.position() > 0);
-        } finally {
-          reader.evictFile();
-        }
+        do {
+          Batch batch = reader.readDurableBatch(next);
+          readBytes += files.alignToBlock((long) BatchHeader.BYTES + batch.body().length);
+          next = batch.next();
+        } while (readBytes < maxBytes && next.position() > 0 && next.sequence() < tail.sequence());
+        reader.evictFile();
       }
     }
     return next;

@@ -96,9 +96,8 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Reads about {@code maxBytes} of the live batches from the device. After any damage, the log
-   * replaces all its segments, for which it needs {@link #getGroupsToRewrite}. Blocks; call it from
-   * one worker.
+   * Reads about {@code maxBytes} of the log from the device. After any damage, the log replaces all
+   * its segments, for which it needs {@link #getGroupsToRewrite}. Blocks; call it from one worker.
    *
    * @return whether this has ended a pass over the log
    */

@@ -5,18 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.ResourceLock;
-import org.junit.jupiter.api.parallel.Resources;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpaceRetryTest {
   private static final long TOTAL_BYTES = 1L << 30;
@@ -61,41 +54,6 @@ class SpaceRetryTest {
                 .isSameAs(failure));
 
     assertThat(attemptCount).hasValue(2);
-  }
-
-  @Test
-  @ResourceLock(Resources.SYSTEM_ERR)
-  @ExpectedToFail("The logger is synchronous, so a blocked standard error blocks its caller")
-  void shouldNotWriteAWarningToStandardErrorOnTheCallingThread() throws IOException {
-    CompletableFuture<Thread> writerThread = new CompletableFuture<>();
-    OutputStream recordingStream =
-        new OutputStream() {
-          @Override
-          public void write(int value) {
-            writerThread.complete(Thread.currentThread());
-          }
-        };
-    AtomicInteger attemptCount = new AtomicInteger();
-    SpaceRetry.Operation<Integer> write =
-        () -> {
-          if (attemptCount.incrementAndGet() == 1) {
-            throw new IOException("No space left on device");
-          }
-          return 0;
-        };
-
-    PrintStream originalStream = System.err;
-    System.setErr(new PrintStream(recordingStream, true, StandardCharsets.UTF_8));
-    try {
-      SpaceRetry.runOperation(Path.of("data/file"), createDirectory(TOTAL_BYTES, 0), write);
-
-      assertThat(writerThread)
-          .succeedsWithin(Duration.ofSeconds(30))
-          .as("thread that wrote the warning")
-          .isNotSameAs(Thread.currentThread());
-    } finally {
-      System.setErr(originalStream);
-    }
   }
 
   private static File createDirectory(long totalBytes, long usableBytes) {

@@ -5,6 +5,7 @@ import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.NodeReport;
+import com.rivanne.operator.status.ReadinessCollector;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.transport.netty.NodeCredential;
 import com.rivanne.web.server.Router;
@@ -42,10 +43,14 @@ public final class MonitoringRoutes {
                 collector
                     .sendRequests(List.of(node), StatusRequest.GET_STATUS)
                     .thenApply(List::getFirst));
+    SharedResult<NodeReport> readiness =
+        SharedResult.createSerial(
+            new ReadinessCollector(node, peers, STATUS_TIMEOUT)::collectReport);
     NodeMetrics metrics = new NodeMetrics(certificate, dataDirectory, fix);
     // Asynchronous, because reading the free space blocks while the disk is stalled.
     SharedResult<WebResponse> scrape =
-        SharedResult.createSerial(() -> report.getResult().thenApplyAsync(metrics::formatMetrics));
+        SharedResult.createSerial(
+            () -> readiness.getResult().thenApplyAsync(metrics::formatMetrics));
 
     Router router = new Router();
     router.addRoute("GET", "/metrics", _ -> scrape.getResult());
@@ -56,7 +61,7 @@ public final class MonitoringRoutes {
     router.addRoute(
         "GET",
         "/health/ready",
-        _ -> report.getResult().thenApply(own -> createResponse(findReadinessProblem(own))));
+        _ -> readiness.getResult().thenApply(own -> createResponse(findReadinessProblem(own))));
     return router;
   }
 
@@ -69,7 +74,7 @@ public final class MonitoringRoutes {
     if (status == null) {
       return report.failure();
     }
-    if (!status.isUp()) {
+    if (report.getState() != NodeReport.State.UP) {
       return status.started() ? "a replica has not caught up" : "the node is starting or stopping";
     }
     return status.unreachableShards().size() == status.activity().getShardCount()

@@ -29,7 +29,7 @@ public final class ClusterStatus {
 
   public ClusterStatus(ClusterConfig config, List<NodeReport> nodes) {
     this.config = config;
-    this.nodes = List.copyOf(nodes);
+
     for (NodeReport report : nodes) {
       if (report.status() != null) {
         statusesByNode.put(report.node(), report.status());
@@ -40,6 +40,7 @@ public final class ClusterStatus {
             .put(report.node(), group);
       }
     }
+    this.nodes = nodes.stream().map(this::addMissingShards).toList();
   }
 
   /** Returns the reports in configuration order. */
@@ -162,6 +163,22 @@ public final class ClusterStatus {
                         .containsAll(report.status().storedGroupIds()))
         .map(NodeReport::node)
         .toList();
+  }
+
+  /** A node that lost its disk knows only the shards that the configuration places on it. */
+  private NodeReport addMissingShards(NodeReport report) {
+    NodeConfig node = report.node();
+    List<Integer> shards =
+        IntStream.range(0, config.getShardCount())
+            .filter(shard -> !answersByGroupId.getOrDefault(shard, Map.of()).containsKey(node))
+            .filter(
+                shard ->
+                    findBestAnswer(shard)
+                        .filter(group -> group.voterIds().contains(node.id()))
+                        .isPresent())
+            .boxed()
+            .toList();
+    return new NodeReport(node, report.status(), report.failure(), shards);
   }
 
   private boolean isLagAbove(long limitEpochs) {

@@ -113,7 +113,9 @@ final class Diagnosis {
     List<GroupStatus> groups = report.getGroups();
     long behindCount = groups.stream().filter(group -> !group.current()).count();
     if (behindCount == 0) {
-      return "it is reading its disk";
+      return report.status() != null && report.status().started()
+          ? "it votes in " + formatShards(report.missingShards()) + ", but has no replica there yet"
+          : "it is reading its disk";
     }
     List<NodeConfig> awaitedNodes =
         groups.stream()

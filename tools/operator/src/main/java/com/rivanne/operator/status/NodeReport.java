@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status null if the node did not answer
  * @param failure why it did not answer; empty if it did
+ * @param missingShards the shards in which other nodes count it as a voter, but of which it has no
+ *     replica
  */
-public record NodeReport(NodeConfig node, @Nullable NodeStatus status, String failure) {
+public record NodeReport(
+    NodeConfig node, @Nullable NodeStatus status, String failure, List<Integer> missingShards) {
+  public NodeReport(NodeConfig node, @Nullable NodeStatus status, String failure) {
+    this(node, status, failure, List.of());
+  }
+
   /** A node's state as an operator sees it. */
   public enum State {
     UP,
@@ -30,7 +37,7 @@ public record NodeReport(NodeConfig node, @Nullable NodeStatus status, String fa
     if (status == null) {
       return State.DOWN;
     }
-    return status.isUp() ? State.UP : State.RECOVERING;
+    return status.isUp() && missingShards.isEmpty() ? State.UP : State.RECOVERING;
   }
 
   /** Returns whether the node runs, but refuses this process because of its release. */

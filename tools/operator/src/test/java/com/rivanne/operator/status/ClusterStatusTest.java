@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusTest {
   private static final long SETTLED_EPOCH = 50;
@@ -169,11 +168,12 @@ class ClusterStatusTest {
   }
 
   @Test
-  @ExpectedToFail("A node's state considers only the replicas that it hosts")
   void shouldNotReportAVoterWithoutItsReplicaAsUp() {
     setAnswer(2);
 
     assertThat(createStatus().getNodes().get(2).getState()).isEqualTo(NodeReport.State.RECOVERING);
+    assertThat(createStatus().describeProblems())
+        .containsExactly("c is recovering: it votes in shard 0, but has no replica there yet");
   }
 
   private void setAnswer(int nodeId, GroupStatus... groups) {
