@@ -19,7 +19,7 @@ only other remedy is a backup, which loses more. A survivor without any state is
 **Wrong guess.** My first catch-up passed the final settled epoch to every seal. A seal then moved the window twice and
 stepped over the close: the orders expired in epoch 482 and not in 481.
 
-**Tests.** `IdleRecoveryTest`. It also reads reports, nets and market data after the recovery without a new request,
+**Tests.** `IdleRecoveryTest`. It also reads reports, nets and market data after a recovery or restore without a new request,
 and found no fault there. The simulated client now accepts one kind of report in a sealed epoch: after a change of
 history, the expiry of an order that it had already seen expire in that epoch.
 

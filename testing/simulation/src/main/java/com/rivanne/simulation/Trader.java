@@ -18,6 +18,8 @@ import com.rivanne.simulation.history.Lookup;
 import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.Submission;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Sends requests and queries through one client, and records them with their answers. */
@@ -27,6 +29,8 @@ final class Trader {
   private final History history;
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
+  private final PendingRequests pendingRequests;
+  private boolean resending;
   private long submissionCount;
   private int unansweredCount;
 
@@ -36,6 +40,7 @@ final class Trader {
     this.history = run.history();
     this.cluster = cluster;
     this.client = client;
+    pendingRequests = new PendingRequests(run, client);
   }
 
   SimulatedClient getClient() {
@@ -43,7 +48,13 @@ final class Trader {
   }
 
   boolean isIdle() {
-    return unansweredCount == 0;
+    return unansweredCount == 0 && (!resending || pendingRequests.isEmpty());
+  }
+
+  /** From now on, the trader is idle only once its {@link PendingRequests} are final. */
+  void startResending(Duration timeout) {
+    resending = true;
+    pendingRequests.startResending(timeout);
   }
 
   void submitRequest(Request request) {
@@ -65,6 +76,8 @@ final class Trader {
         (reason, orderId, day) -> {
           unansweredCount--;
           checkDayRefusal(request, reason);
+          pendingRequests.addResult(
+              request, getShard(request.key()), reason, () -> submitRequest(request));
           if (reason.endsRetries()) {
             history.getTradingDays().addResult(request, reason, day, cluster.getHighestOpenEpoch());
           }
@@ -105,28 +118,36 @@ final class Trader {
                           || order.instrumentId() == request.getInstrumentId())
                       && order.side().getOpposite() != massCancel.side(),
               run.getTimeNs());
-      unansweredCount++;
-      client.submitRequest(
-          stampDay(request, firstDay, source),
-          ++submissionCount,
-          (reason, cancelledCount, day) -> {
-            unansweredCount--;
-            if (reason.getStatus().isFinal()) {
-              Reason firstReason =
-                  history.getTradingDays().recordFirstReason(key, firstDay, reason);
-              checkRule(
-                  reason == firstReason,
-                  "P1: a retry gets the first result",
-                  key,
-                  firstReason,
-                  reason);
-            }
-            if (reason == Reason.NONE) {
-              cancel.addCompletion(run.getTimeNs(), cancelledCount);
-              history.getTradingDays().finishKey(key, firstDay, day);
-            }
-          });
+      submitMassCancel(stampDay(request, firstDay, source), key, firstDay, cancel);
     }
+  }
+
+  private void submitMassCancel(OrderRequest request, String key, int firstDay, BulkCancel cancel) {
+    unansweredCount++;
+    client.submitRequest(
+        request,
+        ++submissionCount,
+        (reason, cancelledCount, day) -> {
+          unansweredCount--;
+          pendingRequests.addResult(
+              List.of(key, firstDay),
+              getReferenceData().findShard(request),
+              reason,
+              () -> submitMassCancel(request, key, firstDay, cancel));
+          if (reason.getStatus().isFinal()) {
+            Reason firstReason = history.getTradingDays().recordFirstReason(key, firstDay, reason);
+            checkRule(
+                reason == firstReason,
+                "P1: a retry gets the first result",
+                key,
+                firstReason,
+                reason);
+          }
+          if (reason == Reason.NONE) {
+            cancel.addCompletion(run.getTimeNs(), cancelledCount);
+            history.getTradingDays().finishKey(key, firstDay, day);
+          }
+        });
   }
 
   /** A probe must execute although its ID may be below an archived one. */

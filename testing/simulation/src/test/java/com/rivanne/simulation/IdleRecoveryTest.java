@@ -3,21 +3,26 @@ package com.rivanne.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DayCommands;
+import com.rivanne.archive.backup.Backup;
+import com.rivanne.archive.backup.BackupWriter;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
+import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Recoveries from a survivor that has missed only epochs without fills. */
+/** Restores of an idle venue, and recoveries from a survivor that missed only empty epochs. */
 class IdleRecoveryTest {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private final Scenario scenario = new Scenario(1);
 
@@ -29,13 +34,39 @@ class IdleRecoveryTest {
 
     recoverGroup(groupId);
 
-    Subscription history = scenario.auditAndReadHistory();
+    Subscription history = checkReaders();
     assertThat(history.reports()).containsExactlyInAnyOrderElementsOf(getLiveReports());
     assertThat(history.nets()).isEqualTo(scenario.liveStream.nets());
-    MarketReaders readers = new MarketReaders(scenario.run, scenario.cluster);
-    scenario.runFor(Duration.ofSeconds(2));
-    scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
-    readers.checkTrades(history.reports());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldServeEveryReaderAfterARestoreWithoutANewRequest(boolean archived) {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    if (archived) {
+      closeDay(1);
+      scenario.archiveNextDay();
+    }
+    var operator = scenario.operator;
+    Backup backup =
+        scenario.awaitResult(
+            new BackupWriter(
+                    operator,
+                    new MemoryDisk(1).getRoot(),
+                    operator.getEventLoop(),
+                    TIMEOUT,
+                    1 << 20)
+                .writeBackup());
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(node -> node.restoreClusterBackup(backup));
+    nodes.forEach(SimulatedNode::restartProcess);
+    scenario.waitUntilUp();
+    scenario.reopenAfterRecovery(/* historyChanged= */ true);
+
+    assertThat(checkReaders().reports())
+        .containsExactlyInAnyOrderElementsOf(archived ? List.of() : getLiveReports());
   }
 
   @Test
@@ -66,7 +97,7 @@ class IdleRecoveryTest {
 
     recoverGroup(0);
 
-    assertThat(scenario.auditAndReadHistory().reports()).isEmpty();
+    assertThat(checkReaders().reports()).isEmpty();
   }
 
   @Test
@@ -79,6 +110,16 @@ class IdleRecoveryTest {
         .singleElement()
         .asString()
         .contains("but shards saw epoch");
+  }
+
+  /** Requires that the audit and new readers of market data, reports and nets are served. */
+  private Subscription checkReaders() {
+    Subscription history = scenario.auditAndReadHistory();
+    MarketReaders readers = new MarketReaders(scenario.run, scenario.cluster);
+    scenario.runFor(Duration.ofSeconds(2));
+    scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
+    readers.checkTrades(history.reports());
+    return history;
   }
 
   private List<Report> getLiveReports() {
@@ -106,7 +147,7 @@ class IdleRecoveryTest {
   }
 
   private long closeDay(int day) {
-    var history = new ClusterHistory(scenario.operator, Duration.ofSeconds(20));
+    var history = new ClusterHistory(scenario.operator, TIMEOUT);
     return scenario.awaitResult(new DayCommands(history).closeDay(day, 0)).lastEpoch();
   }
 }

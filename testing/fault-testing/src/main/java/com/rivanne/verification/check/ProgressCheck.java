@@ -13,6 +13,9 @@ record ProgressCheck(RecordIndex index, Findings findings) {
   private static final Duration RESULT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
 
+  // The recorder retries within 2 s. A longer gap means that it had dropped a refused request.
+  private static final Duration MAX_RETRY_GAP = Duration.ofSeconds(3);
+
   void checkProgress() {
     findings.checkThat(
         Promise.PROGRESS,
@@ -32,6 +35,37 @@ record ProgressCheck(RecordIndex index, Findings findings) {
     List<Event.Healed> healings = index.findEvents(Event.Healed.class);
     index.getInstruments().forEach(instrument -> checkTrading(instrument, healings));
     checkSettling(healings);
+    healings.forEach(healed -> checkPendingRequests(healed, endNs));
+  }
+
+  /** A later fault excuses a request until the next healing. */
+  private void checkPendingRequests(Event.Healed healed, long endNs) {
+    long deadlineNs = healed.timeNs() + RESUME_TIMEOUT.toNanos();
+    if (deadlineNs > endNs
+        || index.findEvents(Event.FaultInjected.class).stream()
+            .anyMatch(fault -> fault.timeNs() > healed.timeNs() && fault.timeNs() < deadlineNs)) {
+      return;
+    }
+    for (RequestHistory history : index.getRequests()) {
+      findings.checkThat(
+          Promise.PROGRESS,
+          history.getDecision().timeNs() <= deadlineNs
+              || !isRetriedThroughout(history, healed.timeNs(), deadlineNs),
+          () ->
+              "no final result within %d s of %s for %s"
+                  .formatted(RESUME_TIMEOUT.toSeconds(), healed, history));
+    }
+  }
+
+  private static boolean isRetriedThroughout(RequestHistory history, long startNs, long endNs) {
+    long coveredNs = startNs;
+    for (Attempt attempt : history.getAttempts()) {
+      if (attempt.sent().timeNs() - coveredNs > MAX_RETRY_GAP.toNanos()) {
+        break;
+      }
+      coveredNs = Math.max(coveredNs, attempt.getAnsweredNs());
+    }
+    return coveredNs >= endNs;
   }
 
   /** Only new orders count, because cancels pass even while a shard is busy. */
