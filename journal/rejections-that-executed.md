@@ -9,6 +9,9 @@
 | A mass cancel of all instruments that one shard rejected, for example because that shard had other content under its ID, while the others cancelled orders | `MassCancelResult.mergeWith` replaced a refusal, but not a rejection | The result is `unknown` with the new reason `partially_executed`. It ends automatic retries, because they cannot change it. |
 | A request for a firm or instrument whose addition was unfinished | Gateways list an addition once any shard has stored it, but shards open it only once all have. In between, a shard rejected the request without using its ID, so a delayed attempt could execute afterwards. | The shard answers `no_leader`, which is not final. Older clients cannot decode a new code. |
 
+**Wrong guess.** At first the shard refused cancels too. FIX resolves a resent order with a cancel, which it repeats until the result is
+final, so an interrupted addition would have held that session's reports. A cancel has no order to change there, and is rejected as before.
+
 **Tests.** `MassCancelResultTest`, and `ControlsTest.shouldNotRejectARequestThatExecutesOnceAnAdditionFinishes`.
 
 **Cost.** A batch of requests in the log has a new flag, so earlier entries replay with their rejections. During an unfinished

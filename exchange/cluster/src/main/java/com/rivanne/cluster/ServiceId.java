@@ -44,7 +44,7 @@ public final class ServiceId {
   /** The operator's requests to read the ledger's credentials at once, on loop 0 of a gateway. */
   public static final int CREDENTIAL_REFRESH = 21;
 
-  /** Reports of the firms' order rates between gateways, on loop 0. */
+  /** Reports of the firms' order rates, on loop 0 of a gateway or a relaying matching node. */
   public static final int RATE_USAGE = 22;
 
   /** Reports between gateways of how many shards each reaches, on loop 0. */

@@ -69,7 +69,7 @@ public final class Gateway {
     ClusterConfig cluster = view.getConfig();
     FirmThrottle throttle =
         new FirmThrottle(cluster.getShardCount(), host.getEventLoops().getFirst().getTimeNs());
-    RateUsageExchange.start(host, cluster, throttle);
+    RateUsageExchange.start(host, view, throttle);
     Gateway gateway = new Gateway(host.getEventLoops().size(), authenticator);
     ConnectivityMonitor.start(
         host, cluster, gateway::getConnectedShardCount, value -> gateway.connectivity = value);

@@ -26,6 +26,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Firm 2 floods and firm 1 is quiet. Simulated work takes no time, so the tests count work. */
@@ -171,6 +173,25 @@ class FloodIsolationTest {
     }
 
     assertThat(admittedCount).isLessThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void shouldNotAdmitOrdersUnderTheRateOfAnotherShard(long otherRate) {
+    limitOrderRate(fixture);
+    var command =
+        new ShardCommand.SetFirmControl(FirmSet.of(2), FirmControl.MAX_ORDER_RATE, otherRate);
+    fixture.announceControls(
+        0,
+        GatewayFixture.FIRM_COUNT,
+        ShardControls.NONE.withFirmControl(command).getValues(FirmControl.MAX_ORDER_RATE));
+    fixture.runForMs(10);
+
+    flooder.sendOrder(2, 0, 1);
+    flooder.sendOrders(2, 1, 1, 100);
+    fixture.runForMs(10);
+
+    assertThat(fixture.shards.get(1).appliedRequests).hasSizeBetween(4, 5);
   }
 
   @Test

@@ -48,6 +48,12 @@ public final class ShardEntries {
    */
   static final int REFUSE_UNOPENED = 2;
 
+  /**
+   * A flag of a batch: unless a request names its day, its ID's history precedes the rejection of
+   * an equal request for a future day.
+   */
+  static final int HISTORY_FIRST = 4;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -109,7 +115,7 @@ public final class ShardEntries {
   private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
-    entry.writeByte(REFUSE_UNOPENED | (diskFull ? DISK_FULL : 0));
+    entry.writeByte(REFUSE_UNOPENED | HISTORY_FIRST | (diskFull ? DISK_FULL : 0));
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }

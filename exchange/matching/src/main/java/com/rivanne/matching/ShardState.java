@@ -16,6 +16,7 @@ import com.rivanne.history.ShardHistory;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -368,12 +369,15 @@ public final class ShardState {
     Reason refusal = findRefusal(request, inOrder, (flags & ShardEntries.DISK_FULL) != 0);
     Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
     int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
-    if (rejectionDay != PrematureRequests.NOT_REJECTED) {
+    if (rejectionDay != PrematureRequests.NOT_REJECTED
+        && !((flags & ShardEntries.HISTORY_FIRST) != 0
+            && mayRepeatEarlierDay(request, lookup, archiveError))) {
       results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
     } else if (archiveError != Reason.NONE) {
       results.onResult(archiveError, OrderIds.NONE, 0);
     } else if (referenceError != Reason.NONE) {
-      if ((flags & ShardEntries.REFUSE_UNOPENED) != 0 && isBeingAdded(request, referenceError)) {
+      if ((flags & ShardEntries.REFUSE_UNOPENED) != 0
+          && mustAwaitAddition(request, referenceError)) {
         // Not final, because another attempt may arrive after the addition has finished.
         results.onResult(Reason.NO_LEADER, OrderIds.NONE, 0);
         return true;
@@ -395,6 +399,11 @@ public final class ShardState {
       streams.advanceStream(record, markets.getConfig().limits().maxStreams());
     }
     return true;
+  }
+
+  private boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason archiveError) {
+    return request.getDaySource() != DaySource.CALLER
+        && (days.isFirstResult(lookup) || archiveError != Reason.NONE);
   }
 
   private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
@@ -422,7 +431,11 @@ public final class ShardState {
   }
 
   /** A gateway forwards a request only for an instrument that some shard has listed. */
-  private boolean isBeingAdded(OrderRequest request, Reason referenceError) {
+  private boolean mustAwaitAddition(OrderRequest request, Reason referenceError) {
+    // No order can exist to cancel, and a FIX session's reports wait for the result of a cancel.
+    if (request.getAction() == Action.CANCEL) {
+      return false;
+    }
     return referenceError == Reason.UNKNOWN_INSTRUMENT
         ? request.getInstrumentId() < ReferenceData.MAX_INSTRUMENT_COUNT
         : request.getFirm() >= 1

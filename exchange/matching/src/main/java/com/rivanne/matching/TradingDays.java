@@ -118,7 +118,7 @@ public final class TradingDays {
     return prematureRequests;
   }
 
-  private boolean isFirstResult(Lookup lookup) {
+  boolean isFirstResult(Lookup lookup) {
     // These two rejections show another request under the ID, and nothing about this one.
     return lookup == Lookup.FOUND
         && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID

@@ -261,6 +261,8 @@ class ControlsTest {
     shard.applyCommand(new ExtendListing(listing, false));
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NO_LEADER);
     assertThat(getReason(firmOrder)).isEqualTo(Reason.NO_LEADER);
+    assertThat(getReason(Requests.createCancel("cancel", "resent").setInstrumentId(3)))
+        .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     shard.applyCommand(new ExtendListing(listing, true));
 
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NONE);

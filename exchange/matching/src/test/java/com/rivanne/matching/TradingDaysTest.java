@@ -114,6 +114,21 @@ class TradingDaysTest {
         .isEqualTo(createRefusal(Reason.TRADING_DAY_ARCHIVED));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION", "UNKNOWN"})
+  void shouldNotGiveARetryTheRejectionOfAnEqualRequestForAFutureDay(DaySource source) {
+    Answer acceptance = submitUndated(createOrder("1"));
+    Answer rejection = submitNamed(createOrder("1"), 2);
+    closeDay();
+
+    assertThat(submitRequest(createOrder("1").setTradingDay(2, source))).isEqualTo(acceptance);
+    assertThat(submitNamed(createOrder("1"), 2)).isEqualTo(rejection);
+    archiveThrough(1);
+    assertThat(submitRequest(createOrder("1").setTradingDay(2, source)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertThat(submitNamed(createOrder("1"), 2)).isEqualTo(rejection);
+  }
+
   @Test
   void shouldRefuseFutureRequestWhoseRejectionCannotBeKept() {
     for (int id = 1; id <= 256; id++) {

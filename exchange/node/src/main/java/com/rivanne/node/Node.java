@@ -10,6 +10,7 @@ import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.gateway.context.Authenticator;
 import com.rivanne.gateway.ledger.CredentialPoller;
+import com.rivanne.gateway.peer.RateUsageRelay;
 import com.rivanne.history.RestoreRounds;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.node.balancing.LoadBalancer;
@@ -89,6 +90,7 @@ public final class Node {
     OperatorServices services = new OperatorServices(host, cluster.getConfig().getShardCount());
     ClockExchange.startServing(host);
     if (node.role() == Role.MATCHING) {
+      RateUsageRelay.start(host);
       LoadBalancer.start(
           host,
           cluster,

@@ -287,6 +287,50 @@ class ControlScenarioTest {
             new TradingState(true, 0, 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"none, 1200", "partition, 10", "one-way partition, 1200", "partition, 1200"})
+  void shouldKeepTheAverageRateThroughBurstsAndPartitions(String fault, int intervalMs) {
+    RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    setMaxRate(30);
+    int firstHostId = gateways.get(0).getHost().getHostId();
+    int secondHostId = gateways.get(1).getHost().getHostId();
+    switch (fault) {
+      case "partition" -> network.partitionHosts(firstHostId, secondHostId);
+      case "one-way partition" -> network.blockTraffic(firstHostId, secondHostId);
+      default -> {}
+    }
+    scenario.runFor(Duration.ofSeconds(1));
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+
+    for (int timeMs = 0; timeMs < 18_000; timeMs += intervalMs) {
+      for (int index = 0; index < Math.ceilDiv(intervalMs, 40); index++) {
+        results.add(first.submitRequest(createOrder("first" + results.size())));
+        results.add(observer.submitRequest(createOrder("second" + results.size())));
+      }
+      scenario.runFor(Duration.ofMillis(intervalMs));
+    }
+
+    assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal).count())
+        .isBetween(16L * 30, 20L * 30);
+  }
+
+  @Test
+  void shouldNotChargeAResumedGatewayForTheOrdersDuringItsPause() {
+    setMaxRate(40);
+    scenario.runFor(Duration.ofSeconds(1));
+    gateways.getFirst().getHost().pauseProcess();
+    for (int index = 0; index < 200; index++) {
+      assertThat(submitOrder(observer, "paused" + index)).isNotEqualTo(Reason.RATE_LIMITED);
+      scenario.runFor(Duration.ofMillis(50));
+    }
+
+    gateways.getFirst().getHost().resumeProcess();
+    scenario.runFor(Duration.ofMillis(500));
+
+    assertThat(submitBurst(connectClient(ports.subList(0, 1), ClientOptions.DEFAULT), "resumed"))
+        .doesNotContainKey(Reason.RATE_LIMITED);
+  }
+
   private static ClientOptions createMonitoredOptions(int gracePeriodS) {
     return ClientOptions.DEFAULT.withCancelOnDisconnect(
         new CancelOnDisconnect(Duration.ofSeconds(gracePeriodS), "desk"));

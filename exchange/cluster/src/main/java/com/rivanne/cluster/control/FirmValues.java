@@ -40,6 +40,10 @@ public final class FirmValues {
     }
   }
 
+  public boolean hasSameValues(FirmValues other) {
+    return Arrays.equals(runStarts, other.runStarts) && Arrays.equals(runValues, other.runValues);
+  }
+
   public boolean isEmpty() {
     return runStarts.length == 0;
   }

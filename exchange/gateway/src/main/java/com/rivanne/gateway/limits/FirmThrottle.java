@@ -102,7 +102,7 @@ public final class FirmThrottle {
   }
 
   /** Charges another gateway's {@code usage}, which can overdraw the bucket. */
-  public void chargeUsage(Usage usage, long timeNs, int gatewayCount, long reportIntervalNs) {
+  public void chargeUsage(Usage usage, long timeNs, int gatewayCount) {
     long rate =
         maxRates.stream()
             .mapToLong(rates -> rates.getValue(usage.firm()))
@@ -110,8 +110,8 @@ public final class FirmThrottle {
             .findFirst()
             .orElse(0);
     if (rate != 0) {
-      // What all can admit between two reports. More would come from reports that were delayed.
-      long maxDebtNs = gatewayCount * Math.max(reportIntervalNs, BURST_NS / rate);
+      // At least what all can admit between two reports, so that no burst is forgiven.
+      long maxDebtNs = gatewayCount * BURST_NS;
       long nowNs = timeNs - originNs;
       buckets.updateAndGet(
           getFullTimeIndex(usage.firm()),

@@ -14,6 +14,7 @@ public final class OrderPermits {
   private final EventLoop loop;
   // The limits under which the permits were acquired.
   private List<FirmValues> maxRates = List.of();
+  private boolean shardsAgree;
   private byte[] permitsByFirm = {};
 
   public OrderPermits(FirmThrottle throttle, EventLoop loop) {
@@ -33,13 +34,16 @@ public final class OrderPermits {
     int firm = request.getFirm();
     if (currentRates != maxRates || firm >= permitsByFirm.length) {
       maxRates = currentRates;
+      shardsAgree = currentRates.stream().allMatch(currentRates.getFirst()::hasSameValues);
       permitsByFirm = new byte[Math.max(permitsByFirm.length, 2 * Integer.highestOneBit(firm))];
     }
     if (permitsByFirm[firm] == 0) {
+      // A spare permit could otherwise admit an order for a shard with a lower rate.
+      int maxCount = shardsAgree ? Byte.MAX_VALUE : 1;
       permitsByFirm[firm] =
           (byte)
               throttle.acquirePermits(
-                  firm, currentRates.get(shard).getValue(firm), Byte.MAX_VALUE, loop.getTimeNs());
+                  firm, currentRates.get(shard).getValue(firm), maxCount, loop.getTimeNs());
       if (permitsByFirm[firm] == 0) {
         return false;
       }

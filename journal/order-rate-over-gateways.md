@@ -1,0 +1,18 @@
+# A firm could exceed its order rate
+
+**Found by** a review of the journal (a model), and the last case by an independent test of matching (a model).
+
+| Case | Admitted at a limit of 30/s in 18 s, simulated | Cause | Fix |
+|---|---|---|---|
+| Two gateways that cannot reach each other | 1,138 | They exchanged their usage only directly | Reports are acknowledged. While a gateway is silent, they also go through the matching nodes. |
+| Simultaneous bursts on two gateways, every 1.2 s | 844 | A bucket's debt was capped at 0.1 s for each gateway, which forgave most of each burst | The cap is one second for each gateway |
+| A limit that only some shards have | | Spare permits from a shard without the limit admitted orders for the others | No spare permits while the shards' limits differ |
+
+The first two now admit at most 600. The low cap had protected a firm from the reports that pile up for a paused gateway. A connection now
+holds at most four unacknowledged reports instead. The exchange also follows changes of the topology; it used to know only the gateways
+of its start.
+
+**Tests.** `ControlScenarioTest.shouldKeepTheAverageRateThroughBurstsAndPartitions` and
+`FloodIsolationTest.shouldNotAdmitOrdersUnderTheRateOfAnotherShard`.
+
+**Cost.** Once any firm has a limit, each gateway has one more connection to each matching node, and sends a report at every tick.
