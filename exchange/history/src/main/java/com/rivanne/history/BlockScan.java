@@ -25,9 +25,10 @@ final class BlockScan {
     if (firstSequence > request.throughSequence()) {
       return false;
     }
-    if (firstSequence <= request.afterSequence() + 1) {
+    if (firstSequence <= request.afterSequence()
+        && findLastSequence(payload) <= request.afterSequence()) {
       // The scan started one block early.
-      blocks.clear();
+      return true;
     }
     blocks.add(payload);
     byteCount += payload.length;
@@ -37,11 +38,17 @@ final class BlockScan {
   /** Decodes the last block, so call it on the worker. */
   BlocksPage createPage() {
     if (!blocks.isEmpty()) {
-      EventDecoder decoder = new EventDecoder(blocks.getLast());
-      while (decoder.readNextEvent()) {
-        throughSequence = decoder.getNextSequence() - 1;
-      }
+      throughSequence = findLastSequence(blocks.getLast());
     }
     return new BlocksPage(throughSequence, blocks);
+  }
+
+  private static long findLastSequence(byte[] payload) {
+    EventDecoder decoder = new EventDecoder(payload);
+    long lastSequence = decoder.getNextSequence() - 1;
+    while (decoder.readNextEvent()) {
+      lastSequence = decoder.getNextSequence() - 1;
+    }
+    return lastSequence;
   }
 }

@@ -93,16 +93,34 @@ class ShardHistoryTest {
       long lastSequence = restored.history.getLastSequence();
       DigestScan singlePage = new DigestScan(new DigestRequest(TestReplica.SHARD, 0, lastSequence));
       for (long after = 0; after < lastSequence; ) {
-        var request = new BlocksRequest(TestReplica.SHARD, after, lastSequence);
-        BlocksPage page =
-            (BlocksPage)
-                restored.<HistoryResponse>awaitCallback(
-                    callback -> restored.history.readBlocks(request, callback));
+        BlocksPage page = readBlocks(restored, after, lastSequence);
         page.blocks().forEach(singlePage::visitBlock);
         after = page.throughSequence();
       }
       assertThat(computeDigest(restored, lastSequence)).isEqualTo(singlePage.createPage().digest());
     }
+  }
+
+  @Test
+  void shouldNotRepeatTheBlockBeforeARestoreGapInTheNextPage() {
+    acceptOrders(replica, 1, 10);
+
+    replica.history.skipSequences(RestoreRounds.markAsRestore(1));
+    replica.history.advanceTime(1_800_000_000_000_000L);
+    acceptOrders(replica, 11, 20);
+    long sequenceBeforeGap = readBlocks(replica, 0, 10).throughSequence();
+
+    assertThat(readBlocks(replica, sequenceBeforeGap, replica.history.getLastSequence()).blocks())
+        .isNotEmpty()
+        .allMatch(block -> new EventDecoder(block).getNextSequence() > sequenceBeforeGap);
+  }
+
+  private static BlocksPage readBlocks(
+      TestReplica source, long afterSequence, long throughSequence) {
+    var request = new BlocksRequest(TestReplica.SHARD, afterSequence, throughSequence);
+    return (BlocksPage)
+        source.<HistoryResponse>awaitCallback(
+            callback -> source.history.readBlocks(request, callback));
   }
 
   @Test

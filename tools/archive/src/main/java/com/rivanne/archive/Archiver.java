@@ -38,7 +38,7 @@ public final class Archiver {
     return cluster
         .confirmAllInstruments()
         .thenComposeAsync(_ -> writeUnlessComplete(previousDay, day, directory), executor)
-        .thenComposeAsync(_ -> verifyArchive(day, directory), executor)
+        .thenComposeAsync(isNew -> verifyArchive(day, directory, isNew), executor)
         .thenCompose(
             report -> new DayCommands(cluster).releaseDay(day.day()).thenApply(_ -> report));
   }
@@ -67,21 +67,25 @@ public final class Archiver {
     ChecksumFile.updateLine(directory, ArchiveManifest.FILE_NAME);
   }
 
-  private CompletableFuture<Void> writeUnlessComplete(
+  /** Completes with whether it has written the archive. */
+  private CompletableFuture<Boolean> writeUnlessComplete(
       ClosedDay previousDay, ClosedDay day, Directory directory) {
     List<String> fileNames = directory.listFiles();
     if (DayArchive.isComplete(directory)) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     if (!fileNames.stream()
         .allMatch(name -> DayArchive.isDataFile(name) || TEMPORARY_FILE_NAMES.contains(name))) {
       throw new OperatorException(directory + " holds files that are not part of an archive");
     }
     fileNames.forEach(directory::deleteFile);
-    return new ArchiveWriter(cluster, previousDay, day, directory, executor).writeArchive();
+    return new ArchiveWriter(cluster, previousDay, day, directory, executor)
+        .writeArchive()
+        .thenApply(_ -> true);
   }
 
-  private CompletableFuture<AuditReport> verifyArchive(ClosedDay day, Directory directory) {
+  private CompletableFuture<AuditReport> verifyArchive(
+      ClosedDay day, Directory directory, boolean isNew) {
     // An existing archive may be an unsynced copy, and the audit must read the disk, not the cache.
     directory.syncWithFiles();
     DayArchive archive = new DayArchive(directory, executor);
@@ -101,14 +105,23 @@ public final class Archiver {
     }
     return archive
         .verifyContents(parallelism)
-        .thenApply(
+        .thenApplyAsync(
             report -> {
-              if (!report.isPassed()) {
-                throw new OperatorException(
-                    "the archive in %s fails its audit, so nothing was deleted; remove it before the next attempt: %s"
-                        .formatted(directory, report.findings().getFirst().description()));
+              if (report.isPassed()) {
+                return report;
               }
-              return report;
-            });
+              if (isNew) {
+                // No reader opens an incomplete archive, and the next attempt replaces it.
+                directory.deleteFile(ChecksumFile.NAME);
+                directory.syncWithFiles();
+              }
+              throw new OperatorException(
+                  "the archive in %s fails its audit, so nothing was deleted%s: %s"
+                      .formatted(
+                          directory,
+                          isNew ? "" : "; remove it before the next attempt",
+                          report.findings().getFirst().description()));
+            },
+            executor);
   }
 }
