@@ -11,6 +11,7 @@ import com.rivanne.console.FatalErrors;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileResolver;
 import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.LayoutGuard;
 import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.PidFile;
@@ -80,6 +81,8 @@ public final class NodeServer {
       ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
     }
     LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
+    IncarnationGuard.checkIncarnation(
+        directory, nodeName, resolver.getDeployment().getAddresses(node));
     ProcessEventSink.startLog(nodeName);
     AsyncOutputStream.installAsStandardError();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));

@@ -75,6 +75,11 @@ public record ClusterDirectory(Path root) {
     return getNodeDirectory(nodeName).resolve("node.log");
   }
 
+  /** See {@link IncarnationGuard}. */
+  public Path getIncarnationFile(String nodeName) {
+    return getNodeDirectory(nodeName).resolve("incarnation");
+  }
+
   public Path getPidFile(String nodeName) {
     return getNodeDirectory(nodeName).resolve("node.pid");
   }

@@ -9,6 +9,7 @@ import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.DurableFiles;
 import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.Replacement;
 import com.rivanne.operator.status.NodeReport;
@@ -74,13 +75,14 @@ public final class ReplaceNodeCommand extends ClusterCommand {
               "%s is now incarnation %d at %s%n",
               nodeName, replacement.incarnation(), replacement.port().advertised());
       if (connection.getDeployment().getAddresses(node).isLocal()) {
+        DurableFiles.deleteFile(directory.getIncarnationFile(nodeName));
         ClusterStarter.createDetached(directory, connection, List.of(node), getErr())
             .startUntilListening(START_TIMEOUT);
         getErr().println("Listening: " + nodeName);
       } else {
         getErr()
             .printf(
-                "Copy the cluster directory, without nodes/, to that machine, and run 'rivanne node %s' there%n",
+                "Install the output of 'rivanne bundle %1$s' on that machine, and run 'rivanne node %1$s' there%n",
                 nodeName);
       }
       if (!failures.isEmpty()) {

@@ -2,6 +2,7 @@ package com.rivanne.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.rivanne.cli.Main;
 import com.rivanne.cluster.control.Listing;
@@ -9,15 +10,18 @@ import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
+import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.ListingFiles;
 import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.Replacement;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,34 @@ class ReplacementTest {
 
     assertThat(resolver.findAddress(1)).isEqualTo(NEW_ADDRESS.toSocketAddress());
     assertThat(resolver.getIncarnation(1)).isEqualTo(1L << Integer.SIZE);
+  }
+
+  @Test
+  void shouldNotStartAReplacedMachineAsItsSuccessor() throws IOException {
+    Files.deleteIfExists(directory.getUnformattedMarkerFile());
+    String name = ClusterFileReader.readDeployment(directory).config().getNodeName(1);
+    checkIncarnation(name);
+    new Replacement(1, 1, NEW_PORT).applyTo(directory);
+    // The successor's address belongs to this machine.
+    checkIncarnation(name);
+    // An address that is reserved for documentation. The node is refused before it opens a socket.
+    new Replacement(1, 2, NodeAddresses.Port.parse("192.0.2.1:9", "0.0.0.0:9")).applyTo(directory);
+
+    StringWriter errors = new StringWriter();
+    PrintWriter output = new PrintWriter(errors);
+    int exitCode =
+        assertTimeoutPreemptively(
+            Duration.ofMinutes(2),
+            () -> Main.runCommand(output, output, "node", name, "--cluster=" + directory.root()));
+    assertThat(exitCode).isEqualTo(2);
+    assertThat(errors.toString()).contains("replaced by incarnation 2 at 192.0.2.1:9");
+    Files.delete(directory.getIncarnationFile(name));
+    checkIncarnation(name);
+  }
+
+  private void checkIncarnation(String name) throws IOException {
+    IncarnationGuard.checkIncarnation(
+        directory, name, ClusterFileReader.readDeployment(directory).addresses().get(1));
   }
 
   @Test
