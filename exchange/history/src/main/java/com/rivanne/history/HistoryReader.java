@@ -160,13 +160,13 @@ final class HistoryReader {
 
   void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
     OrderSearch search = new OrderSearch(orderId);
-    searchOrder(orderId, search, () -> callback.accept(search.getResult()));
+    searchOrder(orderId, search, Long.MAX_VALUE, () -> callback.accept(search.getResult()));
   }
 
   void queryOrderDetails(
       long orderId, long beforeSequence, Consumer<@Nullable OrderDetails> callback) {
     OrderDetailsSearch search = new OrderDetailsSearch(orderId, beforeSequence);
-    searchOrder(orderId, search, () -> callback.accept(search.getResult()));
+    searchOrder(orderId, search, Long.MAX_VALUE, () -> callback.accept(search.getResult()));
   }
 
   void queryOrderTimes(LongStream orderIds, Consumer<LongUnaryOperator> callback) {
@@ -182,7 +182,9 @@ final class HistoryReader {
         () -> callback.accept(orderId -> search.getTimeUs(OrderIds.getReportSequence(orderId))));
   }
 
-  private void searchOrder(long orderId, CandidateBlocks.BlockSearch search, Runnable callback) {
+  /** Searches the blocks below {@code endBlock}, and lets other queries run between its steps. */
+  private void searchOrder(
+      long orderId, CandidateBlocks.BlockSearch search, long endBlock, Runnable callback) {
     long orderSequence = OrderIds.getReportSequence(orderId);
     if (OrderIds.getShard(orderId) != shard
         || orderSequence < 1
@@ -201,17 +203,24 @@ final class HistoryReader {
             getBlockNumber(orderSequence) + KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
     BlockRange firstBlocks =
         log.captureRange(getBlockNumber(orderSequence), KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
+    SearchStep step = new SearchStep(search, endBlock, config.maxWorkerScanBlockCount());
     workers.runTask(
         workers.queryWorker,
         () -> {
-          boolean over = laterBlocks.searchAll(search);
+          boolean over = laterBlocks.searchAll(step);
           for (long block = firstBlocks.getEndBlock() - 1;
               !over && block >= firstBlocks.firstBlock();
               block--) {
             over = search.searchBlock(firstBlocks.loadBlock(block));
           }
         },
-        callback);
+        () -> {
+          if (step.isSuspended()) {
+            searchOrder(orderId, search, step.getNextEndBlock(), callback);
+          } else {
+            callback.run();
+          }
+        });
   }
 
   void readReports(long afterSequence, ReportSink page, HistoryDays days, LongConsumer callback) {

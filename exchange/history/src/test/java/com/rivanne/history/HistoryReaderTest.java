@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.wire.OrderDetails;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,52 @@ class HistoryReaderTest {
     assertThat(answers).isEmpty();
     replica.runAllTasks();
     assertThat(answers).hasSize(1).doesNotContainNull();
+  }
+
+  @Test
+  void shouldAnswerOtherQueriesDuringTheSearchOfALongReplaceChain() {
+    long orderId = replaceOrderInEachBlock(100);
+    List<OrderDetails> totals = new ArrayList<>();
+    List<Integer> totalCounts = new ArrayList<>();
+
+    history.queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
+    history.queryRequest(1, 0, ClientOrderId.of(50), _ -> totalCounts.add(totals.size()));
+    replica.runAllTasks();
+
+    assertThat(totalCounts).as("totals that were found before the other query").containsExactly(0);
+    assertThat(totals.getFirst().filledQuantity()).isEqualTo(100);
+    assertThat(totals.getFirst().filledValue()).isEqualTo(100 * 101 / 2);
+  }
+
+  @Test
+  void shouldEndTheSearchOfAReplaceChainThatIsArchivedMeanwhile() {
+    long orderId = replaceOrderInEachBlock(100);
+    history.getDays().endDay(1, 1);
+    List<OrderDetails> totals = new ArrayList<>();
+
+    history.queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
+    history.getDays().archiveThrough(1);
+    replica.runAllTasks();
+
+    assertThat(totals).hasSize(1);
+    assertThat(replica.corruptFileNames).isEmpty();
+  }
+
+  /** The order trades 1 at each price from 1 to {@code replaceCount}. Returns its ID. */
+  private long replaceOrderInEachBlock(int replaceCount) {
+    OrderRequest order = new OrderRequest().setFirm(2).setPrice(1).setQuantity(1000);
+    order.getClientOrderId().setNumber(1);
+    long orderId = history.beginOrder(order);
+    history.finishOrder(true);
+    for (int index = 1; index <= replaceCount; index++) {
+      acceptOrders(16L * index, 16L * index + 15);
+      order.setAction(Action.REPLACE).setPrice(index + 1);
+      order.getOriginalClientOrderId().setNumber(index);
+      order.getClientOrderId().setNumber(index + 1);
+      history.beginReplace(order, orderId, order.getSide(), index);
+      history.finishOrder(true);
+    }
+    return orderId;
   }
 
   private void archiveDayWithThreeOrders() {
