@@ -12,5 +12,5 @@ replace is retried from a healing on and has no final result after 30 s without 
 
 **Tests.** `ProgressCheckTest`; `SimulationTest`.
 
-**Result.** Seeds 1 to 300 passed, with 29,603 pending requests. The simulator does not model CPU saturation, where the
+**Result.** Seeds 1 to 300 passed, with 29,603 pending requests, and seeds 1,001 to 2,000 passed with a limit of 6 s. The simulator does not model CPU saturation, where the
 stalls were seen, and those runs of `fault-test` were not repeated.

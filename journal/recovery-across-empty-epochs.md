@@ -21,7 +21,7 @@ stepped over the close: the orders expired in epoch 482 and not in 481.
 
 **Tests.** `IdleRecoveryTest`. It also reads reports, nets and market data after a recovery or restore without a new request,
 and found no fault there. The simulated client now accepts one kind of report in a sealed epoch: after a change of
-history, the expiry of an order that it had already seen expire in that epoch.
+history, an expiry in an epoch that only the abandoned history had sealed. If it saw that order expire before, the epoch must be the same.
 
 **Cost.** A new entry type.
 

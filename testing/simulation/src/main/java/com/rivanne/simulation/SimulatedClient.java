@@ -36,6 +36,8 @@ final class SimulatedClient implements SessionListener {
   private final SessionGroup sessions;
   private final Map<Long, ResultCallback> callbackByCorrelationId = new HashMap<>();
   private final long[] openEpochByShard;
+  // As above, but since the last change of history.
+  private final long[] currentHistoryEpochByShard;
   private ClientSession session;
   private ReportCursor storedCursor = ReportCursor.OLDEST;
   private boolean subscribed;
@@ -64,6 +66,7 @@ final class SimulatedClient implements SessionListener {
     this.options = options;
     history.addSubscription(subscription);
     openEpochByShard = new long[cluster.getConfig().getShardCount()];
+    currentHistoryEpochByShard = new long[openEpochByShard.length];
     replayedSequenceByShard = new long[openEpochByShard.length];
     sessions = new SessionGroup(cluster.startClientHost().getEventLoop(0));
     session = openSession();
@@ -157,6 +160,7 @@ final class SimulatedClient implements SessionListener {
         shard -> Math.max(replayedSequenceByShard[shard], session.getReportSequence(shard)));
     reportsBeforeReplay = Set.copyOf(subscription.reports());
     receivedNetCount = 0;
+    Arrays.fill(currentHistoryEpochByShard, 0);
     reopenSession(ReportCursor.OLDEST);
   }
 
@@ -176,10 +180,10 @@ final class SimulatedClient implements SessionListener {
           reportsBeforeReplay.contains(report), "a recovery reuses no report sequence", report);
       return;
     }
-    if (isRepeatedExpiry(report)) {
-      return;
-    }
-    checkRule(report.epoch() >= openEpochByShard[shard], "a sealed epoch gains no report", report);
+    checkRule(
+        report.epoch() >= openEpochByShard[shard] || isMissedExpiry(report, shard),
+        "a sealed epoch gains no report",
+        report);
     onProgress(shard, report.epoch());
     subscription.reports().add(report);
     history.recordSeenSequence(shard, report.sequence());
@@ -188,20 +192,23 @@ final class SimulatedClient implements SessionListener {
     }
   }
 
-  /** A recovered shard that had missed a day close expires the same orders in the same epoch. */
-  private boolean isRepeatedExpiry(Report report) {
+  /**
+   * A recovered shard that had missed a day close expires its orders in the day's last epoch, which
+   * only the abandoned history has sealed.
+   */
+  private boolean isMissedExpiry(Report report, int shard) {
     return report.cancelCause() == CancelCause.DAY_CLOSED
+        && report.epoch() >= currentHistoryEpochByShard[shard]
         && reportsBeforeReplay.stream()
-            .anyMatch(
-                earlier ->
-                    earlier.cancelCause() == CancelCause.DAY_CLOSED
-                        && earlier.orderId() == report.orderId()
-                        && earlier.epoch() == report.epoch());
+            .filter(earlier -> earlier.cancelCause() == CancelCause.DAY_CLOSED)
+            .filter(earlier -> earlier.orderId() == report.orderId())
+            .allMatch(earlier -> earlier.epoch() == report.epoch());
   }
 
   @Override
   public void onProgress(int shard, long openEpoch) {
     openEpochByShard[shard] = Math.max(openEpochByShard[shard], openEpoch);
+    currentHistoryEpochByShard[shard] = Math.max(currentHistoryEpochByShard[shard], openEpoch);
   }
 
   @Override

@@ -98,7 +98,9 @@ public final class Simulation {
     waitUntil("every command of the operator succeeds", operator::isIdle);
     workload.stop();
     List<Trader> traders = workload.getTraders();
-    waitUntil("every request is answered", () -> traders.stream().allMatch(Trader::isIdle));
+    waitUntil(
+        "every request is answered, and none is unknown",
+        () -> traders.stream().allMatch(Trader::isIdle));
 
     waitUntil("every session of a revoked token ends", credentials::isIdle);
     workload.endMonitoredSessions();
@@ -138,6 +140,7 @@ public final class Simulation {
       releases.finishUpgrade();
     }
     restoreLostBytes();
+    workload.getTraders().forEach(trader -> trader.startResending(PROGRESS_TIMEOUT));
     waitUntil(
         "every node recovers under load",
         () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
