@@ -23,4 +23,6 @@ public interface Host {
   Executor createWorker(String name, WorkerKind kind);
 
   long getProcessId();
+
+  long getMaxHeapBytes();
 }

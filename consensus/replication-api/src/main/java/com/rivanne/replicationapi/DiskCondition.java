@@ -8,5 +8,7 @@ public enum DiskCondition {
   /** A write or read has not completed within its timeout. */
   STALLED,
   /** A file is corrupt, and the state machine is stopped until it is repaired. */
-  CORRUPT
+  CORRUPT,
+  /** The disk is healthy, but the filters of its files have reached their share of the heap. */
+  MEMORY_LOW
 }

@@ -7,7 +7,9 @@ import java.util.concurrent.Executor;
 public interface Replica {
   int NO_LEADER = -1;
   long NOT_PROPOSED = -1;
-  int MAX_ENTRY_BYTES = 1 << 20;
+
+  /** Fits the largest configuration of a shard, and with a full append into one frame. */
+  int MAX_ENTRY_BYTES = 6 << 20;
 
   /** Thread-safe. */
   int getGroupId();
@@ -48,6 +50,13 @@ public interface Replica {
    * Returns whether new requests must be refused, because every quorum needs a nearly full disk.
    */
   boolean isDiskSpaceLow();
+
+  /**
+   * Returns whether new requests must be refused, because a connected voter would run out of heap.
+   */
+  default boolean isMemoryLow() {
+    return false;
+  }
 
   /** Stops the state machine and restores it once its retained files are repaired. */
   void reportCorruption(String fileName);

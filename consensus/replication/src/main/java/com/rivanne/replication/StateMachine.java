@@ -61,6 +61,11 @@ public interface StateMachine {
     return 0;
   }
 
+  /** Returns the heap that grows with the retained files, including its next step. Polled. */
+  default long estimateFilterBytes() {
+    return 0;
+  }
+
   /** Returns whether a snapshot is due regardless of the log's length, because it frees space. */
   default boolean needsSnapshot() {
     return false;

@@ -10,6 +10,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.storage.CorruptDataException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -312,6 +313,20 @@ final class EventRecorder {
     if (orderInProgress != expected) {
       throw new IllegalStateException(
           "orderInProgress is " + orderInProgress + " after sequence " + lastSequence);
+    }
+  }
+
+  /**
+   * Throws {@link CorruptDataException} unless the restored log has a block for every earlier
+   * sequence.
+   */
+  void verifyBlockCount() {
+    long firstSequence = new EventDecoder(log.copyOpenBlock()).getNextSequence();
+    long expectedCount = getBlockNumber(firstSequence);
+    if (log.getOpenBlockNumber() != expectedCount) {
+      throw new CorruptDataException(
+          EventLog.NAME,
+          "found " + log.getOpenBlockNumber() + " blocks, expected " + expectedCount);
     }
   }
 }

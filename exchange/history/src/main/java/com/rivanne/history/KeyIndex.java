@@ -137,6 +137,27 @@ final class KeyIndex {
     return backlogged;
   }
 
+  /**
+   * Includes the output of the largest merge that is due before another segment of level 0 fills.
+   */
+  long estimateFilterBytes() {
+    long totalBytes = 0;
+    long mergeBytes = 0;
+    int fanIn = 1 << layout.mergeFanInLog2();
+    int carryCount = 1;
+    for (int level = 0; level <= layout.maxLevel(); level++) {
+      int segmentCount = 0;
+      for (IndexSegment segment : segments) {
+        segmentCount += segment.getId().level() == level ? 1 : 0;
+      }
+      totalBytes += segmentCount * IndexSegment.computeFilterBytes(layout, level);
+      carryCount = segmentCount + carryCount >= fanIn && level < layout.maxLevel() ? 1 : 0;
+      mergeBytes =
+          carryCount == 1 ? IndexSegment.computeFilterBytes(layout, level + 1) : mergeBytes;
+    }
+    return totalBytes + mergeBytes;
+  }
+
   /** Starts to follow the rules of cluster version 2, under which most events have no entry. */
   void enableOmission() {
     omissionEnabled = true;

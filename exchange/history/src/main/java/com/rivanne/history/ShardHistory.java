@@ -22,7 +22,6 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.Replica;
-import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.RetainedFile;
@@ -119,7 +118,7 @@ public final class ShardHistory {
       if (state != null) {
         history.restoreState(state);
       }
-      history.verifyBlockCount();
+      history.recorder.verifyBlockCount();
       return history;
     } catch (RuntimeException e) {
       history.closeFiles();
@@ -326,7 +325,19 @@ public final class ShardHistory {
       workers.suspendApply();
       return Lookup.PENDING;
     }
-    return getOwnVerdict().ownUse == OwnUse.REPEAT ? Lookup.FOUND : Lookup.ABSENT;
+    return getOwnVerdict().getOwnLookup();
+  }
+
+  /** As {@link #findResult}, for a leader's request that is not in the log. Suspends nothing. */
+  public Lookup findResultOutsideLog(OrderRequest request) {
+    ownUseLogged = false;
+    boolean resolved = duplicates.resolveOwnId(request, Caller.ADMISSION, searchedVerdict);
+    return resolved ? searchedVerdict.getOwnLookup() : Lookup.PENDING;
+  }
+
+  /** Returns the heap of the index's filters, with that of their next merge. */
+  public long estimateFilterBytes() {
+    return index.estimateFilterBytes();
   }
 
   /** Returns whether the entry must be suspended until background writes have caught up. */
@@ -583,15 +594,5 @@ public final class ShardHistory {
       log.enablePacking();
     }
     index.restoreState(state);
-  }
-
-  private void verifyBlockCount() {
-    long firstSequence = new EventDecoder(log.copyOpenBlock()).getNextSequence();
-    long expectedCount = recorder.getBlockNumber(firstSequence);
-    if (log.getOpenBlockNumber() != expectedCount) {
-      throw new CorruptDataException(
-          EventLog.NAME,
-          "found " + log.getOpenBlockNumber() + " blocks, expected " + expectedCount);
-    }
   }
 }

@@ -64,6 +64,10 @@ final class Verdict {
         || (ownUse == OwnUse.NEW && originalUse == OriginalUse.UNRESOLVED);
   }
 
+  Lookup getOwnLookup() {
+    return ownUse == OwnUse.REPEAT ? Lookup.FOUND : Lookup.ABSENT;
+  }
+
   void setDefault() {
     ownUse = OwnUse.NEW;
     originalUse = OriginalUse.USED;

@@ -140,6 +140,21 @@ public final class VerdictWriter {
   }
 
   /**
+   * Returns whether a request that is not applied yet may use the own ID of the one at {@code
+   * index}.
+   */
+  public boolean isOwnIdInFlight(int index) {
+    return inFlightKeys.getUser(hashes[2 * index]) > appliedCount;
+  }
+
+  /** Takes the place of {@link #addRequest} for a request that will not enter the log. */
+  public void skipRequest(int index, PrefetchedRequests prefetched) {
+    prefetched.removeFirstIfAny();
+    duplicates.releaseSearches(hashes[2 * index]);
+    duplicates.releaseSearches(hashes[2 * index + 1]);
+  }
+
+  /**
    * Queues the searches that a later {@link #addRequest} will probably need, and appends the
    * request to {@code prefetched}.
    */

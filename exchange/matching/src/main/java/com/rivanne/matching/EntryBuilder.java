@@ -8,10 +8,12 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.VerdictWriter;
+import com.rivanne.matching.RequestFilter.Decision;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a leader's entries of requests, each request with the verdict of duplicate detection. No
@@ -64,6 +66,15 @@ public final class EntryBuilder {
    *     would stop every replica
    */
   public int addRecords(ByteReader batch, int recordCount, PrefetchedRequests prefetched) {
+    return addRecords(batch, recordCount, prefetched, null);
+  }
+
+  /** As above. The result includes the records that {@code filter} has skipped. */
+  public int addRecords(
+      ByteReader batch,
+      int recordCount,
+      PrefetchedRequests prefetched,
+      @Nullable RequestFilter filter) {
     if (clusterVersion.getAsInt() >= ClusterVersions.V3) {
       verdicts.enableReferences();
     }
@@ -76,7 +87,15 @@ public final class EntryBuilder {
     }
     for (int index = 0; index < windowCount; index++) {
       OrderRequest request = window.getRequests()[index];
-      if (!verdicts.addRequest(index, request, prefetched)) {
+      Decision decision =
+          filter == null
+              ? Decision.LOG
+              : filter.filterRequest(request, verdicts.isOwnIdInFlight(index));
+      if (decision == Decision.SKIP) {
+        verdicts.skipRequest(index, prefetched);
+        continue;
+      }
+      if (decision == Decision.WAIT || !verdicts.addRequest(index, request, prefetched)) {
         batch.setPosition(window.getOffset(index));
         return index;
       }

@@ -241,6 +241,24 @@ public final class ShardState {
     return true;
   }
 
+  /**
+   * Answers a request that is not in the log, if the applied state has decided it.
+   *
+   * @return {@link Lookup#FOUND} if {@code results} has received the answer
+   */
+  public Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
+    Lookup lookup =
+        validateReferences(request) == Reason.NONE
+            ? history.findResultOutsideLog(request)
+            : Lookup.ABSENT;
+    if (lookup == Lookup.PENDING) {
+      return lookup;
+    }
+    return reportDecision(request, lookup, ShardEntries.HISTORY_FIRST, results)
+        ? Lookup.FOUND
+        : Lookup.ABSENT;
+  }
+
   /** Captures the state between two entries, without copying the orders. */
   public CapturedSnapshot captureSnapshot() {
     if (resumeOffset != 0) {
@@ -367,15 +385,11 @@ public final class ShardState {
       return false;
     }
     Reason refusal = findRefusal(request, inOrder, (flags & ShardEntries.DISK_FULL) != 0);
-    Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
-    int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
-    if (rejectionDay != PrematureRequests.NOT_REJECTED
-        && !((flags & ShardEntries.HISTORY_FIRST) != 0
-            && mayRepeatEarlierDay(request, lookup, archiveError))) {
-      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
-    } else if (archiveError != Reason.NONE) {
-      results.onResult(archiveError, OrderIds.NONE, 0);
-    } else if (referenceError != Reason.NONE) {
+    if (reportDecision(request, lookup, flags, results)) {
+      advanceStream(record, inOrder);
+      return true;
+    }
+    if (referenceError != Reason.NONE) {
       if ((flags & ShardEntries.REFUSE_UNOPENED) != 0
           && mustAwaitAddition(request, referenceError)) {
         // Not final, because another attempt may arrive after the addition has finished.
@@ -383,9 +397,6 @@ public final class ShardState {
         return true;
       }
       results.onResult(referenceError, OrderIds.NONE, 0);
-    } else if (lookup == Lookup.FOUND
-        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
-      results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
     } else if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
@@ -395,10 +406,37 @@ public final class ShardState {
     } else if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
     }
+    advanceStream(record, inOrder);
+    return true;
+  }
+
+  /**
+   * Reports the result that earlier entries imply for {@code request}, or returns false. Changes
+   * nothing.
+   */
+  private boolean reportDecision(
+      OrderRequest request, Lookup lookup, int flags, ResultListener results) {
+    Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
+    int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
+    if (rejectionDay != PrematureRequests.NOT_REJECTED
+        && !((flags & ShardEntries.HISTORY_FIRST) != 0
+            && mayRepeatEarlierDay(request, lookup, archiveError))) {
+      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
+    } else if (archiveError != Reason.NONE) {
+      results.onResult(archiveError, OrderIds.NONE, 0);
+    } else if (lookup == Lookup.FOUND
+        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
+      results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void advanceStream(RequestRecord record, boolean inOrder) {
     if (inOrder) {
       streams.advanceStream(record, markets.getConfig().limits().maxStreams());
     }
-    return true;
   }
 
   private boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason archiveError) {

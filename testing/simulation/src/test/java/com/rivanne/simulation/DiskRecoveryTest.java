@@ -111,6 +111,21 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void shouldRefuseOrdersBeforeTheIdFiltersFillTheHeapOfOneReplica() {
+    Scenario scenario = new Scenario(1);
+    SimulatedNode follower = scenario.getMembers(0).getLast();
+
+    follower.getHost().setMaxHeapBytes(64);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.run.coverage().getCounts()).containsKey("result BUSY DISK_FULL");
+    assertThat(scenario.describeProblems())
+        .anyMatch(line -> line.startsWith(follower.getName() + " has too little heap"));
+    follower.restartProcess();
+    assertNothingIsLost(scenario);
+  }
+
+  @Test
   void shouldWaitOnDisksWithoutAFreeByte() {
     Scenario scenario = new Scenario(1);
     List<MemoryDisk> disks =

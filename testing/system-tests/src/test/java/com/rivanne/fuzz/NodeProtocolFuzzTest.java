@@ -28,7 +28,6 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
-import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -193,7 +192,7 @@ class NodeProtocolFuzzTest {
       case PRESENCE -> PresenceUpdate.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
-      case DISK_FULL -> DiskFullNotice.readFrom(frame);
+
       case DAY -> DayNotice.readFrom(frame);
       case BATCH -> new RequestBatch().readFrom(frame);
       case RESULTS, REFUSAL -> new BatchReply().readFrom(frame).readResult(frame);

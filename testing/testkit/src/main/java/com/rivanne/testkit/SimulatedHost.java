@@ -31,6 +31,7 @@ public final class SimulatedHost implements Host {
   private final int nodeId;
   private final RandomGenerator random;
   private final long processId;
+  private long maxHeapBytes = Long.MAX_VALUE;
   private final List<SimulatedEventLoop> loops = new ArrayList<>();
   private final Map<Endpoint.Service, Listener> serviceListeners = new HashMap<>();
   private final List<Listener> clientListeners = new ArrayList<>();
@@ -87,6 +88,15 @@ public final class SimulatedHost implements Host {
   @Override
   public Executor createWorker(String name, WorkerKind kind) {
     return new SimulatedWorker(simulator, this, kind);
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  public void setMaxHeapBytes(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   @Override

@@ -141,6 +141,11 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public long getProcessId() {
     return ProcessHandle.current().pid();
   }

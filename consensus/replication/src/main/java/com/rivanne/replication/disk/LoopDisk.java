@@ -37,6 +37,7 @@ public final class LoopDisk {
   private int submittedCompletionCount;
   private boolean spaceLow;
   private boolean reserveExhausted;
+  private boolean memoryLow;
 
   public LoopDisk(EventLoop loop, WriteAheadLog log, long stallTimeoutNs) {
     this.loop = loop;
@@ -158,7 +159,14 @@ public final class LoopDisk {
     }
     Submission oldest = unsyncedSubmissions.peek();
     boolean stalled = oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
-    return stalled ? DiskCondition.STALLED : DiskCondition.HEALTHY;
+    if (stalled) {
+      return DiskCondition.STALLED;
+    }
+    return memoryLow ? DiskCondition.MEMORY_LOW : DiskCondition.HEALTHY;
+  }
+
+  public void setMemoryLow(boolean memoryLow) {
+    this.memoryLow = memoryLow;
   }
 
   /** Returns whether so little space is left that only writes which a quorum needs may use it. */

@@ -68,6 +68,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private volatile int loopIndex;
   private volatile boolean leading;
   private volatile boolean ready;
+  private volatile long filterBytes;
 
   HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.groupId = stored.groupId();
@@ -109,6 +110,11 @@ final class HostedReplica implements ApplyScheduler.Applier {
   /** Thread-safe. */
   ReplicaLoad getLoad() {
     return new ReplicaLoad(groupId, loopIndex, leading, ready, effects.getAppendedBytes());
+  }
+
+  /** Returns the last sample of the state machine's estimate. Thread-safe. */
+  long getFilterBytes() {
+    return filterBytes;
   }
 
   RaftReplica getRaft() {
@@ -212,6 +218,9 @@ final class HostedReplica implements ApplyScheduler.Applier {
     snapshotRequests.pollStateMachine();
     StateMachineDriver driver = lifecycle.getDriver();
     workerStalled = driver != null && driver.getHandle().detectStall();
+    if (driver != null) {
+      filterBytes = driver.getMachine().estimateFilterBytes();
+    }
     boolean healthy =
         !binding.getContext().leadershipFlags().isAvoidingLeadership()
             && isCaughtUp()
@@ -392,13 +401,13 @@ final class HostedReplica implements ApplyScheduler.Applier {
 
   private DiskCondition getDiskCondition() {
     DiskCondition shared = binding.getContext().disk().getCondition();
-    if (shared != DiskCondition.HEALTHY) {
+    if (shared != DiskCondition.HEALTHY && shared != DiskCondition.MEMORY_LOW) {
       return shared;
     }
     if (lifecycle.isRepairing()) {
       return DiskCondition.CORRUPT;
     }
-    return workerStalled ? DiskCondition.STALLED : DiskCondition.HEALTHY;
+    return workerStalled ? DiskCondition.STALLED : shared;
   }
 
   /** Returns whether the disk is almost exhausted and the other replicas can commit without it. */

@@ -54,6 +54,10 @@ public final class NodeReplicas {
     leadershipFlags.avoidLeadership();
   }
 
+  long sumFilterBytes() {
+    return replicaByGroupId.values().stream().mapToLong(HostedReplica::getFilterBytes).sum();
+  }
+
   LeadershipFlags getLeadershipFlags() {
     return leadershipFlags;
   }

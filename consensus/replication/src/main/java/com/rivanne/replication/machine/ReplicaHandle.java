@@ -166,6 +166,18 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public boolean isMemoryLow() {
+    boolean anyMemoryLow = binding.getContext().disk().getCondition() == DiskCondition.MEMORY_LOW;
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    for (int index = 0; index < voterIds.size(); index++) {
+      anyMemoryLow |=
+          binding.getContext().network().findPeerDisk(voterIds.get(index))
+              == DiskCondition.MEMORY_LOW;
+    }
+    return anyMemoryLow;
+  }
+
+  @Override
   public void reportCorruption(String fileName) {
     Runnable report =
         () -> {

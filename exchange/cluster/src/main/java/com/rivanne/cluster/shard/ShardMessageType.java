@@ -34,8 +34,7 @@ public enum ShardMessageType {
   CHECKPOINT_RESPONSE,
   /** Either direction: {@link MarketMessage}. */
   MARKET,
-  /** To the gateway: {@link DiskFullNotice}. */
-  DISK_FULL,
+
   /** To the gateway: {@link ControlsNotice}. */
   CONTROLS,
   /** To the gateway: {@link DayNotice}. */

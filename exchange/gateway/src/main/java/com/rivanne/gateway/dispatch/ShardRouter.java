@@ -9,7 +9,6 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
-import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -206,8 +205,7 @@ public final class ShardRouter implements MatchingLink.Listener {
         listing.advanceTradingDay(notice.tradingDay());
       }
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
-      case DISK_FULL ->
-          getShard(DiskFullNotice.readFrom(frame).shard()).requests().onDiskFull(source);
+
       case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
       case CONTROLS -> applyControls(ControlsNotice.readFrom(frame));
       case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));

@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
-  // Longer than the interval between pings, each of which renews the notice.
-  private static final int DISK_FULL_TICKS = 10;
+
   private static final long NO_TICK = -1;
 
   // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
@@ -71,7 +70,6 @@ public final class RequestQueue {
   private int requestCount;
   private long tick;
   private long lastResultTick = NO_TICK;
-  private long diskFullExpiryTick;
 
   public RequestQueue(
       LoopContext context, int shard, LeaderTracker leader, BatchPool pool, SessionTable sessions) {
@@ -113,9 +111,7 @@ public final class RequestQueue {
     if (leader.isUnavailable()) {
       return Reason.NO_LEADER;
     }
-    if (tick < diskFullExpiryTick) {
-      return Reason.DISK_FULL;
-    }
+
     if (session.followsRefusal(shard, request)
         || !tryFreeQueueSpace(session, request.getRequest())
         || exceedsOverloadLimit(session, request)) {
@@ -177,13 +173,6 @@ public final class RequestQueue {
       while (lastBatchNumber >= reply.getBatchNumber() && !inFlightBatches.isEmpty()) {
         requeueLastBatch();
       }
-    }
-  }
-
-  public void onDiskFull(MatchingLink source) {
-    if (leader.isLatestLink(source)) {
-      diskFullExpiryTick = tick + DISK_FULL_TICKS;
-      uncheckedCount = 0;
     }
   }
 

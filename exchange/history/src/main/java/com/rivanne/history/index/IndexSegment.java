@@ -44,8 +44,13 @@ public final class IndexSegment {
     this.directory = directory;
     this.layout = layout;
     this.id = id;
-    int idCountLog2 = layout.idsPerTableLog2() + layout.getTableCountLog2(id.level());
-    filter = new BloomFilter((long) layout.filterBitsPerId() << idCountLog2);
+    filter = new BloomFilter((long) layout.filterBitsPerId() << getIdCountLog2(layout, id.level()));
+  }
+
+  /** Returns the heap that the filters of a complete segment of {@code level} take. */
+  public static long computeFilterBytes(HistoryLayout layout, int level) {
+    long bitsPerId = (long) layout.filterBitsPerId() + (level == 0 ? RUN_FILTER_BITS_PER_ID : 0);
+    return (bitsPerId << getIdCountLog2(layout, level)) / Byte.SIZE;
   }
 
   public SegmentId getId() {
@@ -183,6 +188,10 @@ public final class IndexSegment {
     List<IndexRun> extended = new ArrayList<>(runs);
     extended.add(writer.finishRun());
     runs = List.copyOf(extended);
+  }
+
+  private static int getIdCountLog2(HistoryLayout layout, int level) {
+    return layout.idsPerTableLog2() + layout.getTableCountLog2(level);
   }
 
   private BloomFilter addRunFilter() {

@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
  * it is applied. Commands bypass the queue of client requests. Owned by the shard's event loop.
  */
 public final class CommandProposer {
+  private static final int MAX_COMMAND_BYTES = 1 << 20;
   static final Refusal NOT_LEADER = new Refusal("not the leader");
 
   private static final int MAX_PENDING_COMMANDS = 64;
@@ -107,10 +108,9 @@ public final class CommandProposer {
         ShardEntries.addTime(
             ShardEntries.encodeCommand(expectedRevision, command), stampClock.getAsLong());
     Refusal refusal = NOT_LEADER;
-    if (payload.length > Replica.MAX_ENTRY_BYTES) {
+    if (payload.length > MAX_COMMAND_BYTES) {
       refusal =
-          new Refusal(
-              "the command has " + payload.length + " bytes, above " + Replica.MAX_ENTRY_BYTES);
+          new Refusal("the command has " + payload.length + " bytes, above " + MAX_COMMAND_BYTES);
 
     } else if (replica.getTerm() == term) {
       long index = replica.proposeEntry(payload);

@@ -4,6 +4,8 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ShardState;
+import com.rivanne.replication.Replica;
+import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 
 /**
@@ -15,6 +17,7 @@ import java.util.ArrayDeque;
 final class BatchAdmission {
   private final Listener listener;
   private final EntryBuilder builder;
+  private final LowSpaceFilter filter;
   // Exactly the channels with queued records, in round-robin order.
   private final ArrayDeque<GatewayChannel> channels = new ArrayDeque<>();
   private int queuedRequestCount;
@@ -22,17 +25,30 @@ final class BatchAdmission {
   private boolean unblockDue;
   private boolean paused;
 
+  /** The state of the shard's storage, which decides whether requests enter the log. */
+  enum Space {
+    AVAILABLE,
+    /** Only cancels do, and repeats of requests that are in it. */
+    LOW,
+    /** No entry can commit, so none does. */
+    EXHAUSTED
+  }
+
   /** Learns what the open entry holds, and when it could take more. */
   interface Listener {
     /** The open entry has taken the next {@code requestCount} requests of {@code channel}. */
     void onRequestsAdded(GatewayChannel channel, int requestCount);
 
+    /** {@code channel} holds the results of requests that have not entered the log. */
+    void onResultsHeld(GatewayChannel channel);
+
     void onResumeRequested();
   }
 
-  BatchAdmission(ShardState state, Listener listener) {
+  BatchAdmission(EventLoop loop, Replica replica, ShardState state, Listener listener) {
     this.listener = listener;
     builder = state.createEntryBuilder(this::requestResume);
+    filter = new LowSpaceFilter(loop, replica, state, this::requestResume);
   }
 
   EntryBuilder getBuilder() {
@@ -74,15 +90,23 @@ final class BatchAdmission {
     unblockDue = true;
   }
 
-  /** Admits requests until the open entry has {@code targetBytes}, or all others have to wait. */
-  void fillEntry(int targetBytes) {
-    if (unblockDue) {
+  void stop() {
+    filter.stop();
+  }
+
+  /**
+   * Admits or answers requests until the open entry has {@code targetBytes}, or all others have to
+   * wait.
+   */
+  void fillEntry(int targetBytes, Space space) {
+    if (unblockDue || space == Space.EXHAUSTED) {
       unblockDue = false;
       channels.forEach(channel -> channel.getRecords().unblock());
     }
     int blockedInRowCount = 0;
-    while (!paused && blockedInRowCount < channels.size() && builder.getLength() < targetBytes) {
-      RecordQueue records = serveNextChannel(/* prefetching= */ false);
+    while (blockedInRowCount < channels.size()
+        && (space == Space.EXHAUSTED || (!paused && builder.getLength() < targetBytes))) {
+      RecordQueue records = serveNextChannel(/* prefetching= */ false, space);
       if (!records.isEmpty()) {
         blockedInRowCount = records.isBlocked() ? blockedInRowCount + 1 : 0;
       }
@@ -91,19 +115,20 @@ final class BatchAdmission {
     // room.
     if (!paused && builder.getLength() < targetBytes) {
       for (int remainingCount = channels.size(); remainingCount > 0; remainingCount--) {
-        serveNextChannel(/* prefetching= */ true);
+        serveNextChannel(/* prefetching= */ true, space);
       }
     }
+    filter.startDueRead(channels);
   }
 
-  private RecordQueue serveNextChannel(boolean prefetching) {
+  private RecordQueue serveNextChannel(boolean prefetching, Space space) {
     GatewayChannel channel = channels.removeFirst();
     RecordQueue records = channel.getRecords();
     try {
       if (prefetching) {
         records.prefetchRecords(builder);
       } else if (!records.isBlocked()) {
-        admitWindow(channel, records);
+        admitWindow(channel, records, space);
       }
     } catch (MalformedDataException e) {
       dropRecords(records);
@@ -115,13 +140,17 @@ final class BatchAdmission {
     return records;
   }
 
-  private void admitWindow(GatewayChannel channel, RecordQueue records) {
+  private void admitWindow(GatewayChannel channel, RecordQueue records, Space space) {
     int byteCount = records.getByteCount();
-    int movedCount = records.moveRecords(builder);
+    filter.startWindow(channel, space == Space.EXHAUSTED, paused);
+    int movedCount = records.moveRecords(builder, space == Space.AVAILABLE ? null : filter);
     queuedRequestCount -= movedCount;
     queuedByteCount -= byteCount - records.getByteCount();
-    if (movedCount > 0) {
-      listener.onRequestsAdded(channel, movedCount);
+    if (movedCount > filter.getSkippedCount()) {
+      listener.onRequestsAdded(channel, movedCount - filter.getSkippedCount());
+    }
+    if (filter.getSkippedCount() > 0) {
+      listener.onResultsHeld(channel);
     }
     records.finishMove(builder, movedCount);
     if (records.isBlockedOften()) {

@@ -7,8 +7,10 @@ import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
+import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
@@ -26,10 +28,19 @@ final class GatewayChannel {
   private final LongArrayQueue unansweredBatches = new LongArrayQueue();
   // The results so far of the oldest unanswered batch.
   private final ByteWriter results = new ByteWriter();
+  // The results of requests that did not enter the log, but follow one that is still in it.
+  private final ArrayDeque<HeldResult> heldResults = new ArrayDeque<>();
+  private long loggedCount;
+  private long answeredLoggedCount;
+  // The requests in the log that have been answered before their results.
+  private int abandonedCount;
   private int resultCount;
   private long answeredBatchCount;
   private long fillEpoch;
   private long nextBatchNumber = 1;
+
+  private record HeldResult(
+      long precedingLoggedCount, Reason reason, long orderId, int tradingDay) {}
 
   GatewayChannel(ShardLeader leader, Connection connection, ReportFeeds.Feed feed) {
     this.leader = leader;
@@ -91,14 +102,67 @@ final class GatewayChannel {
     connection.close();
   }
 
-  /** Takes the next request's result, and returns whether {@link #sendResults} is due. */
-  boolean addResult(Reason reason, long orderId, int tradingDay) {
+  void onRequestsLogged(int requestCount) {
+    loggedCount += requestCount;
+  }
+
+  /**
+   * Takes the result of the oldest request in the log, which was proposed at {@code
+   * proposalTimeNs}.
+   */
+  void addLoggedResult(
+      Reason reason, long orderId, int tradingDay, Activity activity, long proposalTimeNs) {
+    if (abandonedCount > 0) {
+      abandonedCount--;
+      return;
+    }
+    answerLoggedRequest(reason, orderId, tradingDay, activity, proposalTimeNs);
+  }
+
+  /** Answers the requests in the log as unknown, so that later ones need not wait for them. */
+  void abandonLoggedRequests(Activity activity, long nowNs) {
+    while (answeredLoggedCount < loggedCount) {
+      abandonedCount++;
+      answerLoggedRequest(Reason.TIMEOUT, OrderIds.NONE, 0, activity, nowNs);
+    }
+  }
+
+  /**
+   * Queues a result behind the logged requests, and {@code unreportedCount} that {@link
+   * #onRequestsLogged} has yet to count.
+   */
+  void holdResult(int unreportedCount, Reason reason, long orderId, int tradingDay) {
+    heldResults.add(new HeldResult(loggedCount + unreportedCount, reason, orderId, tradingDay));
+  }
+
+  /** Takes the held results that follow no unanswered request. */
+  void releaseHeldResults(Activity activity, long nowNs) {
+    while (!heldResults.isEmpty()
+        && heldResults.getFirst().precedingLoggedCount() <= answeredLoggedCount) {
+      HeldResult held = heldResults.removeFirst();
+      addResult(held.reason(), held.orderId(), held.tradingDay(), activity, nowNs);
+    }
+  }
+
+  private void answerLoggedRequest(
+      Reason reason, long orderId, int tradingDay, Activity activity, long proposalTimeNs) {
+    answeredLoggedCount++;
+    addResult(reason, orderId, tradingDay, activity, proposalTimeNs);
+    if (!heldResults.isEmpty()) {
+      releaseHeldResults(activity, leader.getPipeline().getTimeNs());
+    }
+  }
+
+  private void addResult(
+      Reason reason, long orderId, int tradingDay, Activity activity, long proposalTimeNs) {
     BatchReply.writeResult(results, reason, orderId, tradingDay);
-    return ++resultCount == unansweredBatches.elementLong();
+    if (++resultCount == unansweredBatches.elementLong()) {
+      sendResults(activity, proposalTimeNs);
+    }
   }
 
   /** Answers the oldest batch, whose last request was proposed at {@code proposalTimeNs}. */
-  void sendResults(Activity activity, long proposalTimeNs) {
+  private void sendResults(Activity activity, long proposalTimeNs) {
     ByteWriter frame =
         BatchReply.beginResults(
             connection, leader.getShard(), leader.getTenure(), ++answeredBatchCount);

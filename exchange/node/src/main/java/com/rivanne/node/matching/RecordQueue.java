@@ -6,7 +6,9 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
+import com.rivanne.matching.RequestFilter;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The request records of one {@link GatewayChannel} that are not in a log entry yet, with those of
@@ -29,6 +31,7 @@ final class RecordQueue {
   private int prefetchOffset;
   private long addedCount;
   private long removedCount;
+  private long confirmedCount;
   private boolean blocked;
   // The index of the last record that had to wait, and its distance from the one before.
   private long blockedIndex;
@@ -40,6 +43,26 @@ final class RecordQueue {
 
   int getRecordCount() {
     return (int) (addedCount - removedCount);
+  }
+
+  /**
+   * Notes that a majority has confirmed the leadership since the first {@code count} records
+   * arrived.
+   */
+  void setConfirmedCount(long count) {
+    confirmedCount = count;
+  }
+
+  /** Returns the number of records that have ever arrived. */
+  long getAddedCount() {
+    return addedCount;
+  }
+
+  /**
+   * Returns how many of the first queued records {@link #setConfirmedCount} covers, or less than 1.
+   */
+  long getQueuedConfirmedCount() {
+    return confirmedCount - removedCount;
   }
 
   int getByteCount() {
@@ -73,9 +96,9 @@ final class RecordQueue {
    *
    * @throws MalformedDataException without moving any
    */
-  int moveRecords(EntryBuilder builder) {
+  int moveRecords(EntryBuilder builder, @Nullable RequestFilter filter) {
     reader.wrap(buffer.getArray(), readOffset, getByteCount());
-    int movedCount = builder.addRecords(reader, getRecordCount(), prefetched);
+    int movedCount = builder.addRecords(reader, getRecordCount(), prefetched, filter);
     blocked = movedCount < Math.min(getRecordCount(), RecordWindow.CAPACITY);
     readOffset = reader.getPosition();
     removedCount += movedCount;

@@ -8,6 +8,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardState;
+import com.rivanne.node.matching.BatchAdmission.Space;
 import com.rivanne.protocol.Reason;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.DeferredTask;
@@ -67,6 +68,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   // Of the oldest proposal.
   private boolean applyStarted;
+  private long applyProposalTimeNs;
   private long applyStartTimeNs;
   private int appliedRequestCount;
 
@@ -90,7 +92,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     this.replica = replica;
     this.config = config;
     this.ledgerSpaceLow = ledgerSpaceLow;
-    this.admission = new BatchAdmission(state, this);
+    this.admission = new BatchAdmission(loop, replica, state, this);
     this.openEntry = admission.getBuilder();
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
@@ -101,11 +103,11 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return pendingRequestCount + admission.getQueuedRequestCount() >= MAX_PENDING_REQUESTS;
   }
 
-  /** Returns whether a proposal is overdue while every quorum lacks disk space. */
-  boolean isBlockedByFullDisk() {
-    return !proposals.isEmpty()
-        && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
-        && replica.isDiskSpaceLow();
+  /** Call periodically. Answers the requests that wait for a commit which the disks cannot take. */
+  void checkForFullDisk() {
+    if (!stopped && isBlockedByFullDisk()) {
+      proposeTask.requestRun();
+    }
   }
 
   /** Returns a condition that holds once every request admitted so far is answered. */
@@ -144,9 +146,15 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   @Override
   public void onRequestsAdded(GatewayChannel channel, int requestCount) {
     openFillEpoch = Math.max(openFillEpoch, channel.getFillEpoch());
+    channel.onRequestsLogged(requestCount);
     runChannels.add(channel);
     runLengths.addInt(requestCount);
     pendingRequestCount += requestCount;
+  }
+
+  @Override
+  public void onResultsHeld(GatewayChannel channel) {
+    channel.releaseHeldResults(activity, loop.getTimeNs());
   }
 
   @Override
@@ -168,6 +176,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   void onApplyAttempt() {
     if (!applyStarted) {
       applyStarted = true;
+      applyProposalTimeNs = proposals.getFirst().timeNs();
       applyStartTimeNs = loop.getTimeNs();
     }
   }
@@ -175,9 +184,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   @Override
   public void onResult(Reason reason, long orderId, int tradingDay) {
     GatewayChannel channel = runChannels.getFirst();
-    if (channel.addResult(reason, orderId, tradingDay)) {
-      channel.sendResults(activity, proposals.getFirst().timeNs());
-    }
+    channel.addLoggedResult(reason, orderId, tradingDay, activity, applyProposalTimeNs);
     if (++resultCount == runLengths.elementInt()) {
       runChannels.removeFirst();
       runLengths.removeInt();
@@ -210,11 +217,23 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   void stop() {
     stopped = true;
+    admission.stop();
+  }
+
+  /** Returns whether a proposal is overdue while every quorum lacks disk space. */
+  private boolean isBlockedByFullDisk() {
+    return !proposals.isEmpty()
+        && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
+        && replica.isDiskSpaceLow();
+  }
+
+  private boolean isSpaceLow() {
+    return ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow() || replica.isMemoryLow();
   }
 
   private ByteWriter takeOpenEntry() {
-    boolean diskFull = ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow();
-    ByteWriter payload = openEntry.takeEntry(openFillEpoch, diskFull, stampClock.getAsLong());
+
+    ByteWriter payload = openEntry.takeEntry(openFillEpoch, isSpaceLow(), stampClock.getAsLong());
     openFillEpoch = 0;
     openEntryBytes = 0;
     return payload;
@@ -234,7 +253,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   private void scheduleDueEntry() {
     // A search can finish after the shard has moved to another event loop.
-    if (!stopped && (isAdmissionDue() || !unproposedEntries.isEmpty())) {
+    if (!stopped && (isAdmissionDue() || !unproposedEntries.isEmpty() || isBlockedByFullDisk())) {
       proposeTask.requestRun();
     }
   }
@@ -243,12 +262,17 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
+    if (isBlockedByFullDisk()) {
+      runChannels.forEach(channel -> channel.abandonLoggedRequests(activity, loop.getTimeNs()));
+      admission.fillEntry(config.targetEntryBytes(), Space.EXHAUSTED);
+      return;
+    }
     for (int entryCount = 0; proposeQueuedEntries() && isAdmissionDue(); entryCount++) {
       if (entryCount == MAX_ENTRIES_PER_TURN) {
         loop.execute(this::scheduleDueEntry);
         return;
       }
-      admission.fillEntry(config.targetEntryBytes());
+      admission.fillEntry(config.targetEntryBytes(), isSpaceLow() ? Space.LOW : Space.AVAILABLE);
       openEntryBytes = openEntry.getLength();
       if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
         return;

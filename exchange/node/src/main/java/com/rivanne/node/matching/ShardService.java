@@ -4,7 +4,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
-import com.rivanne.cluster.shard.DiskFullNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
@@ -171,9 +170,7 @@ final class ShardService implements Acceptor {
       presence.onPing();
       for (ShardLeader leader : leaders) {
         getChannel(leader).getFeed().announceDroppedFrame();
-        if (leader.getPipeline().isBlockedByFullDisk()) {
-          new DiskFullNotice(leader.getShard()).send(connection);
-        }
+        leader.getPipeline().checkForFullDisk();
       }
     }
 

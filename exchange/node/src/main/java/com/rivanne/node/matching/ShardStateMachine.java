@@ -131,6 +131,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  public long estimateFilterBytes() {
+    return state.getHistory().estimateFilterBytes();
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return state.getHistory().getDays().hasObsoleteFiles();
   }

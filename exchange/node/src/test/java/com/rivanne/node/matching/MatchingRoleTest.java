@@ -31,6 +31,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.replication.Replica;
@@ -45,7 +46,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MatchingRoleTest extends MatchingRoleFixture {
   @Test
@@ -208,34 +208,6 @@ class MatchingRoleTest extends MatchingRoleFixture {
 
     assertThat(ledger.closed).isTrue();
     assertThat(ledger.notices).isEmpty();
-  }
-
-  @Test
-  void shouldRefuseOrdersWhileDiskSpaceIsLow() {
-    replica.diskSpaceLow = true;
-    sendBatch(gateway, 1, 1, 1, 10);
-    commitEntries();
-
-    assertThat(gateway.replies)
-        .containsExactly(new Reply(getTenure(1), 1, List.of(Reason.DISK_FULL)));
-  }
-
-  @Test
-  @ExpectedToFail("A disk_full refusal is a log entry, so retries use up the disk reserve")
-  void shouldNotAppendLogEntriesForRetriesWhileDiskSpaceIsLow() {
-    replica.diskSpaceLow = true;
-    sendBatch(gateway, 1, 1, 1, 10);
-    commitEntries();
-
-    int retryEntryCount = 0;
-    for (int batchNumber = 2; batchNumber <= 5; batchNumber++) {
-      sendBatch(gateway, 1, batchNumber, 1, 10);
-      retryEntryCount += replica.unappliedEntries.size();
-      commitEntries();
-    }
-
-    assertThat(gateway.replies).endsWith(new Reply(getTenure(1), 5, List.of(Reason.DISK_FULL)));
-    assertThat(retryEntryCount).as("log entries of refused retries").isZero();
   }
 
   @Test
@@ -458,11 +430,10 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
-  @ExpectedToFail("The configuration is proposed as one entry")
   void shouldProposeALargeConfigurationWithinTheEntryLimit() {
     List<InstrumentConfig> instruments =
-        IntStream.range(0, 40_000)
-            .mapToObj(id -> new InstrumentConfig(id, "A".repeat(26) + id, 1, 0))
+        IntStream.range(0, ReferenceData.MAX_INSTRUMENT_COUNT)
+            .mapToObj(id -> new InstrumentConfig(id, "%064d".formatted(id), Long.MAX_VALUE, 0))
             .toList();
     var cluster =
         new ClusterConfig(

@@ -21,6 +21,7 @@ final class ScriptedReplica extends FollowerReplica {
   boolean leading = true;
   boolean transferring;
   boolean diskSpaceLow;
+  boolean memoryLow;
 
   private final Host host;
   private final Executor writer;
@@ -103,6 +104,11 @@ final class ScriptedReplica extends FollowerReplica {
   @Override
   public boolean isDiskSpaceLow() {
     return diskSpaceLow;
+  }
+
+  @Override
+  public boolean isMemoryLow() {
+    return memoryLow;
   }
 
   @Override

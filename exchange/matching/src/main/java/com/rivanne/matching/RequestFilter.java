@@ -1,0 +1,23 @@
+package com.rivanne.matching;
+
+import com.rivanne.protocol.OrderRequest;
+
+/** Keeps requests out of the entries of an {@link EntryBuilder}. */
+@FunctionalInterface
+public interface RequestFilter {
+  /** What becomes of one request. */
+  enum Decision {
+    LOG,
+    /** The filter has answered the request. */
+    SKIP,
+    /** The request, and all behind it, must be offered again later. */
+    WAIT
+  }
+
+  /**
+   * Decides about the next request of a window.
+   *
+   * @param idInFlight whether an earlier request that is not applied yet may use its ID
+   */
+  Decision filterRequest(OrderRequest request, boolean idInFlight);
+}
