@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnswerSequencer {
   private final ReportRelay relay;
+  private final WatchedOrders watchedOrders;
   private final ShardQueues answers;
   // The shards whose next report waits for an answer.
   private final BitSet blockedShards = new BitSet();
@@ -19,7 +20,16 @@ final class AnswerSequencer {
 
   AnswerSequencer(ReportRelay relay, int shardCount) {
     this.relay = relay;
+    watchedOrders = new WatchedOrders(relay);
     answers = new ShardQueues(shardCount);
+  }
+
+  WatchedOrders getWatchedOrders() {
+    return watchedOrders;
+  }
+
+  int countPendingAnswers(int shard) {
+    return answers.countEntries(shard);
   }
 
   /** Reserves the position of a request's answer. Pass it to a send method, or release it. */
@@ -49,6 +59,8 @@ final class AnswerSequencer {
       OrderLookup.FoundOrder queried,
       Consumer<TrackedOrder> sender,
       Runnable refuser) {
+    long orderId = queried.order().getOrderId();
+    watchedOrders.addWatch(orderId);
     entry.attemptInOrder(
         () -> {
           TrackedOrder order = findReportedState(entry, queried);
@@ -56,9 +68,11 @@ final class AnswerSequencer {
             sender.accept(order.copyAcceptanceTime(queried.order()));
           } else if (blocksNextReport(entry) && relay.lacksStateBeforeQueue(queried)) {
             refuser.run();
-            return true;
+          } else {
+            return false;
           }
-          return order != null;
+          watchedOrders.removeWatch(orderId);
+          return true;
         });
     resumeReports(entry.getShard());
   }
@@ -83,7 +97,7 @@ final class AnswerSequencer {
   /** Returns the state that the answer of {@code entry} must give, or null if it has to wait. */
   private @Nullable TrackedOrder findReportedState(
       ShardQueues.Entry entry, OrderLookup.FoundOrder queried) {
-    TrackedOrder relayed = relay.findOrder(queried.order().getOrderId());
+    TrackedOrder relayed = watchedOrders.findOrder(queried.order().getOrderId());
     if (relay.hasRelayedThrough(entry.getShard(), queried.reportSequence())) {
       return relayed != null ? relayed : queried.order();
     }

@@ -25,10 +25,11 @@ final class DayStamper {
 
   private final EventLoop loop;
   private final ClientSession client;
-  private final DayStartSource dayStarts;
+  private final Venue venue;
   private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
   private final int[] openDaysByShard;
   private final long[] lastExpiredOrderIds;
+  private final String[] lastExpiryTimes;
   private final BitSet queriedShards = new BitSet();
   private int latestOpenDay;
   // When this session first knew latestOpenDay to be open.
@@ -36,12 +37,13 @@ final class DayStamper {
 
   private long lastExpiryNs;
 
-  DayStamper(EventLoop loop, ClientSession client, DayStartSource dayStarts) {
-    this.loop = loop;
+  DayStamper(Venue venue, ClientSession client) {
+    loop = venue.loop();
     this.client = client;
-    this.dayStarts = dayStarts;
+    this.venue = venue;
     openDaysByShard = new int[client.getLogon().referenceData().getShardCount()];
     lastExpiredOrderIds = new long[openDaysByShard.length];
+    lastExpiryTimes = new String[openDaysByShard.length];
     checkDay();
   }
 
@@ -69,10 +71,15 @@ final class DayStamper {
     checkDay();
   }
 
-  /** Notes that the initiator was sent the expiry of an order, which may be of any closed day. */
-  void onExpiry(long orderId) {
+  /**
+   * Notes that the initiator was sent the expiry of an order, which may be of any closed day. A
+   * shard's expiries of one day have the same {@code transactTime}, and only the first needs a
+   * query.
+   */
+  void onExpiry(long orderId, String transactTime) {
     int shard = OrderIds.getShard(orderId);
-    if (orderId > lastExpiredOrderIds[shard]) {
+    if (orderId > lastExpiredOrderIds[shard] && !transactTime.equals(lastExpiryTimes[shard])) {
+      lastExpiryTimes[shard] = transactTime;
       lastExpiredOrderIds[shard] = orderId;
       lastExpiryNs = loop.getTimeNs();
       if (!queriedShards.get(shard)) {
@@ -100,6 +107,10 @@ final class DayStamper {
     client.submitQuery(
         Query.forDetails(Query.ANY_FIRM, orderId, Query.NO_DETAILS),
         result -> {
+          if (!result.reason().endsRetries()) {
+            venue.scheduleRetry(client, () -> queryClosedDay(shard));
+            return;
+          }
           queriedShards.clear(shard);
           if (!result.matches().isEmpty()) {
             openDaysByShard[shard] = result.matches().getFirst().tradingDay() + 1;
@@ -116,7 +127,7 @@ final class DayStamper {
    * Returns the shard's own open, or the time at which this session learned of the day if earlier.
    */
   private long findOpenTimeUs(int shard, int day) {
-    long startNs = dayStarts.findDayStartNs(shard, day).orElse(dayStartNs);
+    long startNs = venue.dayStarts().findDayStartNs(shard, day).orElse(dayStartNs);
     return TimeUnit.NANOSECONDS.toMicros(Math.min(startNs, dayStartNs));
   }
 

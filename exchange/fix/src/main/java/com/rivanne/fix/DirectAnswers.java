@@ -145,7 +145,7 @@ final class DirectAnswers {
           open.position(),
           result.found(),
           order -> sendNow(request, Answers.createRejection(request, reason, text, order)),
-          () -> refuseUnorderedAnswer(request));
+          () -> refuseAsBusy(request));
     }
   }
 
@@ -165,12 +165,12 @@ final class DirectAnswers {
                   open.request(),
                   DayNotes.appendNote(
                       ExecutionReports.describeStatus(open.request(), order), result.dayNote())),
-          () -> refuseUnorderedAnswer(open.request()));
+          () -> refuseAsBusy(open.request()));
     }
   }
 
-  /** The request has changed nothing, but its answer cannot state an order. */
-  private void refuseUnorderedAnswer(FixRequest request) {
+  /** Refuses a request that has changed nothing, without stating an order. */
+  void refuseAsBusy(FixRequest request) {
     refusals.recordRefusal(request);
     sendNow(request, Answers.createBusinessRefusal(request, Reason.GATEWAY_QUEUE_FULL));
   }

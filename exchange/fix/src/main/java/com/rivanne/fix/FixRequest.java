@@ -83,6 +83,17 @@ final class FixRequest {
         || type.equals(MsgType.ORDER_MASS_CANCEL_REQUEST);
   }
 
+  boolean namesOrder() {
+    return switch (type) {
+      case MsgType.ORDER_SINGLE,
+          MsgType.ORDER_CANCEL_REQUEST,
+          MsgType.ORDER_CANCEL_REPLACE_REQUEST,
+          MsgType.ORDER_STATUS_REQUEST ->
+          true;
+      default -> false;
+    };
+  }
+
   boolean isStatusRequest() {
     return type.equals(MsgType.ORDER_STATUS_REQUEST)
         || type.equals(MsgType.ORDER_MASS_STATUS_REQUEST);

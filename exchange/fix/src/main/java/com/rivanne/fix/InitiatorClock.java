@@ -1,6 +1,6 @@
 package com.rivanne.fix;
 
-import java.time.LocalDateTime;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import quickfix.FieldMap;
@@ -55,8 +55,8 @@ final class InitiatorClock {
   }
 
   private static long readTimeUs(FieldMap fields, int tag) throws FieldNotFound {
-    LocalDateTime time = fields.getUtcTimeStamp(tag);
-    return TimeUnit.SECONDS.toMicros(time.toEpochSecond(ZoneOffset.UTC))
+    Instant time = fields.getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC);
+    return TimeUnit.SECONDS.toMicros(time.getEpochSecond())
         + TimeUnit.NANOSECONDS.toMicros(time.getNano());
   }
 }

@@ -44,6 +44,7 @@ final class MassStatus {
   private final DirectAnswers answers;
   private final AnswerSequencer sequencer;
   private final OrderLookup lookup;
+  private final ReportRelay relay;
   private @Nullable Job job;
 
   MassStatus(
@@ -54,6 +55,7 @@ final class MassStatus {
       OrderLookup lookup) {
     loop = venue.getLoop();
     client = venue.getClient();
+    relay = venue.getRelay();
     this.token = token;
     longListPermits = venue.getLimits().getLongListPermits();
     this.answers = answers;
@@ -98,6 +100,10 @@ final class MassStatus {
     // One position for each shard whose earlier requests are not all answered.
     private final Set<ShardQueues.Entry> barriers = new LinkedHashSet<>();
     private final long startedAtNs = loop.getTimeNs();
+    private long receivedCountAtListing;
+    // Whether the order cache has held every order that changed between the listing and the
+    // watches.
+    private boolean changesKnown;
     private boolean awaitsPermit;
     private boolean hasPermit;
     private int startedCount;
@@ -146,6 +152,7 @@ final class MassStatus {
     void releaseResources() {
       finished = true;
       job = null;
+      orders.forEach(order -> sequencer.getWatchedOrders().removeWatch(order.orderId()));
       orders = List.of();
       if (hasPermit) {
         longListPermits.releasePermit(token);
@@ -153,6 +160,7 @@ final class MassStatus {
     }
 
     private void listOrders(int maxOrderCount) {
+      receivedCountAtListing = relay.getReceivedCount();
       OrderLister.listOrders(
           client, scope.firm(), scope.instrumentId(), maxOrderCount, this::onListing);
     }
@@ -166,6 +174,9 @@ final class MassStatus {
           outcome.orders().stream()
               .filter(order -> scope.side() == null || order.side() == scope.side())
               .toList();
+      orders.forEach(order -> sequencer.getWatchedOrders().addWatch(order.orderId()));
+      changesKnown =
+          relay.getReceivedCount() - receivedCountAtListing < OrderCache.MAX_ENDED_ORDERS;
       if (outcome.reason() == OrderLister.TOO_MANY_ORDERS && !hasPermit) {
         awaitsPermit = true;
       } else if (outcome.reason() == OrderLister.TOO_MANY_ORDERS) {
@@ -201,7 +212,7 @@ final class MassStatus {
       int shard = OrderIds.getShard(order.orderId());
       ShardQueues.Entry position = sequencer.reserveAnswer(shard);
       RequestKey key = new RequestKey(scope.firm(), order.instrument(), order.clientOrderId());
-      if (order.remainingQuantity() == order.quantity()) {
+      if (changesKnown && order.remainingQuantity() == order.quantity()) {
         sequencer.sendAfterReports(
             position,
             new OrderLookup.FoundOrder(
@@ -210,7 +221,7 @@ final class MassStatus {
             this::refuseAsBusy);
         return;
       }
-      // Only the history has the average price.
+      // Only the history has the average price, and the changes that the cache has evicted.
       int instrumentId =
           Objects.requireNonNull(
                   client.getLogon().referenceData().findInstrument(order.instrument()))

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderCache {
   private static final int GUARANTEED_LIVE_ORDERS = 2048;
   // Kept so that a status, which travels on another connection, cannot contradict a final report.
-  private static final int MAX_ENDED_ORDERS = 1024;
+  static final int MAX_ENDED_ORDERS = 1024;
 
   private final Semaphore sharedPermits;
   private final SequencedMap<Long, TrackedOrder> liveOrders = new LinkedHashMap<>();

@@ -28,6 +28,7 @@ import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 import quickfix.field.MsgType;
 import quickfix.field.OrderID;
+import quickfix.field.TransactTime;
 
 /**
  * Executes a session's requests, in their order within each shard. An accepted one is answered by
@@ -35,6 +36,9 @@ import quickfix.field.OrderID;
  */
 final class OrderEntry implements ReportRelay.Gate {
   private static final int MAX_PENDING_REQUESTS = 2048;
+  // Input that stays paused would hide a Logout or a silence, and the requests for other shards.
+  private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final int RESERVED_REQUESTS_PER_SHARD = 64;
   // The result of a duplicate equals that of its original, but no report follows it.
   private static final long REPORT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -56,6 +60,7 @@ final class OrderEntry implements ReportRelay.Gate {
   // The latest request under each ClOrdID that has no result yet, resent ones included.
   private final Map<RequestKey, UnreportedRequest> unfinishedRequests = new HashMap<>();
   private int unreportedWeight;
+  private long belowLimitAtNs;
 
   OrderEntry(
       VenueSession venue,
@@ -72,7 +77,7 @@ final class OrderEntry implements ReportRelay.Gate {
             client,
             venue.getFirms(),
             venue.getOptions().selfTradePrevention(),
-            new FieldRules(venue.getCurrency()));
+            new FieldRules(venue.getVenue().currency()));
     relay = venue.getRelay();
     failedRequests = new FailedRequests(client, venue.getLoadedState().failedReplaces());
     int shardCount = client.getLogon().referenceData().getShardCount();
@@ -80,13 +85,18 @@ final class OrderEntry implements ReportRelay.Gate {
     sequencer = new AnswerSequencer(relay, shardCount);
     answers = new DirectAnswers(delivery, refusals, relay, sequencer, lookup, failedRequests);
     massStatus = new MassStatus(venue, token, answers, sequencer, lookup);
-    days = new DayStamper(loop, client, venue.getDayStarts());
+    days = new DayStamper(venue.getVenue(), client);
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
 
+  /** Returns whether input must wait. After a longer wait, excess requests are refused instead. */
   boolean isFull() {
-    return Math.max(answers.getPendingWeight(), unreportedWeight) >= MAX_PENDING_REQUESTS;
+    if (getPendingWeight() < MAX_PENDING_REQUESTS) {
+      belowLimitAtNs = loop.getTimeNs();
+      return false;
+    }
+    return loop.getTimeNs() - belowLimitAtNs < MAX_PAUSE_NS;
   }
 
   boolean hasUnsubmittedRequests() {
@@ -113,6 +123,9 @@ final class OrderEntry implements ReportRelay.Gate {
   void handleRequest(FixRequest request, Message message)
       throws FieldNotFound, UnsupportedMessageType {
     try {
+      if (getPendingWeight() >= MAX_PENDING_REQUESTS && refuseExcessRequest(request, message)) {
+        return;
+      }
       switch (request.getType()) {
         case MsgType.ORDER_SINGLE -> handleOrder(request, message, Action.NEW);
         case MsgType.ORDER_CANCEL_REQUEST -> handleOrder(request, message, Action.CANCEL);
@@ -152,6 +165,11 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   @Override
+  public void onOrderChange(TrackedOrder order) {
+    sequencer.getWatchedOrders().onOrderChange(order);
+  }
+
+  @Override
   public void onRelayProgress(int shard) {
     sequencer.onRelayProgress(shard);
   }
@@ -166,7 +184,9 @@ final class OrderEntry implements ReportRelay.Gate {
       removeUnreported(RequestKey.ofReport(report));
     }
     if (Fields.getText(report, ExecType.FIELD, "").charAt(0) == ExecType.EXPIRED) {
-      days.onExpiry(Long.parseLong(Fields.getText(report, OrderID.FIELD, "")));
+      days.onExpiry(
+          Long.parseLong(Fields.getText(report, OrderID.FIELD, "")),
+          Fields.getText(report, TransactTime.FIELD, ""));
     }
   }
 
@@ -189,6 +209,32 @@ final class OrderEntry implements ReportRelay.Gate {
       lookup.findOrderById(
           open.order(), duplicate.orderId, result -> answers.sendStatus(open, result));
     }
+  }
+
+  private int getPendingWeight() {
+    return Math.max(answers.getPendingWeight(), unreportedWeight);
+  }
+
+  /** Returns false for a request that has room, because it does not wait for the stalled shard. */
+  private boolean refuseExcessRequest(FixRequest request, Message message)
+      throws InvalidFieldException {
+    boolean exhausted = getPendingWeight() >= 2 * MAX_PENDING_REQUESTS;
+    if (!request.namesOrder()) {
+      if (exhausted) {
+        answers.refuseAsBusy(request);
+      }
+      return exhausted;
+    }
+    OrderReference named = parser.parseReference(message);
+    if (!exhausted && sequencer.countPendingAnswers(named.shard()) < RESERVED_REQUESTS_PER_SHARD) {
+      return false;
+    }
+    if (request.isStatusRequest()) {
+      answers.refuseAsBusy(request);
+    } else {
+      answers.finishRequest(answers.openRequest(request, named), Reason.GATEWAY_QUEUE_FULL);
+    }
+    return true;
   }
 
   private void listOrders(FixRequest request, Message message) throws FieldNotFound {
@@ -426,12 +472,20 @@ final class OrderEntry implements ReportRelay.Gate {
           }
         };
     for (OrderRequest shardRequest : shardRequests) {
-      ShardQueues.Entry submission = submissions.addEntry(referenceData.findShard(shardRequest));
+      int shard = referenceData.findShard(shardRequest);
+      ShardQueues.Entry submission = submissions.addEntry(shard);
+      // A later mass status waits for this.
+      ShardQueues.Entry position = sequencer.reserveAnswer(shard);
+      OrderSubmitter.ResultCallback shardCallback =
+          (reason, cancelledCount, day) -> {
+            callback.onResult(reason, cancelledCount, day);
+            sequencer.releaseAnswer(position);
+          };
       days.stampRequest(
           request,
           creationTimeUs,
           shardRequest,
-          () -> submission.runInOrder(() -> submitter.attemptRequest(shardRequest, callback)));
+          () -> submission.runInOrder(() -> submitter.attemptRequest(shardRequest, shardCallback)));
     }
   }
 

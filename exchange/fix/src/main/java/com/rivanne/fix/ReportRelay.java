@@ -43,6 +43,9 @@ final class ReportRelay {
      */
     boolean mayReport(RequestKey key);
 
+    /** Takes an order to which the relay has just applied a report. */
+    void onOrderChange(TrackedOrder order);
+
     void onRelayProgress(int shard);
   }
 
@@ -63,6 +66,7 @@ final class ReportRelay {
   private @Nullable Output output;
   private @Nullable Gate gate;
   private int queuedCount;
+  private long receivedCount;
   private long highestFillEpoch;
 
   ReportRelay(
@@ -127,6 +131,11 @@ final class ReportRelay {
 
   boolean mayRepeatReports() {
     return output == null || !uncertainShards.isEmpty();
+  }
+
+  /** Returns how many reports have entered the order cache. */
+  long getReceivedCount() {
+    return receivedCount;
   }
 
   long getHighestFillEpoch() {
@@ -241,6 +250,7 @@ final class ReportRelay {
         new QueuedReport(new ExecutionReport().copyFrom(report), order, needsDetails, cancels);
     queuesByShard.get(shard).add(queued);
     queuedCount++;
+    receivedCount++;
     if (needsDetails) {
       queryDetails(queued);
     }
@@ -288,6 +298,9 @@ final class ReportRelay {
       String previousId = queued.order.getClientOrderId();
       queued.order.applyReport(report);
       orders.updateKey(queued.order, previousId);
+      if (gate != null) {
+        gate.onOrderChange(queued.order);
+      }
       if (report.getKind() == ReportKind.FILL) {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }

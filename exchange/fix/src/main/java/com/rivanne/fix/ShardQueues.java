@@ -26,6 +26,10 @@ final class ShardQueues {
     return entry;
   }
 
+  int countEntries(int shard) {
+    return queuesByShard.get(shard).size();
+  }
+
   boolean isEmpty() {
     return queuesByShard.stream().allMatch(LinkedHashSet::isEmpty);
   }

@@ -73,12 +73,8 @@ final class VenueSession implements StateStore.Listener {
     return venue.limits();
   }
 
-  DayStartSource getDayStarts() {
-    return venue.dayStarts();
-  }
-
-  String getCurrency() {
-    return venue.currency();
+  Venue getVenue() {
+    return venue;
   }
 
   SessionOptions getOptions() {

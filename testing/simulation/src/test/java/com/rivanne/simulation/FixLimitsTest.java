@@ -56,6 +56,19 @@ class FixLimitsTest extends FixScenario {
     assertAnswers(buyer, "35=F|11=c|41=b|55=SIM0|54=1", "35=9|39=0");
   }
 
+  @Test
+  void shouldReadLogoutBehindRequestsThatCannotFinish() {
+    var initiator = logOnAndStopShards();
+    for (int index = 0; index < 4000; index++) {
+      initiator.sendMessage("35=D|97=Y|55=SIM0|54=1|40=2|44=10|38=10|11=a" + index);
+    }
+
+    initiator.sendMessage("35=5");
+    runFor(5);
+
+    assertThat(initiator.isClosedByGateway()).isTrue();
+  }
+
   private ScriptedInitiator logOnAndStopShards() {
     var initiator = new ScriptedInitiator(run, "OTHER", 1);
     assertMessages(initiator.logOn(buyer.getGateway()), "35=A");

@@ -22,11 +22,24 @@ import quickfix.Message;
 
 /** A simulated cluster with the FIX sessions of a buyer (firm 1) and a seller (firm 2). */
 abstract class FixScenario {
-  final RunContext run = new RunContext(new Simulator(1), new History(), new Coverage(), _ -> {});
-  final SimulatedCluster cluster = new SimulatedCluster(run);
+  final RunContext run;
+  final SimulatedCluster cluster;
   final List<SimulatedInitiator> initiators = new ArrayList<>();
   SimulatedInitiator buyer;
   SimulatedInitiator seller;
+
+  FixScenario() {
+    this(1);
+  }
+
+  FixScenario(long seed) {
+    run = createRun(seed);
+    cluster = new SimulatedCluster(run);
+  }
+
+  static RunContext createRun(long seed) {
+    return new RunContext(new Simulator(seed), new History(), new Coverage(), _ -> {});
+  }
 
   @BeforeEach
   void startCluster() {

@@ -36,26 +36,4 @@ class FixStatusOrderTest extends FixScenario {
 
     assertAnswers(buyer, "35=F|11=c|41=b" + BUY, "35=9|39=8");
   }
-
-  @Test
-  void shouldNotStateOrderBeforeItsAcceptance() {
-    assertAnswers(buyer, "35=D|11=x" + TERMS, "150=0");
-    for (int index = 0; index < 15; index++) {
-      String namedId = index == 0 ? "late" : "r" + (index - 1);
-      buyer.sendMessage("35=G|11=r%d|41=%s%s|44=10.005".formatted(index, namedId, TERMS));
-    }
-
-    runFor(5);
-    buyer.received.clear();
-
-    // The lookup for this rejection follows the requests after it.
-    buyer.sendMessage("35=F|11=c|41=r14" + BUY);
-    buyer.sendMessage("35=F|11=d|41=x" + BUY);
-
-    buyer.sendMessage("35=D|11=late" + TERMS);
-    runFor(5);
-
-    assertMessages(
-        buyer.received, "35=j|58=busy: gateway_queue_full", "150=4|11=d", "150=0|11=late");
-  }
 }

@@ -214,7 +214,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     } else {
       sendTimesNs.put(sequence, nowNs);
       if (requestAge != null) {
-        LocalDateTime created = now.minus(requestAge).withNano(0);
+        LocalDateTime created = now.minus(requestAge).withNano(0).plusSeconds(1);
         message.setUtcTimeStamp(TransactTime.FIELD, created, false);
         header.setUtcTimeStamp(SendingTime.FIELD, created.plus(requestAge), true);
       }
