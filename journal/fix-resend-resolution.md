@@ -6,8 +6,8 @@ orders used up a rate limit, and a Logon after a restore had too low a number.
 **Cause.** `unknown_instrument` restarted the resolution. A stale order was submitted again only to read its result. A
 restored session kept its old outbound number.
 
-**Fix.** `unknown_instrument` and `unknown_firm` end the resolution. So do 2 s of refusals from a shard that
-answers queries, which is how an unfinished addition now shows; the answer is then `unknown`. After a restore the number jumps by 100,000,000.
+**Fix.** `unknown_instrument` and `unknown_firm` end the resolution. The answer is `unknown`, because no shard records
+them. After a restore the number jumps by 100,000,000.
 
 **Tests.** `FixResendTest`, `ReopenTest.shouldContinueAFixSessionAboveTheSequencesOfTheAbandonedHistory`.
 

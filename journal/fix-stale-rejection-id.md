@@ -6,7 +6,7 @@ Independent tests (models) found that one stale FIX rejection made a firm's risi
 **Cause.** The cancel that used an order's ID up had a random ID of 9 characters, which became the firm's highest. The
 order was then submitted again only to read its result.
 
-**Fix.** The cancel names itself, under the order's ID. From cluster version 4, a shard records that as
+**Fix.** The cancel names itself, under the order's ID. In an entry with a new flag, a shard records that as
 `cancelled_before_arrival`, which also answers every later request under the ID. So there is no second ID and no
 second submission. An original that arrives first is no longer cancelled.
 

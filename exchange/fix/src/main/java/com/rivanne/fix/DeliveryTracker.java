@@ -102,7 +102,9 @@ final class DeliveryTracker {
     List<SentReport> received =
         selectReportsBefore(previousReports, firstMissedSequence - refusalCount);
     relay.skipReports(received);
-    if (received.size() < selectReportsBefore(previousReports, firstMissedSequence).size()) {
+    // The initiator may have an earlier copy of a repeat that it has missed.
+    if (received.size() < selectReportsBefore(previousReports, firstMissedSequence).size()
+        || previousReports.stream().skip(received.size()).anyMatch(SentReport::repeated)) {
       relay.skipReports(null);
     }
     if (!received.isEmpty()) {
@@ -116,7 +118,8 @@ final class DeliveryTracker {
   void sendReport(Message message, int shard, long reportSequence) {
     int sequence = messages.getNextSenderMsgSeqNum();
     reportsEndSequence = sequence + 1;
-    unconfirmedReports.add(new SentReport(sequence, shard, reportSequence));
+    boolean repeated = Fields.getFlag(message.getHeader(), PossResend.FIELD);
+    unconfirmedReports.add(new SentReport(sequence, shard, reportSequence, repeated));
     if (unconfirmedReports.size() > MAX_LISTED_REPORTS) {
       unlistedMessageSequence = unconfirmedReports.removeFirst().messageSequence();
     }

@@ -74,12 +74,16 @@ final class DirectAnswers {
     delivery.sendAnswer(answer, request);
   }
 
-  /** Records the rejections that no shard stores, and whose cause can end. */
-  void recordIfProvisional(FixRequest request, Reason reason) {
-    if (reason == Reason.NOT_AUTHORIZED
+  /** Returns whether no shard stores this rejection, and its cause can begin or end at any time. */
+  static boolean isProvisional(Reason reason) {
+    return reason == Reason.NOT_AUTHORIZED
         || reason == Reason.UNKNOWN_INSTRUMENT
-        || reason == Reason.UNKNOWN_FIRM
-        || !reason.endsRetries()) {
+        || reason == Reason.UNKNOWN_FIRM;
+  }
+
+  /** Call before an answer with {@code reason}, which a resend must not undo. */
+  void recordIfProvisional(FixRequest request, Reason reason) {
+    if (isProvisional(reason) || !reason.endsRetries()) {
       refusals.recordRefusal(request);
     }
   }
@@ -91,7 +95,8 @@ final class DirectAnswers {
 
   /** Finishes a request with the result of its shard. */
   void finishRequest(OpenRequest open, Reason reason) {
-    switch (reason.getStatus()) {
+    boolean undecided = open.request().isPossibleDuplicate() && isProvisional(reason);
+    switch (undecided ? ResultStatus.UNKNOWN : reason.getStatus()) {
       case ACCEPTED -> {
         removeRequest(open.request());
         sequencer.releaseAnswer(open.position());

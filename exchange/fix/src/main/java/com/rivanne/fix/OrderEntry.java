@@ -147,8 +147,7 @@ final class OrderEntry implements ReportRelay.Gate {
       boolean mayHaveExecuted =
           request.isPossibleDuplicate()
               && !request.isStatusRequest()
-              && (e.getReason() == Reason.NOT_AUTHORIZED
-                  || e.getReason() == Reason.UNKNOWN_INSTRUMENT);
+              && DirectAnswers.isProvisional(e.getReason());
       answers.recordIfProvisional(request, e.getReason());
       answers.sendNow(
           request,

@@ -9,14 +9,11 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Submits requests to the venue, and turns an unknown result into a known one. Loop-owned. */
 final class OrderSubmitter {
-
-  private static final int REFUSALS_PER_SHARD_CHECK = 10;
 
   private final Venue venue;
   private final ClientSession client;
@@ -76,8 +73,11 @@ final class OrderSubmitter {
       repeatUntilFinal(request, callback);
       return;
     }
-    queryOwnId(
-        request,
+    client.queryOrder(
+        request.getFirm(),
+        request.getInstrumentId(),
+        OrderIds.NONE,
+        request.getClientOrderId(),
         result -> {
           if (!result.reason().endsRetries()) {
             venue.scheduleRetry(client, () -> resolveRequest(request, callback));
@@ -129,7 +129,6 @@ final class OrderSubmitter {
         reason -> {
           switch (reason) {
             case CANCELLED_BEFORE_ARRIVAL,
-                TIMEOUT,
                 NOT_AUTHORIZED,
                 UNKNOWN_INSTRUMENT,
                 UNKNOWN_FIRM,
@@ -145,42 +144,14 @@ final class OrderSubmitter {
   }
 
   private void repeatUntilFinal(OrderRequest request, ObjLongConsumer<Reason> callback) {
-    repeatUntilFinal(request, 0, callback);
-  }
-
-  /**
-   * Ends with {@link Reason#TIMEOUT} if a shard that answers queries goes on refusing, as it does
-   * during an unfinished addition. The pending answer would hold back that shard's reports.
-   *
-   * @param refusalCount how many attempts in a row got {@link Reason#NO_LEADER}, since the last
-   *     query that failed
-   */
-  private void repeatUntilFinal(
-      OrderRequest request, int refusalCount, ObjLongConsumer<Reason> callback) {
-    IntConsumer retry =
-        count -> venue.scheduleRetry(client, () -> repeatUntilFinal(request, count, callback));
     attemptRequest(
         request,
         (reason, orderId, _) -> {
-          int count = reason == Reason.NO_LEADER ? refusalCount + 1 : 0;
           if (reason.endsRetries()) {
             callback.accept(reason, orderId);
-          } else if (count > 2 * REFUSALS_PER_SHARD_CHECK) {
-            callback.accept(Reason.TIMEOUT, OrderIds.NONE);
-          } else if (count > 0 && count % REFUSALS_PER_SHARD_CHECK == 0) {
-            queryOwnId(request, result -> retry.accept(result.reason().endsRetries() ? count : 0));
           } else {
-            retry.accept(count);
+            venue.scheduleRetry(client, () -> repeatUntilFinal(request, callback));
           }
         });
-  }
-
-  private void queryOwnId(OrderRequest request, Consumer<QueryResult> callback) {
-    client.queryOrder(
-        request.getFirm(),
-        request.getInstrumentId(),
-        OrderIds.NONE,
-        request.getClientOrderId(),
-        callback::accept);
   }
 }

@@ -50,12 +50,11 @@ record SessionState(
           List.of());
 
   private static final int FORMAT_VERSION = 4;
-  private static final int FIRST_VERSION_WITH_REFUSALS = 4;
   // Has no history ID or failed replaces, and the confirmed position as its only resume point.
   private static final int OLDEST_FORMAT_VERSION = 2;
 
-  /** A report, and the MsgSeqNum under which it was sent. */
-  record SentReport(int messageSequence, int shard, long reportSequence) {}
+  /** A report, and the MsgSeqNum under which it was sent, with PossResend if {@code repeated}. */
+  record SentReport(int messageSequence, int shard, long reportSequence, boolean repeated) {}
 
   static SessionState readFrom(ByteReader reader) {
     int version =
@@ -65,9 +64,9 @@ record SessionState(
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
     long historyId = version > OLDEST_FORMAT_VERSION ? reader.readVarLong() : 0;
-    boolean hasRefusals = version >= FIRST_VERSION_WITH_REFUSALS;
-    int firm = hasRefusals ? reader.readVarInt() - 1 : UNKNOWN_FIRM;
-    Refusals refusals = hasRefusals ? Refusals.readFrom(reader) : Refusals.NONE;
+    boolean hasVersion4Fields = version >= FORMAT_VERSION;
+    int firm = hasVersion4Fields ? reader.readVarInt() - 1 : UNKNOWN_FIRM;
+    Refusals refusals = hasVersion4Fields ? Refusals.readFrom(reader) : Refusals.NONE;
     FailedReplace[] replaces =
         new FailedReplace[version > OLDEST_FORMAT_VERSION ? reader.readCount() : 0];
     Arrays.setAll(replaces, _ -> FailedReplace.readFrom(reader));
@@ -84,7 +83,8 @@ record SessionState(
           new SentReport(
               nextOutboundSequence - reader.readVarInt(),
               reader.readVarInt(),
-              reader.readVarLong()));
+              reader.readVarLong(),
+              hasVersion4Fields && reader.readBoolean()));
     }
     return new SessionState(
         nextInboundSequence,
@@ -120,6 +120,7 @@ record SessionState(
         writer.writeVarInt(nextOutboundSequence - report.messageSequence());
         writer.writeVarInt(report.shard());
         writer.writeVarLong(report.reportSequence());
+        writer.writeBoolean(report.repeated());
       }
     }
   }

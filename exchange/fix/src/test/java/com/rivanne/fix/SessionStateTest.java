@@ -19,7 +19,7 @@ class SessionStateTest {
 
     assertThat(state.nextOutboundSequence()).isEqualTo(9);
     assertThat(state.rewindTo(1).resumePoints().getReportSequences()).containsExactly(3, 4);
-    assertThat(state.unconfirmedReports()).containsExactly(new SentReport(8, 1, 5));
+    assertThat(state.unconfirmedReports()).containsExactly(new SentReport(8, 1, 5, false));
   }
 
   @Test

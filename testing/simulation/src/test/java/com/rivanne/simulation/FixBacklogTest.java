@@ -80,8 +80,6 @@ class FixBacklogTest extends FixScenario {
         buyer.received, "35=j|58=busy: gateway_queue_full", "150=4|11=d", "150=0|11=late");
   }
 
-  
-
   /** Enters sell orders of the buyer's firm, slowly enough for the gateway's small queues. */
   private void enterRestingSells(int count) {
     for (int index = 0; index < count; index++) {

@@ -102,6 +102,27 @@ class FixSequenceTest {
   }
 
   @Test
+  void shouldFlagRepeatedFillAgainIfItsRepeatIsLost() {
+    buyer.answersTestRequests = false;
+    assertMessages(sellShares(3), "150=F|97=");
+    gateway.killProcess();
+    gateway.restartProcess();
+    run.simulator().runFor(Duration.ofSeconds(5));
+    buyer.logOn(gateway);
+    List<Message> repeats = buyer.receiveMessages();
+    assertMessages(repeats, "150=F|97=Y");
+    buyer.disconnect();
+
+    buyer.answersTestRequests = true;
+    List<Message> messages = buyer.logOn(gateway, "789=" + getField(repeats.getFirst(), 34));
+
+    assertThat(messages)
+        .filteredOn(message -> getField(message, 150).equals("F"))
+        .map(message -> getField(message, 97))
+        .containsExactly("Y");
+  }
+
+  @Test
   void shouldDeliverConfirmedFillThatNextExpectedMsgSeqNumRequests() {
     int missedSequence = buyer.nextExpectedSequence;
     sellShares(3);
