@@ -68,16 +68,15 @@ final class ReportStream {
     return new Subscribe(firms, topicMask, reportSequences, settledEpoch, true, true);
   }
 
-  /** Tells the listener, once, that no selected position is still "from now". */
+  /** Tells the listener, once, that no selected position is still "now" or "oldest". */
   void checkEstablished() {
     if (established) {
       return;
     }
     boolean shardsKnown =
         topicMask == ReportTopic.NETS.getMask()
-            || Arrays.stream(reportSequences).noneMatch(value -> value == Subscribe.FROM_NOW);
-    boolean ledgerKnown =
-        !ReportTopic.NETS.isSelectedBy(topicMask) || settledEpoch != Subscribe.FROM_NOW;
+            || Arrays.stream(reportSequences).allMatch(value -> value >= 0);
+    boolean ledgerKnown = !ReportTopic.NETS.isSelectedBy(topicMask) || settledEpoch >= 0;
     if (shardsKnown && ledgerKnown) {
       established = true;
       listener.onSubscribed();
@@ -94,10 +93,7 @@ final class ReportStream {
   }
 
   void onProgress(ProgressDecoder progress) {
-    // A gateway of release 0.2.0 announces 0 for "oldest", without an epoch, until it knows better.
-    if (progress.reportSequence() > 0 || progress.openEpoch() > 0 || !isOldest(progress.shard())) {
-      advanceShard(progress.shard(), progress.reportSequence());
-    }
+    advanceShard(progress.shard(), progress.reportSequence());
     listener.onProgress(progress.shard(), progress.openEpoch());
     checkEstablished();
   }
@@ -107,7 +103,7 @@ final class ReportStream {
       return;
     }
     // Nets come in epoch order, so the earlier epochs are complete.
-    advanceEpoch(net.getEpoch() - 1);
+    onEpochSettled(net.getEpoch() - 1);
     if (++receivedNetCount > deliveredNetCount) {
       deliveredNetCount = receivedNetCount;
       listener.onNet(net);
@@ -115,16 +111,6 @@ final class ReportStream {
   }
 
   void onEpochSettled(long epoch) {
-    if (epoch > 0 || settledEpoch != Subscribe.FROM_OLDEST) {
-      advanceEpoch(epoch);
-    }
-  }
-
-  private boolean isOldest(int shard) {
-    return shard < reportSequences.length && reportSequences[shard] == Subscribe.FROM_OLDEST;
-  }
-
-  private void advanceEpoch(long epoch) {
     if (epoch > settledEpoch) {
       settledEpoch = epoch;
       deliveredNetCount = 0;

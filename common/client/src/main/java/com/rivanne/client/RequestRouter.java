@@ -109,7 +109,7 @@ final class RequestRouter implements PackedResults.Handler {
     long queue = getQueue(shard);
     if (InFlightRequests.getSize(queue) == 0
         || sequence != getFirstSequence(shard)
-        || !reason.endsRetries()) {
+        || !(options.strictOrder() ? reason.getStatus().isFinal() : reason.endsRetries())) {
       ShardSender sender = getSender(shard);
       sender.onAnswer(sequence, reason, orderId, recordedDay);
       removeSenderIfSteady(shard, sender);

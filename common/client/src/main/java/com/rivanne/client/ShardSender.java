@@ -98,8 +98,9 @@ final class ShardSender {
     if (!undecided.blocksRequest(request)) {
       return null;
     }
-    undecided.addRequest(request);
-    return blockingReason;
+    Reason reason = undecided.selectReason(request, blockingReason);
+    undecided.addRequest(request, reason);
+    return reason;
   }
 
   void submitRequest(PendingRequest pending) {
@@ -182,7 +183,7 @@ final class ShardSender {
       } else if (pending.inFlight) {
         predecessorMayRetry |= !pending.lastAttempt || options.strictOrder();
       } else if (undecided.blocksRequest(pending.request)) {
-        abandonRequest(sequence, blockingReason);
+        abandonRequest(sequence, undecided.selectReason(pending.request, blockingReason));
       } else if (!predecessorMayRetry) {
         // No predecessor will be retried, so this request need not depend on their success.
         pending.lastAttempt = true;
@@ -246,7 +247,7 @@ final class ShardSender {
         continue;
       }
       if (undecided.blocksRequest(pending.request)) {
-        abandonRequest(sequence, blockingReason);
+        abandonRequest(sequence, undecided.selectReason(pending.request, blockingReason));
       } else {
         sendAttempt(pending, sequence);
       }
@@ -307,8 +308,8 @@ final class ShardSender {
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
-    if (options.strictOrder() && !reason.endsRetries()) {
-      undecided.addRequest(pending.request);
+    if (options.strictOrder() && !reason.getStatus().isFinal()) {
+      undecided.addRequest(pending.request, reason);
     }
     boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);

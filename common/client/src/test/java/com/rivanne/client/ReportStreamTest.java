@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportTopic;
-import com.rivanne.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -89,7 +88,7 @@ class ReportStreamTest {
   }
 
   @Test
-  void shouldKeepOldestUntilAShardOrTheLedgerGivesAPosition() {
+  void shouldReplaceOldestByTheAnnouncedPositions() {
     ClientFixture fixture = new ClientFixture(3);
     fixture.venue.leaderlessShard = 1;
     fixture.venue.lastReportSequence = 1;
@@ -98,8 +97,8 @@ class ReportStreamTest {
     fixture.runUntil(() -> !recorder.numbersByAsset.get("AAA").isEmpty());
 
     ReportCursor cursor = ReportCursor.parse(recorder.storedCursor);
-    assertThat(cursor.getReportSequences(2)).containsExactly(1, Subscribe.FROM_OLDEST);
-    assertThat(cursor.getSettledEpoch()).isEqualTo(Subscribe.FROM_OLDEST);
+    assertThat(cursor.getReportSequences(2)).containsExactly(1, 0);
+    assertThat(cursor.getSettledEpoch()).isZero();
   }
 
   @Test

@@ -226,6 +226,20 @@ class RequestDeliveryTest {
         .isTrue();
   }
 
+  @Test
+  void shouldSendNothingBehindAnUndecidableRequestOfItsInstrumentInStrictOrder() {
+    RivanneClient client = fixture.connectClient(RETRYING.withStrictOrder(true));
+    venue.refusalPolicy = _ -> venue.attemptCount == 1 ? Reason.TRADING_DAY_REQUIRED : Reason.NONE;
+
+    var _ = client.submitRequest(ORDER);
+    var cancel = client.submitRequest(ORDER.toCancel("cancel"));
+
+    assertThat(fixture.awaitValue(cancel).reason()).isEqualTo(Reason.TRADING_DAY_REQUIRED);
+    assertThat(fixture.awaitValue(client.submitRequest(ORDER.toCancel("later"))).reason())
+        .isEqualTo(Reason.TRADING_DAY_REQUIRED);
+    assertThat(venue.orderIdsByClientId).isEmpty();
+  }
+
   @Property(seed = "7", tries = 100)
   void shouldApplyEveryRequestInOrderWhenItRetriesRefusals(@ForAll long seed) {
     List<Result> results = runUnderFaults(seed, RETRYING.withRequestTimeout(Duration.ofHours(1)));

@@ -85,6 +85,24 @@ class SubscriptionStartTest {
   }
 
   @Test
+  void shouldSendNoEventWhileAPositionIsStillOldest() {
+    fixture.publishReport(0, 1, ReportKind.FILL);
+    fixture.runEpochs(3);
+    fixture.ledgerNodes.forEach(node -> node.host.pauseProcess());
+    TestClient client = fixture.logOn("firm-1");
+    long oldest = Subscribe.FROM_OLDEST;
+    client.sendSubscribe(FIRM_ONE, ReportTopic.ALL_MASK, oldest, oldest, oldest);
+    fixture.runForMs(500);
+
+    assertThat(client.reports).isEmpty();
+
+    fixture.ledgerNodes.forEach(node -> node.host.resumeProcess());
+    fixture.runUntil(() -> client.settledEpoch == 3 && !client.reports.isEmpty());
+
+    assertThat(client.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 0, 3));
+  }
+
+  @Test
   void shouldRefuseOldestIfItsAnnouncedStartIsArchivedBeforeItIsRead() {
     fixture.publishReport(0, 1, ReportKind.FILL);
     fixture.shards.get(0).maxPageSequence = 0;

@@ -4,7 +4,6 @@ import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.gateway.session.Subscription;
-import com.rivanne.protocol.wire.Subscribe;
 import java.util.OptionalLong;
 
 /** One subscription's position in the settled nets. Loop-owned. */
@@ -39,16 +38,6 @@ final class NetsCursor {
   /** Returns the position before which everything selected was sent. */
   NetsPosition getPosition() {
     return position;
-  }
-
-  /** Returns false if the client would miss nets that are archived. */
-  boolean trySkipArchivedEpochs(long archivedEpoch) {
-    if (position.equals(NetsPosition.atStartOf(1))
-        && subscription.getRequest().settledEpoch() == Subscribe.FROM_OLDEST) {
-      position = NetsPosition.atStartOf(archivedEpoch + 1);
-      announceEpoch(archivedEpoch);
-    }
-    return position.epoch() > archivedEpoch;
   }
 
   /** Starts a page that holds all of this subscription's rows in [{@code from}, {@code next}). */

@@ -6,6 +6,7 @@ import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.ledger.LedgerPoller;
 import com.rivanne.gateway.limits.CredentialLimits;
 import com.rivanne.gateway.session.Subscription;
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.DeferredTask;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ final class NetsFeed {
   private final LoopContext context;
   private final LedgerPoller headPoller;
   private final LedgerPoller catchUpPoller;
+  private final LedgerPoller archivePoller;
   private final DeferredTask catchUpTask;
   private final PageScheduler<NetsCursor> pageScheduler =
       new PageScheduler<>(
@@ -53,7 +56,7 @@ final class NetsFeed {
   private final SubscriberIndex<NetsCursor> cursorsByFirm;
   // The one that has waited longest for a catch-up page comes first.
   private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();
-  // Subscriptions that arrived before the ledger's settled epoch was known.
+  // Subscriptions whose start waits for the ledger's settled or archived epoch.
   private final Set<Subscription> unresolved = new LinkedHashSet<>();
   private final NetsReader rows = new NetsReader();
   private @Nullable NetsPosition head;
@@ -63,30 +66,33 @@ final class NetsFeed {
     this.context = context;
     headPoller = new LedgerPoller(context);
     catchUpPoller = new LedgerPoller(context);
+    archivePoller = new LedgerPoller(context);
     catchUpTask = new DeferredTask(context.loop(), this::pollCatchUpPage);
     cursorsByFirm = new SubscriberIndex<>(context.cluster().firmCount(), new NetsCursor[0]);
     headPoller.requestSettledEpoch(this::startHead);
   }
 
-  /** Gives a subscription "from now" its position, as soon as the ledger has answered. */
+  /** Gives "now" or "oldest" its position, as soon as the ledger has answered. */
   void resolveStart(Subscription subscription) {
-    if (head == null) {
-      unresolved.add(subscription);
-    } else {
+    long epoch = subscription.getNetsStartEpoch();
+    if (epoch >= 0) {
+      return;
+    }
+    // Nothing is archived before the first epoch has settled.
+    if (head != null && (epoch == Subscribe.FROM_NOW || head.epoch() == 1)) {
       subscription.resolveNetsStart(head.epoch() - 1);
+    } else {
+      unresolved.add(subscription);
+      pollArchivedEpoch();
     }
   }
 
   void addSubscription(Subscription subscription) {
     long settledEpoch = subscription.getNetsStartEpoch();
-    if (subscription.getRequest().settledEpoch() == Subscribe.FROM_NOW) {
+    if (subscription.getRequest().settledEpoch() < 0) {
       subscription.getSession().sendEpochSettled(settledEpoch);
     }
-    NetsCursor cursor =
-        new NetsCursor(
-            subscription,
-            settledEpoch == Subscribe.FROM_OLDEST ? 0 : settledEpoch,
-            ++newestFilterVersion);
+    NetsCursor cursor = new NetsCursor(subscription, settledEpoch, ++newestFilterVersion);
     cursors.put(subscription, cursor);
     cursorsByFirm.addSubscriber(cursor, subscription.getFirms(ReportTopic.NETS));
 
@@ -116,6 +122,7 @@ final class NetsFeed {
   void onTick() {
     headPoller.onTick();
     catchUpPoller.onTick();
+    archivePoller.onTick();
   }
 
   private void startHead(long settledEpoch) {
@@ -123,12 +130,36 @@ final class NetsFeed {
     NetsPosition start =
         NetsPosition.atStartOf(Math.min(settledEpoch + 1, context.epochs().getLowestOpenEpoch()));
     head = start;
-    unresolved.forEach(this::resolveStart);
+    List<Subscription> waiting = List.copyOf(unresolved);
     unresolved.clear();
+    waiting.forEach(this::resolveStart);
     pollHead(start);
     // A poll started without a head may be for a cursor in the future, and would never end.
     catchUpPoller.cancelRequest();
     requestCatchUpPage();
+  }
+
+  /** An answer serves only the subscriptions that preceded its request. */
+  private void pollArchivedEpoch() {
+    if (head == null || unresolved.isEmpty() || !archivePoller.isIdle()) {
+      return;
+    }
+    List<Subscription> waiting = List.copyOf(unresolved);
+    LongConsumer onAnswer =
+        archivedEpoch -> {
+          for (Subscription subscription : waiting) {
+            if (unresolved.remove(subscription)) {
+              subscription.resolveNetsStart(archivedEpoch);
+            }
+          }
+          pollArchivedEpoch();
+        };
+    archivePoller.requestPage(
+        NetsPosition.atStartOf(1),
+        FirmSet.EMPTY,
+        context.limits().pageBytes(),
+        onAnswer,
+        _ -> onAnswer.accept(0));
   }
 
   private void pollHead(NetsPosition from) {
@@ -186,7 +217,7 @@ final class NetsFeed {
 
   private void skipArchivedEpochs(long archivedEpoch) {
     for (NetsCursor cursor : List.copyOf(cursors.values())) {
-      if (!cursor.trySkipArchivedEpochs(archivedEpoch)) {
+      if (cursor.getPosition().epoch() <= archivedEpoch) {
         cursor.getSubscription().refuseArchivedCursor();
         removeSubscription(cursor.getSubscription());
       }

@@ -107,7 +107,7 @@ public final class ShardFeed {
   }
 
   void startSubscription(Subscription subscription) {
-    if (subscription.getRequest().reportSequences()[shard] == Subscribe.FROM_NOW) {
+    if (subscription.getRequest().reportSequences()[shard] < 0) {
       sendProgress(subscription);
     }
     requestPage();

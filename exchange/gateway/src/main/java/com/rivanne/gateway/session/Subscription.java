@@ -29,10 +29,9 @@ public final class Subscription {
     liveShards = new boolean[cursors.length];
     netsStartEpoch = request.settledEpoch();
     if (hasReports()) {
-      unresolvedCount =
-          (int) Arrays.stream(cursors).filter(cursor -> cursor == Subscribe.FROM_NOW).count();
+      unresolvedCount = (int) Arrays.stream(cursors).filter(cursor -> cursor < 0).count();
     }
-    if (hasTopic(ReportTopic.NETS) && netsStartEpoch == Subscribe.FROM_NOW) {
+    if (hasTopic(ReportTopic.NETS) && netsStartEpoch < 0) {
       unresolvedCount++;
     }
   }
@@ -65,8 +64,8 @@ public final class Subscription {
   }
 
   /**
-   * Returns whether no selected position is still "from now". No event may be sent before that,
-   * because a client that resumed from the event's cursor would start at a later "now".
+   * Returns whether no selected position is still "now" or "oldest". No event may be sent before
+   * that, because both would mean a later position when the client resumes from the event's cursor.
    */
   public boolean isStarted() {
     return unresolvedCount == 0;
@@ -85,20 +84,16 @@ public final class Subscription {
     return netsStartEpoch;
   }
 
-  /** Replaces the nets' "from now", if they have that position, by {@code settledEpoch}. */
-  public void resolveNetsStart(long settledEpoch) {
-    if (netsStartEpoch == Subscribe.FROM_NOW) {
-      netsStartEpoch = settledEpoch;
-      countResolvedPosition();
-    }
+  /** Replaces the nets' "now" or "oldest" by {@code epoch}. Call it at most once. */
+  public void resolveNetsStart(long epoch) {
+    netsStartEpoch = epoch;
+    countResolvedPosition();
   }
 
   /** Replaces "from now" by {@code position}, and "oldest" by {@code archivedSequence}. */
   public void resolveCursor(int shard, long position, long archivedSequence) {
-    if (cursors[shard] == Subscribe.FROM_OLDEST) {
-      cursors[shard] = archivedSequence;
-    } else if (cursors[shard] == Subscribe.FROM_NOW) {
-      cursors[shard] = position;
+    if (cursors[shard] < 0) {
+      cursors[shard] = cursors[shard] == Subscribe.FROM_NOW ? position : archivedSequence;
       countResolvedPosition();
     }
   }
