@@ -54,6 +54,12 @@ public final class ShardEntries {
    */
   static final int HISTORY_FIRST = 4;
 
+  /**
+   * A flag of a batch: a request that only an archive can decide does not advance its stream, so
+   * those that require it as their predecessor are refused.
+   */
+  static final int HOLD_UNDECIDABLE = 8;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -115,7 +121,7 @@ public final class ShardEntries {
   private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
-    entry.writeByte(REFUSE_UNOPENED | HISTORY_FIRST | (diskFull ? DISK_FULL : 0));
+    entry.writeByte(REFUSE_UNOPENED | HISTORY_FIRST | HOLD_UNDECIDABLE | (diskFull ? DISK_FULL : 0));
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }

@@ -386,7 +386,10 @@ public final class ShardState {
     }
     Reason refusal = findRefusal(request, inOrder, (flags & ShardEntries.DISK_FULL) != 0);
     if (reportDecision(request, lookup, flags, results)) {
-      advanceStream(record, inOrder);
+      if ((flags & ShardEntries.HOLD_UNDECIDABLE) == 0
+          || days.checkArchivedDays(request, lookup, clusterVersion) == Reason.NONE) {
+        advanceStream(record, inOrder);
+      }
       return true;
     }
     if (referenceError != Reason.NONE) {

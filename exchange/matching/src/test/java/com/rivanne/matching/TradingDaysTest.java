@@ -7,6 +7,7 @@ import static com.rivanne.matching.Requests.createReplace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
@@ -46,6 +47,22 @@ class TradingDaysTest {
     Answer named = submitNamed(createOrder(id), 2);
     assertAccepted(named, 2);
     assertThat(submitUndated(createOrder(id))).isEqualTo(named);
+  }
+
+  @Test
+  void shouldRefuseARequestWhosePredecessorWasUndecidable() {
+    submitUndated(createOrder("5"));
+    closeDay();
+    archiveThrough(1);
+    RequestRecord first = new RequestRecord().setStreamPosition(77, 1, false);
+    first.getRequest().copyFrom(createOrder("1")).setTradingDay(2, DaySource.SESSION);
+    RequestRecord second = new RequestRecord().setStreamPosition(77, 2, true);
+    second.getRequest().copyFrom(createOrder("6")).setTradingDay(2, DaySource.SESSION);
+
+    assertThat(shard.submitRecord(first).reason()).isEqualTo(Reason.TRADING_DAY_REQUIRED);
+    assertThat(shard.submitRecord(second).reason()).isEqualTo(Reason.OUT_OF_ORDER);
+    assertThat(shard.submitRecord(second.setStreamPosition(77, 2, false)).reason())
+        .isEqualTo(Reason.NONE);
   }
 
   @Test
