@@ -40,8 +40,14 @@ class LostMajorityTest {
 
   @Test
   void shouldRecoverAShardOrRefuseButNeverReviseAnEpoch() {
-    assertThat(runSeeds(scenario -> loseMajority(scenario, 0)))
-        .containsKeys(Outcome.REFUSED, Outcome.LOST_NOTHING);
+    assertThat(runSeeds(scenario -> loseMajority(scenario, 0))).containsKey(Outcome.LOST_NOTHING);
+  }
+
+  /** Few random partitions last until the majority has settled fills that the survivor lacks. */
+  @Test
+  void shouldRefuseToRecoverAShardThatLacksSettledFills() {
+    assertThat(runSeeds(scenario -> loseMajority(scenario, 0, Duration.ofSeconds(4))))
+        .containsKey(Outcome.REFUSED);
   }
 
   @ParameterizedTest
