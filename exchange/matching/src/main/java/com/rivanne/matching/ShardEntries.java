@@ -121,7 +121,8 @@ public final class ShardEntries {
   private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
-    entry.writeByte(REFUSE_UNOPENED | HISTORY_FIRST | HOLD_UNDECIDABLE | (diskFull ? DISK_FULL : 0));
+    entry.writeByte(
+        REFUSE_UNOPENED | HISTORY_FIRST | HOLD_UNDECIDABLE | (diskFull ? DISK_FULL : 0));
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }
