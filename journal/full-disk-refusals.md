@@ -8,7 +8,7 @@ Found by a review of the journal (a model).
 - **Cause.** Only the state machine could answer a request.
 - **Fix.** While space is low, the leader looks each request up in its applied state, after a majority has confirmed its leadership. A decided request gets its result and a new order gets `disk_full`, without an entry. Cancels, and repeats of requests that are in the log, still enter it. If nothing commits for 0.5 s, the requests in the log are answered as `unknown`, so that they hold up no later answer. The notice that made gateways refuse is gone.
 - **Wrong guess.** The report that trading did not resume came from a run in which accepted orders used up the freed space. We found no state in which a shard keeps refusing although every disk has its reserve.
-- **Tests.** `FullDiskTest`, `DiskRecoveryTest`.
+- **Tests.** `FullDiskTest`, `DiskRecoveryTest`. In one run of real processes on a tmpfs that was filled to the last byte, three retries got their first result, new orders got `disk_full`, and an order 5 s after freeing the space was accepted.
 - **Cost.** A refusal takes a round of heartbeats. No format changes.
 
 ## The heap
