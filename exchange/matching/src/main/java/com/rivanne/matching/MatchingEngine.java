@@ -33,7 +33,7 @@ final class MatchingEngine implements FillListener {
   private final ClientOrderId restingClientOrderId = new ClientOrderId();
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
-  private boolean selfNamingCancelEnabled;
+
   private long sessionId;
   // The worst price at which the current request may trade, and whether a price band applies to it.
   private long limitPrice;
@@ -57,7 +57,6 @@ final class MatchingEngine implements FillListener {
     riskChecker.enableFillValuation();
     selfTradeGuard.removeDepthLimit();
     scanLimitEnabled = true;
-    selfNamingCancelEnabled = true;
   }
 
   ScanLimiter getScanLimiter() {
@@ -108,6 +107,11 @@ final class MatchingEngine implements FillListener {
     return decided;
   }
 
+  /** Uses up the unused ID of {@code cancel}, which names itself, for every later request. */
+  void useUpOwnId(OrderRequest cancel, ResultListener results) {
+    rejectRequest(cancel, Reason.CANCELLED_BEFORE_ARRIVAL, results);
+  }
+
   private boolean decideOrderRequest(OrderRequest request, OrderBook book, ResultListener results) {
     Action action = request.getAction();
     if (action != Action.CANCEL) {
@@ -124,13 +128,7 @@ final class MatchingEngine implements FillListener {
       enterOrder(request, book, results);
       return true;
     }
-    if (selfNamingCancelEnabled
-        && action == Action.CANCEL
-        && request.getOriginalClientOrderId().equals(request.getClientOrderId())) {
-      // This uses up one ID only, which then answers every request under it.
-      rejectRequest(request, Reason.CANCELLED_BEFORE_ARRIVAL, results);
-      return true;
-    }
+
     int order = markets.findOriginalOrder(request);
     if (order == OrderStore.NONE) {
       return rejectMissingOrder(request, results);

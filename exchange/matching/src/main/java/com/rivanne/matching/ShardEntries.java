@@ -60,6 +60,12 @@ public final class ShardEntries {
    */
   static final int HOLD_UNDECIDABLE = 8;
 
+  /**
+   * A flag of a batch: a cancel that names its own ID only uses it up. A batch without it rejects
+   * that cancel as for an unknown order.
+   */
+  static final int USE_UP_OWN_ID = 16;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -122,7 +128,11 @@ public final class ShardEntries {
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
     entry.writeByte(
-        REFUSE_UNOPENED | HISTORY_FIRST | HOLD_UNDECIDABLE | (diskFull ? DISK_FULL : 0));
+        REFUSE_UNOPENED
+            | USE_UP_OWN_ID
+            | HISTORY_FIRST
+            | HOLD_UNDECIDABLE
+            | (diskFull ? DISK_FULL : 0));
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }

@@ -406,6 +406,8 @@ public final class ShardState {
       return true;
     } else if (days.isFuture(request.getTradingDay())) {
       rejectFutureRequest(request, lookup, results);
+    } else if ((flags & ShardEntries.USE_UP_OWN_ID) != 0 && isSelfNamingCancel(request)) {
+      engine.useUpOwnId(request, results);
     } else if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
     }
@@ -461,6 +463,12 @@ public final class ShardState {
   /** Returns whether the rejection of {@code request} belongs in {@link PrematureRequests}. */
   private boolean isPremature(OrderRequest request) {
     return days.isFuture(request.getTradingDay()) && clusterVersion >= ClusterVersions.V4;
+  }
+
+  private boolean isSelfNamingCancel(OrderRequest request) {
+    return request.getAction() == Action.CANCEL
+        && clusterVersion >= ClusterVersions.V4
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
   private Reason validateReferences(OrderRequest request) {
