@@ -1,6 +1,7 @@
 # `recover` did not help a shard that was moving
 
-**Found by.** A simulation that loses two or three disks at each step of a move (a model).
+**Found by.** A simulation that loses two or three disks at each step of a move (a model), and an independent test
+(a model) with one empty disk in a moving shard of two replicas.
 
 **Symptom.** In 22 of 150 seeds a shard stayed without a leader. With two of four voters empty, `status` advised
 `recover`, which found no group to recover. Separately, `recover` went ahead while a joining replica was down.

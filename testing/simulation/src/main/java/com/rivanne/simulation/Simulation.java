@@ -98,9 +98,7 @@ public final class Simulation {
     waitUntil("every command of the operator succeeds", operator::isIdle);
     workload.stop();
     List<Trader> traders = workload.getTraders();
-    waitUntil(
-        "every request is answered, and none is unknown",
-        () -> traders.stream().allMatch(Trader::isIdle));
+    waitUntil("every request is resolved", () -> traders.stream().allMatch(Trader::isIdle));
 
     waitUntil("every session of a revoked token ends", credentials::isIdle);
     workload.endMonitoredSessions();
