@@ -14,6 +14,11 @@ a term's first second. A new leader continues from there, unless its own loop ha
 Counting on followers alone would need no log entry. But it loses the count at a restart, and a follower that was cut off from a
 gateway would cancel a healthy session's orders as soon as it led.
 
+**A later find.** A gateway replaces a link that is silent for 5 s. A node that resumed from a pause took that close for the gateway's
+death, and cancelled a connected session's orders if the new link took longer than the period. A test of FIX (a model) saw that in two runs
+of three on a loaded machine, and in neither of two before this fix, when an election could restart the period. A node now treats a close
+during or just after its own pause as silence, which `PausedLeaderTest` shows.
+
 **Tests.** `ControlScenarioTest.shouldUseTheGracePeriodOfTheLatestLogon` and `shouldContinueTheLatestGracePeriodUnderANewLeader`, and
 `MatchingRoleTest.shouldExpireSessionAlthoughLeadersChangeWithinItsGracePeriod`.
 

@@ -16,3 +16,11 @@ of its start.
 `FloodIsolationTest.shouldNotAdmitOrdersUnderTheRateOfAnotherShard`.
 
 **Cost.** Once any firm has a limit, each gateway has one more connection to each matching node, and sends a report at every tick.
+
+**What remains.** Simultaneous bursts can still take one second's worth from each gateway, which the firm then repays.
+`ControlScenarioTest.shouldAdmitOneBurstOverAllGateways` is expected to fail. Neither remedy was built:
+
+| Option | Price |
+|---|---|
+| Each gateway admits only its share of a burst | A firm with one connection is refused within its limit |
+| An order waits for a grant from another node | A round trip for each limited order, behind which the session's cancels and other firms' orders must wait too |

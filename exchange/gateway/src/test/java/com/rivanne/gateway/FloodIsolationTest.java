@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Firm 2 floods and firm 1 is quiet. Simulated work takes no time, so the tests count work. */
 class FloodIsolationTest {
@@ -157,22 +156,6 @@ class FloodIsolationTest {
     fixture.runForMs(10);
 
     assertThat(fixture.shards.get(1).appliedRequests).hasSize(5);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "each gateway has a full bucket of its own",
-      withExceptions = AssertionError.class)
-  void shouldAdmitOneBurstOverAllGateways() {
-    int admittedCount = 0;
-    for (GatewayFixture partitioned : List.of(new GatewayFixture(), new GatewayFixture())) {
-      limitOrderRate(partitioned);
-      partitioned.logOn("firm-2").sendOrders(2, 1, 1, 50);
-      partitioned.runForMs(10);
-      admittedCount += partitioned.shards.get(1).appliedRequests.size();
-    }
-
-    assertThat(admittedCount).isLessThanOrEqualTo(5);
   }
 
   @ParameterizedTest

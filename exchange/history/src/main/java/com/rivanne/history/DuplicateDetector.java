@@ -25,6 +25,7 @@ final class DuplicateDetector {
   private final KeyIndex index;
   private final RisingIds risingIds;
   private final IdSearches searches;
+  private final InstrumentIdBounds instrumentIdBounds;
 
   private final RecentResults recentResults;
 
@@ -58,12 +59,17 @@ final class DuplicateDetector {
     this.index = index;
     this.risingIds = risingIds;
     this.searches = searches;
+    this.instrumentIdBounds = new InstrumentIdBounds(risingIds.getHighestIds());
 
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
   }
 
   KeyHasher getHasher() {
     return index.getHasher();
+  }
+
+  InstrumentIdBounds getInstrumentIdBounds() {
+    return instrumentIdBounds;
   }
 
   RecentResults getRecentResults() {
@@ -89,12 +95,14 @@ final class DuplicateDetector {
   /** Notes that an event in the open block uses the request's own ID. */
   void addOwnId(OrderRequest request) {
     ClientOrderId id = request.getClientOrderId();
+    instrumentIdBounds.addId(request, id);
     addId(request, id, !risingIds.addOwnId(request.getFirm(), id));
   }
 
   /** Notes that an event in the open block uses up the ID that the request names. */
   void addUsedUpId(OrderRequest request) {
     ClientOrderId id = request.getOriginalClientOrderId();
+    instrumentIdBounds.addId(request, id);
     risingIds.addUsedUpId(request.getFirm(), id);
     addId(request, id, /* indexed= */ true);
   }

@@ -68,6 +68,10 @@ final class FirmIdTable {
         : pool.compareText(id, reference);
   }
 
+  boolean hasId(int counter) {
+    return getReference(counter) != NO_ID;
+  }
+
   boolean isAbove(int counter, ClientOrderId id) {
     return counter != NO_COUNTER && compareId(counter, id) > 0;
   }

@@ -5,6 +5,8 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.ReferenceData;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,9 +63,15 @@ public final class HistoryDays {
     return dayEnds.getDayOfBlock(recorder.getBlockNumber(OrderIds.getReportSequence(orderId)));
   }
 
-  /** Returns false only if no archived day has used {@code id} for {@code firm}. */
-  public boolean mightHaveArchivedId(int firm, ClientOrderId id) {
-    return archivedIds.mightContain(firm, id);
+  /** Returns false only if no archived day has used {@code id} in the request's ID space. */
+  public boolean mightHaveArchivedId(OrderRequest request, ClientOrderId id) {
+    return archivedIds.mightContain(request.getFirm(), id)
+        && (ReferenceData.getWildcardShard(request) >= 0
+            || getInstrumentIdBounds().mightHaveArchivedId(request.getFirm(), id));
+  }
+
+  public InstrumentIdBounds getInstrumentIdBounds() {
+    return duplicates.getInstrumentIdBounds();
   }
 
   /**
@@ -110,6 +118,7 @@ public final class HistoryDays {
     index.startDay(log.getOpenBlockNumber());
     if (idReuseEnabled) {
       archivedIds.addDay(day, risingIds.getHighestIds().encodeIds());
+      getInstrumentIdBounds().endDay(day);
     }
     setDayEnds(
         dayEnds.withEnd(new DayEnd(day, closeEpoch, lastReportSequence, log.getOpenBlockNumber())));
@@ -177,5 +186,6 @@ public final class HistoryDays {
   private void applyArchivedDay() {
     log.setFirstBlockNumber(dayEnds.getArchivedEnd().endBlock());
     archivedIds.archiveThrough(getArchivedDay());
+    getInstrumentIdBounds().archiveThrough(getArchivedDay());
   }
 }

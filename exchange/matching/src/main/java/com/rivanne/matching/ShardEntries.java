@@ -66,6 +66,9 @@ public final class ShardEntries {
    */
   static final int USE_UP_OWN_ID = 16;
 
+  /** A flag of a batch: a mass cancel for every instrument bounds only the IDs of its own kind. */
+  static final int SEPARATE_ID_BOUNDS = 32;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -129,6 +132,7 @@ public final class ShardEntries {
     entry.writeByte(Type.REQUESTS.ordinal());
     entry.writeByte(
         REFUSE_UNOPENED
+            | SEPARATE_ID_BOUNDS
             | USE_UP_OWN_ID
             | HISTORY_FIRST
             | HOLD_UNDECIDABLE

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 3;
   // More than one wrong clock can add to the time.
   private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
@@ -108,6 +108,9 @@ public final class ShardState {
         engine.getScanLimiter().restoreState(snapshot);
         history.restoreHashKey(snapshot);
         days.setRequiredSealEpoch(snapshot.readVarLong());
+      }
+      if (snapshotVersion >= 3) {
+        history.getDays().getInstrumentIdBounds().restoreState(snapshot);
       }
     }
     bookPreloader =
@@ -277,6 +280,8 @@ public final class ShardState {
     ByteWriter capturedHashKey = new ByteWriter();
     history.writeHashKey(capturedHashKey);
     long requiredSealEpoch = days.getRequiredSealEpoch();
+    Consumer<ByteWriter> capturedIdBounds =
+        history.getDays().getInstrumentIdBounds().captureState();
     Consumer<ByteWriter> capturedRevocations = revocations.captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
@@ -303,6 +308,7 @@ public final class ShardState {
         writer.writeBytes(capturedHashKey);
         writer.writeVarLong(requiredSealEpoch);
       }
+      capturedIdBounds.accept(writer);
       return files;
     };
   }
@@ -347,6 +353,10 @@ public final class ShardState {
 
   private boolean applyRequests(ByteReader entry, ResultListener results) {
     int flags = entry.readByte();
+    history
+        .getDays()
+        .getInstrumentIdBounds()
+        .setEnabled((flags & ShardEntries.SEPARATE_ID_BOUNDS) != 0);
     long fillEpoch = entry.readVarLong();
     // The causal cut: an order sent in response to a fill must not settle before that fill. If the
     // window stops the seal short, the window is full and the order is refused.

@@ -102,10 +102,10 @@ public final class TradingDays {
   /** A cancel or replace that carries an archived day may mean an order of that day. */
   private boolean mightConcernArchivedId(OrderRequest request, boolean outdated) {
     HistoryDays days = history.getDays();
-    return days.mightHaveArchivedId(request.getFirm(), request.getClientOrderId())
+    return days.mightHaveArchivedId(request, request.getClientOrderId())
         || (outdated
             && request.hasOriginalId()
-            && days.mightHaveArchivedId(request.getFirm(), request.getOriginalClientOrderId()));
+            && days.mightHaveArchivedId(request, request.getOriginalClientOrderId()));
   }
 
   /** Call when the shard's time falls back to {@code timeUs}, which follows the day's open. */

@@ -152,6 +152,18 @@ class ControlsTest {
   }
 
   @Test
+  @ExpectedToFail("A mass cancel suspends its shard's log entry until it is complete")
+  void shouldDecideAnotherInstrumentDuringALargeMassCancel() {
+    submitOrders(20_000, index -> createBuy("b" + index, 1, 100));
+    OrderRequest otherOrder = createBuy("other", 1, 100).setFirm(2).setInstrumentId(2);
+    shard.takeReports();
+
+    shard.submitRequests(List.of(createMassCancel("mass").setInstrumentId(0), otherOrder));
+
+    assertThat(shard.takeReports().getLast().getFirm()).as("firm of the last report").isOne();
+  }
+
+  @Test
   void shouldYieldWhileACausalCutClosesTheDay() {
     submitOrders(5000, index -> createBuy("b" + index, 1, 100));
     long closeEpoch = 5;

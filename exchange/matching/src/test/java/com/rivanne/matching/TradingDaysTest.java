@@ -147,6 +147,24 @@ class TradingDaysTest {
   }
 
   @Test
+  void shouldPassRisingIdsAfterAnArchivedMassCancelWithAHigherId() {
+    submitUndated(createOrder("A-1"));
+    submitUndated(createMassCancel("M-1"));
+    shard.restartFromSnapshot();
+    submitUndated(createOrder("A-2"));
+    closeDay();
+    submitUndated(createOrder("A-4"));
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+
+    assertAccepted(submitUndated(createOrder("A-3")), 2);
+    for (OrderRequest retry :
+        List.of(createOrder("A-1"), createOrder("A-2"), createMassCancel("M-1"))) {
+      assertThat(submitUndated(retry)).isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    }
+  }
+
+  @Test
   void shouldRefuseFutureRequestWhoseRejectionCannotBeKept() {
     for (int id = 1; id <= 256; id++) {
       assertThat(submitNamed(createOrder("" + id), 2).reason())

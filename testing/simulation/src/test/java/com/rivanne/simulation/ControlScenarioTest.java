@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timing of cancel-on-disconnect, and the controls that gateways take part in. */
 class ControlScenarioTest {
@@ -312,6 +313,23 @@ class ControlScenarioTest {
 
     assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal).count())
         .isBetween(16L * 30, 20L * 30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No order waits for the usage of other gateways",
+      withExceptions = AssertionError.class)
+  void shouldAdmitOneBurstOverAllGateways() {
+    RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    setMaxRate(5);
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+
+    for (int index = 0; index < 30; index++) {
+      results.add(first.submitRequest(createOrder("first" + index)));
+      results.add(observer.submitRequest(createOrder("second" + index)));
+    }
+
+    assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal)).hasSize(5);
   }
 
   @Test

@@ -10,11 +10,12 @@ import org.agrona.collections.Long2LongHashMap;
  */
 public final class LinkPresence {
   // 3 s, or 15 ping intervals.
-  private static final int MAX_SILENT_TICKS = 30;
+  static final int MAX_SILENT_TICKS = 30;
 
   private final Long2LongHashMap gracePeriodsMs = new Long2LongHashMap(0);
   private final SessionPresence allLinks;
   private int silentTicks;
+  private boolean closed;
 
   LinkPresence(SessionPresence allLinks) {
     this.allLinks = allLinks;
@@ -41,10 +42,17 @@ public final class LinkPresence {
   }
 
   public void onClose() {
-    allLinks.removeLink(this);
-    if (isResponsive()) {
+    closed = true;
+    // A gateway replaces the link of a node that does not answer, which says nothing of its
+    // clients.
+    if (isResponsive() && !allLinks.wasPausedRecently()) {
+      silentTicks = MAX_SILENT_TICKS;
       gracePeriodsMs.forEachLong(allLinks::onDisconnect);
     }
+  }
+
+  boolean hasEnded() {
+    return closed && !isResponsive();
   }
 
   /** Returns the grace period of a session, or 0 if it is not connected through this link. */

@@ -1,6 +1,7 @@
 package com.rivanne.node.control;
 
 import com.rivanne.cluster.shard.GracePeriod;
+import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +15,22 @@ import org.agrona.collections.Long2LongHashMap;
 public final class SessionPresence {
   public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
+  // Below the 5 s after which a gateway replaces a silent link.
+  private static final long MIN_PAUSE_NS = Duration.ofSeconds(3).toNanos();
+
   private final List<LinkPresence> links = new ArrayList<>();
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
   // Of the sessions that have lost a connection within their grace periods.
   private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
+  private final EventLoop loop;
   private long tick;
+  private long tickTimeNs;
+  private long pauseExpiryTick;
+
+  public SessionPresence(EventLoop loop) {
+    this.loop = loop;
+    tickTimeNs = loop.getTimeNs();
+  }
 
   public LinkPresence addLink() {
     var link = new LinkPresence(this);
@@ -28,7 +40,13 @@ public final class SessionPresence {
 
   /** Call once in each {@link #TICK_INTERVAL}. */
   public void onTick() {
+    long nowNs = loop.getTimeNs();
+    if (nowNs - tickTimeNs > MIN_PAUSE_NS) {
+      pauseExpiryTick = tick + LinkPresence.MAX_SILENT_TICKS;
+    }
+    tickTimeNs = nowNs;
     links.forEach(LinkPresence::onTick);
+    links.removeIf(LinkPresence::hasEnded);
     tick++;
     if (!deadlineTicks.isEmpty()) {
       deadlineTicks.values().removeIf(deadlineTick -> deadlineTick <= tick);
@@ -69,8 +87,9 @@ public final class SessionPresence {
     watchers.remove(watcher);
   }
 
-  void removeLink(LinkPresence link) {
-    links.remove(link);
+  /** Returns whether this loop is resuming from a pause, or has done so in the last 3 s. */
+  boolean wasPausedRecently() {
+    return tick < pauseExpiryTick || loop.getTimeNs() - tickTimeNs > MIN_PAUSE_NS;
   }
 
   void onLogon(GracePeriod session) {

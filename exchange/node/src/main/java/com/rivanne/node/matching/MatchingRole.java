@@ -44,7 +44,7 @@ public final class MatchingRole implements StateMachineFactory {
     EventLoop loop = host.getEventLoops().get(loopIndex);
     ClusterConfig cluster = view.getConfig();
     hashSeed = loop.getRandom().nextLong();
-    var shardService = new ShardService(cluster);
+    var shardService = new ShardService(cluster, new SessionPresence(loop));
     var retryCache = new RetryCache(config.history().retryCacheCapacity());
     context =
         new MatchingContext(

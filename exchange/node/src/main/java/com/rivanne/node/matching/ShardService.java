@@ -43,10 +43,11 @@ final class ShardService implements Acceptor {
   private final RequestBatch batch = new RequestBatch();
 
   private final ReportRouter reportRouter = new ReportRouter();
-  private final SessionPresence sessionPresence = new SessionPresence();
+  private final SessionPresence sessionPresence;
   private int connectedGatewayCount;
 
-  ShardService(ClusterConfig cluster) {
+  ShardService(ClusterConfig cluster, SessionPresence sessionPresence) {
+    this.sessionPresence = sessionPresence;
     this.cluster = cluster;
   }
 
