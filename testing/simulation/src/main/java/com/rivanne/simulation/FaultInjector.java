@@ -162,12 +162,7 @@ final class FaultInjector {
               listOneWayLinks(node, node.getRole() == Role.GATEWAY ? Role.MATCHING : Role.GATEWAY));
       case SHARD_OUTAGE -> startShardOutage();
       case LEDGER_OUTAGE -> separateNodes(Role.LEDGER);
-      case CONNECTION_RESET -> {
-        cluster.getNodes().stream()
-            .filter(_ -> choices.drawPercent(50))
-            .forEach(peer -> network.resetConnections(node.getId(), peer.getId()));
-        yield () -> {};
-      }
+      case CONNECTION_RESET -> resetConnections(node);
       case SLOW_NETWORK -> {
         network.setDelay(MIN_DELAY, choices.drawDuration(1, 300));
         yield () -> network.setDelay(MIN_DELAY, USUAL_MAX_DELAY);
@@ -178,6 +173,13 @@ final class FaultInjector {
   private static Runnable failNode(SimulatedNode node, Runnable failure) {
     failure.run();
     return node::restartProcess;
+  }
+
+  private Runnable resetConnections(SimulatedNode node) {
+    cluster.getNodes().stream()
+        .filter(_ -> choices.drawPercent(50))
+        .forEach(peer -> network.resetConnections(node.getId(), peer.getId()));
+    return () -> {};
   }
 
   private static Runnable pauseHost(SimulatedHost host) {
