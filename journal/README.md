@@ -173,6 +173,52 @@ Start with the [baseline](baseline.md).
 - [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)
 - [A payload read as a WAL batch header](wal-payload-as-header.md)
 - [Three wrong answers of queries](wrong-query-answers.md)
+- [A restored day could never be archived](archive-across-a-restore-gap.md)
+- [A blocked standard error, and a stopped warm-up](blocked-standard-error.md)
+- [A clock jump froze a shard's times](clock-jump.md)
+- [The Java client reconnected forever after a corrected listing](corrected-instruments.md)
+- [A stored cursor of a subscription from now skipped fills](cursor-from-now.md)
+- [A gateway announced position 0 to a subscription from the oldest position](cursor-from-oldest.md)
+- [Cursors with history ID 0 were accepted by other clusters](cursors-with-history-zero.md)
+- [A lost ledger leader's cut arrived after a quick recovery](cuts-fenced-by-term.md)
+- [Two builds of cluster version 4 accepted each other](first-builds-of-version-4.md)
+- [FIX took all cash to be USD](fix-currency.md)
+- [FIX requests on the wrong side of the day's open](fix-day-open-time.md)
+- [A FIX message within a garbled one, and a lost Heartbeat](fix-embedded-message.md)
+- [Tag 7001 that changed or was overridden](fix-firm-choice.md)
+- [A FIX Logon needs the shard that stores its session](fix-logon-during-outage.md)
+- [A FIX fill that arrived twice without `PossResend`](fix-lost-repeat.md)
+- [A refused FIX cancel that executed at the next Logon](fix-refused-cancel-resend.md)
+- [FIX sessions with a backlog](fix-report-backlog.md)
+- [The gateway's own cancels in a firm's ID space](fix-stale-rejection-id.md)
+- [FIX answers that guessed an order's state](fix-unknown-order-state.md)
+- [Refusals on a full disk, and the heap of ID filters](full-disk-refusals.md)
+- [A retry got the rejection of another request](future-day-rejection-for-a-retry.md)
+- [Wrong grace periods of cancel-on-disconnect](grace-periods.md)
+- [A shard with over 1 MiB of instruments could not start](large-instrument-file.md)
+- [`load` failed once a day was archived](load-after-an-archive.md)
+- [Damage to the write-ahead log of a running node](log-scrubbing.md)
+- [One firm's query held up all others on its shard](long-replace-chains.md)
+- [About 20 flooding credentials filled a stalled shard's queue](many-flooding-credentials.md)
+- [A new market data subscription got trades of an ended one, and then a gap](market-data-resubscription.md)
+- [An operator's mass cancel blocked a firm's rising IDs](mass-cancel-ids-in-the-archive-bound.md)
+- [A misdirected write in an index file](misdirected-index-write.md)
+- [An operator's bundle from before a restored machine's first start never connected](operator-bundle-after-a-restore.md)
+- [A firm could exceed its order rate](order-rate-over-gateways.md)
+- [A return to the preferred gateway failed calls with short timeouts](preferred-gateway-return.md)
+- [The progress checks covered one new order](progress-of-pending-requests.md)
+- [`recover` refused where no fill was missing](recovery-across-empty-epochs.md)
+- [`recover` did not help a shard that was moving](recovery-during-a-move.md)
+- [Rejections of requests that executed](rejections-that-executed.md)
+- [A replaced machine restarted as its own successor](replaced-machine-as-its-successor.md)
+- [`replay` applied rows behind one that needed its trading day](replay-behind-undecidable-rows.md)
+- [One firm's old retries delay the other firms of its gateway link (open)](retries-delay-a-link.md)
+- [A diverged replica's fills settled, or stopped the ledger](settlement-on-a-majority.md)
+- [A slow listener made cancel-on-disconnect fire](slow-listener-heartbeats.md)
+- [`status` offered `trust` during an ordinary restart](status-during-a-restart.md)
+- [`status` missed gateways that were cut off from the ledger](status-gateway-without-ledger.md)
+- [A gateway with an outdated listing rejected an accepted order over the binary protocol](unlisted-instrument-ids.md)
+- [A wiped voter was `up` without its shard](voter-without-replica.md)
 
 ## Past runs
 

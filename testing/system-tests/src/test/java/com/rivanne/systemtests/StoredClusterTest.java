@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,7 +52,7 @@ class StoredClusterTest extends UpFixture {
           answer
               .group("stdout")
               .replace("rejected,trading_day_archived", "unknown,trading_day_archived");
-      if (command.startsWith("replay CLUSTER/new.csv")) {
+      if (command.startsWith("replay CLUSTER/new.csv") && isBeforeClusterVersion4(version)) {
         // An upgrade step: firm 2 sells 50 at 8.25 to higher bids, above its stored limit of 500.
         assertThat(runRecordedCommand("controls")).contains("max_order_value,,2,500.0000,all");
 
@@ -78,6 +79,10 @@ class StoredClusterTest extends UpFixture {
 
     assertThat(commands.runInProcess(ORDER_ABOVE_STORED_LIMIT).stdout())
         .contains("firm_value_limit");
+  }
+
+  private static boolean isBeforeClusterVersion4(Path version) {
+    return Set.of("0.1.0", "0.2.0", "cluster-version-3").contains(version.getFileName().toString());
   }
 
   private void startCluster(Path version) throws IOException {

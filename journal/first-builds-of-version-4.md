@@ -1,0 +1,13 @@
+# Two builds of cluster version 4 accepted each other
+
+Found by reading the fixes (a model). `b517ea05` was on main with cluster version 4. Later fixes added entry types and flags
+to that version. A node of `b517ea05` could join the newer nodes, or open their data, and would have ignored the flags: it
+would have given other results for the same entries.
+
+**Fix.** The node protocol has version 6 and the file `identity` version 4, so the two builds refuse each other, and the
+upgrade is a full stop like any other.
+
+**Tests.** `DataDirectoryVersionTest` with version 3. `stored-clusters/cluster-version-4` was written by `b517ea05`, and
+`StoredClusterTest` requires its recorded answers. The script that writes it had stopped at the first `unknown` row.
+
+**Cost.** None beyond the full stop.
