@@ -150,7 +150,7 @@ abstract class HttpApiCases {
               .getFirst()
               .sendPost("/v1/orders/batch", "{'requests':" + orders + "}")
               .assertStatus(200);
-      assertThat(results.findValuesAsText("status")).containsOnly("accepted");
+      assertThat(results.findValuesAsText("result")).containsOnly("accepted");
     }
 
     List<JsonNode> pages =
