@@ -15,6 +15,7 @@ import com.rivanne.protocol.wire.SessionError;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The Java client's cursors in clusters that were created before 0.3.0, and so have history ID 0.
@@ -39,6 +40,18 @@ class ClusterIdentityTest {
   @Test
   void shouldAcceptACursorOfAnEarlierRelease() {
     assertThat(subscribeFrom(1, ReportCursor.ofReports(new long[] {0, 0}, 0, 0))).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cursor of release 0.2.0 names no cluster",
+      withExceptions = AssertionError.class)
+  void shouldRefuseAnotherClustersCursorOfAnEarlierRelease() {
+    ReportCursor earlierCursor = ReportCursor.ofReports(new long[] {0, 0}, 0, 0);
+    subscribeFrom(1, earlierCursor);
+
+    assertThatThrownBy(() -> subscribeFrom(2, earlierCursor))
+        .hasMessageContaining("another cluster");
   }
 
   private static ReportCursor subscribeFrom(long clusterSeed, ReportCursor cursor) {

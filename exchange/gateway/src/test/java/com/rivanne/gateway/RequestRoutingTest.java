@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestRoutingTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -30,6 +31,22 @@ class RequestRoutingTest {
     assertAppliedInOrder(40);
     assertThat(fixture.shards.get(1).appliedRequests).hasSize(10);
     assertThat(shard.batchCount).isLessThan(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the shard knows of an earlier session's attempt, and it is unreachable",
+      withExceptions = AssertionError.class)
+  void shouldAnswerUnknownForARefusedRetryFromANewSession() {
+    client.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> shard.appliedRequests.size() == 1);
+    leader.host.killProcess();
+    TestClient restartedClient = fixture.logOn("firm-1");
+
+    restartedClient.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> !restartedClient.results.isEmpty());
+
+    assertThat(restartedClient.getReasons()).containsExactly(Reason.TIMEOUT);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of an idle venue, and recoveries from a survivor that missed only empty epochs. */
 class IdleRecoveryTest {
@@ -110,6 +111,18 @@ class IdleRecoveryTest {
         .singleElement()
         .asString()
         .contains("but shards saw epoch");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The ledger is not rebuilt from the shards' histories",
+      withExceptions = AssertionError.class)
+  void shouldRecoverALedgerThatMissedADayClose() {
+    stopSurvivors(LEDGER);
+    closeDay(1);
+    wipeMajority(LEDGER);
+
+    assertThat(scenario.createRecovery().createPlan().refusals()).isEmpty();
   }
 
   /** Requires that the audit and new readers of market data, reports and nets are served. */
