@@ -17,4 +17,4 @@ operator's time in the calendar is only a label.
 **Tests.** `FixDayOpenTest`, `InitiatorClockTest`.
 
 **Cost.** Two times in a shard's snapshot. For a day that was opened before the upgrade, the open is the time of the
-snapshot. A request that an engine stores on a day on which its session never logs on still takes the stored day.
+snapshot. [Days without a Logon](fix-skipped-day.md) have their own entry.

@@ -10,7 +10,8 @@ cancel counted once for all shards, refused requests stayed queued, and no limit
 shards. Finished requests leave their queue at once. A list of over 1,024 orders needs a permit, of which a credential
 gets at most half.
 
-**Tests.** `FixLimitsTest`, `ShardQueuesTest`.
+**Tests.** `FixLimitsTest`, `ShardQueuesTest`. `shouldNotRetainInvalidIdsOfRejectedRequests` measures no memory: it fails
+if invalid IDs are kept, because they then evict a valid one.
 
 **Cost.** A long list's first pages are read twice. Still not bounded for a credential: the CPU time of
 ResendRequests. The client library's marks of unknown mass cancels are bounded only by its own limit of 1,000,000 for

@@ -12,7 +12,8 @@ paused for as long as 2,048 requests were unanswered.
 each order is queried again. A mass cancel has a position on each shard. Only the first expiry of a close is queried.
 After a pause of 2 s, input is read again, and the requests for a shard with a backlog are refused.
 
-**Tests.** `FixBacklogTest`, `FixLimitsTest.shouldReadLogoutBehindRequestsThatCannotFinish`. The delay
-behind expiries has no test in the project: three attempts in the simulator gave the same order of events without the fix.
+**Tests.** `FixBacklogTest`, `FixLimitsTest.shouldReadLogoutBehindRequestsThatCannotFinish`. For the delay
+behind expiries, `FixShardOutageTest.shouldNotDelayRequestBehindFurtherExpiries` stops their shard, because the simulator
+otherwise answers each query before the next expiry.
 
 **Cost.** A map entry for each listed order. Twice as many unanswered requests during a shard outage.

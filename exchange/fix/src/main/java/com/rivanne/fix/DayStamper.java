@@ -8,8 +8,10 @@ import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Gives each request its trading day, for which FIX has no field, and says whether it may repeat a
@@ -48,25 +50,30 @@ final class DayStamper {
   }
 
   /**
-   * Stamps {@code order} and then runs {@code continuation}, in the order of the calls.
+   * Stamps {@code order} and then passes its possible days to {@code continuation}, in the order of
+   * the calls.
    *
    * @param creationTimeUs see {@link InitiatorClock#computeCreationTimeUs}
    */
   void stampRequest(
-      FixRequest request, long creationTimeUs, OrderRequest order, Runnable continuation) {
+      FixRequest request,
+      long creationTimeUs,
+      OrderRequest order,
+      Consumer<DayRange> continuation) {
     waitingRequests.add(
         () -> {
           int shard = client.getLogon().referenceData().findShard(order);
           int openDay = Math.max(client.getLogon().tradingDay(), openDaysByShard[shard]);
           boolean precedesOpen = openDay > 1 && creationTimeUs < findOpenTimeUs(shard, openDay);
           // An earlier connection can have received it on an earlier day only if it existed then.
-          int day =
+          DayRange range =
               request.resent() && precedesOpen
-                  ? request.tradingDay()
-                  : Math.max(request.tradingDay(), openDay);
+                  ? findClosedDays(shard, creationTimeUs, request.tradingDay(), openDay)
+                  : DayRange.ofDay(Math.max(request.tradingDay(), openDay));
+          int day = range.earliestDay();
           boolean undated = (precedesOpen && day == openDay) || request.isUndatedResend();
           order.setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
-          continuation.run();
+          continuation.accept(range);
         });
     checkDay();
   }
@@ -129,6 +136,24 @@ final class DayStamper {
   private long findOpenTimeUs(int shard, int day) {
     long startNs = venue.dayStarts().findDayStartNs(shard, day).orElse(dayStartNs);
     return TimeUnit.NANOSECONDS.toMicros(Math.min(startNs, dayStartNs));
+  }
+
+  /**
+   * Returns the days from {@code storedDay} on which a request that precedes {@code openDay} can
+   * have been created. They are several if this gateway has not seen the open between them.
+   */
+  private DayRange findClosedDays(int shard, long creationTimeUs, int storedDay, int openDay) {
+    int latestDay = Math.max(storedDay, openDay - 1);
+    for (int day = latestDay; day > storedDay; day--) {
+      OptionalLong startNs = venue.dayStarts().findDayStartNs(shard, day);
+      if (startNs.isPresent()) {
+        if (creationTimeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong())) {
+          return new DayRange(day, latestDay);
+        }
+        latestDay = day - 1;
+      }
+    }
+    return new DayRange(storedDay, latestDay);
   }
 
   private void recordOpenDay(int day, long timeNs) {

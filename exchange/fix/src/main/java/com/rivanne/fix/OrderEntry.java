@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -275,7 +276,13 @@ final class OrderEntry implements ReportRelay.Gate {
     }
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
     days.stampRequest(
-        request, creationTimeUs, order, () -> checkAndSubmit(tracked, order, submission));
+        request,
+        creationTimeUs,
+        order,
+        range -> {
+          tracked.days = range;
+          checkAndSubmit(tracked, order, submission);
+        });
   }
 
   private void checkAndSubmit(
@@ -359,19 +366,36 @@ final class OrderEntry implements ReportRelay.Gate {
 
   private void submitIfMatching(
       UnreportedRequest tracked, OrderRequest order, OrderLookup.Result result) {
-    OpenRequest open = tracked.open;
-    OrderLookup.FoundOrder found = result.found();
     if (!result.isAnswered()) {
       finishOrder(tracked, result.reason(), OrderIds.NONE);
       return;
     }
+    Runnable rejection = findRejection(tracked, order, result);
+    if (rejection != null) {
+      rejectFinally(tracked, order, rejection);
+      return;
+    }
+    OrderLookup.FoundOrder found = Objects.requireNonNull(result.found());
+    // A shard lets a request change only the order that had OrigClOrdID on the request's day.
+    order.setTradingDay(found.tradingDay(), order.getDaySource());
+    submitter.getOrderDays().addOrder(found.order().getOrderId(), found.tradingDay());
+    submitOrder(tracked, order);
+  }
+
+  /**
+   * Returns the action that rejects a request with an OrderID, or null if {@code result} has the
+   * order that it names.
+   */
+  private @Nullable Runnable findRejection(
+      UnreportedRequest tracked, OrderRequest order, OrderLookup.Result result) {
+    OpenRequest open = tracked.open;
+    OrderLookup.FoundOrder found = result.found();
     if (found == null) {
       // If it were submitted, it could change an order that has arrived since the lookup.
       Reason reason =
           result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
       String text = DayNotes.appendNote(reason.getLabel(), result.dayNote());
-      rejectFinally(tracked, order, () -> answers.rejectRequest(open, reason, text));
-      return;
+      return () -> answers.rejectRequest(open, reason, text);
     }
     InvalidFieldException mismatch = open.order().findMismatch(found.order());
     if (mismatch == null
@@ -381,20 +405,13 @@ final class OrderEntry implements ReportRelay.Gate {
       mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
     }
     if (mismatch == null) {
-      // A shard lets a request change only the order that had OrigClOrdID on the request's day.
-      order.setTradingDay(found.tradingDay(), order.getDaySource());
-      submitter.getOrderDays().addOrder(found.order().getOrderId(), found.tradingDay());
-      submitOrder(tracked, order);
-    } else {
-      InvalidFieldException problem = mismatch;
-      rejectFinally(
-          tracked,
-          order,
-          () -> {
-            answers.noteFailure(open);
-            answers.sendRejection(open, problem.getReason(), problem.getText(), result);
-          });
+      return null;
     }
+    InvalidFieldException problem = mismatch;
+    return () -> {
+      answers.noteFailure(open);
+      answers.sendRejection(open, problem.getReason(), problem.getText(), result);
+    };
   }
 
   /**
@@ -404,32 +421,62 @@ final class OrderEntry implements ReportRelay.Gate {
   private void rejectFinally(UnreportedRequest tracked, OrderRequest order, Runnable rejection) {
     submitter.useUpId(
         order,
-        reason -> {
-          switch (reason) {
-            case DUPLICATE_CLIENT_ORDER_ID -> submitOrder(tracked, order);
-            case CANCELLED_BEFORE_ARRIVAL -> {
-              rejection.run();
-              recordResult(tracked, OrderIds.NONE);
-            }
-            default -> finishOrder(tracked, reason, OrderIds.NONE);
-          }
-        });
+        tracked.days.maskAmbiguousResult(
+            (reason, _, _) -> {
+              switch (reason) {
+                case DUPLICATE_CLIENT_ORDER_ID -> submitOrder(tracked, order);
+                case CANCELLED_BEFORE_ARRIVAL -> finishRejection(tracked, rejection);
+                default -> finishOrder(tracked, reason, OrderIds.NONE);
+              }
+            }));
   }
 
   private void submitOrder(UnreportedRequest tracked, OrderRequest order) {
     boolean cancel = order.getAction() == Action.CANCEL;
+    boolean resolves = tracked.open.request().isPossibleDuplicate() && !cancel;
+    boolean hasUncheckedOrderId =
+        resolves && !tracked.open.isNewOrder() && tracked.open.order().orderId() != OrderIds.NONE;
     ObjLongConsumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : (_, _) -> {};
-    ObjLongConsumer<Reason> callback =
-        (reason, orderId) -> {
-          finishOrder(tracked, reason, orderId);
-          cancelCallback.accept(reason, orderId);
-        };
-    if (tracked.open.request().isPossibleDuplicate() && !cancel) {
+    OrderSubmitter.ResultCallback callback =
+        tracked.days.maskAmbiguousResult(
+            (reason, orderId, _) -> {
+              if (hasUncheckedOrderId && reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
+                rejectUsedUpReplace(tracked, order);
+              } else {
+                finishOrder(tracked, reason, orderId);
+              }
+              cancelCallback.accept(reason, orderId);
+            });
+    if (resolves) {
       // If its day is archived, the shard has forgotten the original.
       submitter.resolveRequest(order, callback);
     } else {
       submitter.executeRequest(order, callback);
     }
+  }
+
+  /** A shard does not store the cause of {@link #rejectFinally}, so this repeats the check. */
+  private void rejectUsedUpReplace(UnreportedRequest tracked, OrderRequest order) {
+    Consumer<OrderLookup.Result> callback =
+        result -> {
+          boolean stale =
+              !result.isAnswered()
+                  || result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
+                  || (result.found() != null
+                      && result.found().tradingDay() > order.getTradingDay());
+          Runnable rejection = stale ? null : findRejection(tracked, order, result);
+          if (rejection == null) {
+            finishOrder(tracked, Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE);
+          } else {
+            finishRejection(tracked, rejection);
+          }
+        };
+    runAfterResult(tracked.predecessor, () -> lookup.findOrder(tracked.open.order(), callback));
+  }
+
+  private void finishRejection(UnreportedRequest tracked, Runnable rejection) {
+    rejection.run();
+    recordResult(tracked, OrderIds.NONE);
   }
 
   private void finishOrder(UnreportedRequest tracked, Reason reason, long orderId) {
@@ -484,7 +531,11 @@ final class OrderEntry implements ReportRelay.Gate {
           request,
           creationTimeUs,
           shardRequest,
-          () -> submission.runInOrder(() -> submitter.attemptRequest(shardRequest, shardCallback)));
+          range ->
+              submission.runInOrder(
+                  () ->
+                      submitter.attemptRequest(
+                          shardRequest, range.maskAmbiguousResult(shardCallback))));
     }
   }
 
@@ -510,6 +561,7 @@ final class OrderEntry implements ReportRelay.Gate {
     private final List<Runnable> resultActions = new ArrayList<>(0);
     // The unfinished request whose ClOrdID this one named when it arrived.
     private @Nullable UnreportedRequest predecessor;
+    private DayRange days = DayRange.ofDay(0);
     private boolean finished;
     private long orderId = OrderIds.NONE;
     private long acceptedAtNs;

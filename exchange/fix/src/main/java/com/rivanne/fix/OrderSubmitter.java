@@ -8,8 +8,6 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Submits requests to the venue, and turns an unknown result into a known one. Loop-owned. */
@@ -48,7 +46,7 @@ final class OrderSubmitter {
   }
 
   /** As {@link #attemptRequest}, but resolves a timeout. */
-  void executeRequest(OrderRequest request, ObjLongConsumer<Reason> callback) {
+  void executeRequest(OrderRequest request, ResultCallback callback) {
     attemptRequest(
         request,
         (reason, orderId, tradingDay) -> {
@@ -58,7 +56,7 @@ final class OrderSubmitter {
           if (reason == Reason.TIMEOUT) {
             venue.scheduleRetry(client, () -> resolveRequest(request, callback));
           } else {
-            callback.accept(reason, orderId);
+            callback.onResult(reason, orderId, tradingDay);
           }
         });
   }
@@ -68,7 +66,7 @@ final class OrderSubmitter {
    * applied now, but a new order or a replace is rejected: its price is stale, and the initiator
    * may already have been told that it was refused.
    */
-  void resolveRequest(OrderRequest request, ObjLongConsumer<Reason> callback) {
+  void resolveRequest(OrderRequest request, ResultCallback callback) {
     if (request.getAction() == Action.CANCEL) {
       repeatUntilFinal(request, callback);
       return;
@@ -93,7 +91,7 @@ final class OrderSubmitter {
    * Sends a cancel that names its own ID, that of {@code request}, so that no copy of that can
    * apply. The result is {@link Reason#CANCELLED_BEFORE_ARRIVAL} if none has.
    */
-  void useUpId(OrderRequest request, Consumer<Reason> callback) {
+  void useUpId(OrderRequest request, ResultCallback callback) {
     OrderRequest cancel =
         new OrderRequest()
             .setAction(Action.CANCEL)
@@ -102,15 +100,14 @@ final class OrderSubmitter {
             .setDayStamp(request.getDayStamp());
     cancel.getClientOrderId().copyFrom(request.getClientOrderId());
     cancel.getOriginalClientOrderId().copyFrom(request.getClientOrderId());
-    repeatUntilFinal(cancel, (reason, _) -> callback.accept(reason));
+    repeatUntilFinal(cancel, callback);
   }
 
   void onResult(long correlationId, Reason reason, long orderId, int tradingDay) {
     Objects.requireNonNull(callbacks.remove(correlationId)).onResult(reason, orderId, tradingDay);
   }
 
-  private void resolveUsedId(
-      OrderRequest request, QueryResult.Match use, ObjLongConsumer<Reason> callback) {
+  private void resolveUsedId(OrderRequest request, QueryResult.Match use, ResultCallback callback) {
     int useDay = use.tradingDay();
     if (use.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
         || (useDay < request.getTradingDay() && request.getDaySource() == DaySource.CALLER)) {
@@ -123,17 +120,17 @@ final class OrderSubmitter {
   }
 
   /** Submits {@code request} only to read a first result, because that counts against its rate. */
-  private void invalidateId(OrderRequest request, ObjLongConsumer<Reason> callback) {
+  private void invalidateId(OrderRequest request, ResultCallback callback) {
     useUpId(
         request,
-        reason -> {
+        (reason, _, tradingDay) -> {
           switch (reason) {
             case CANCELLED_BEFORE_ARRIVAL,
                 NOT_AUTHORIZED,
                 UNKNOWN_INSTRUMENT,
                 UNKNOWN_FIRM,
                 TRADING_DAY_REQUIRED ->
-                callback.accept(reason, OrderIds.NONE);
+                callback.onResult(reason, OrderIds.NONE, tradingDay);
             case TRADING_DAY_ARCHIVED ->
                 repeatUntilFinal(
                     request.setTradingDay(request.getTradingDay(), DaySource.CALLER), callback);
@@ -143,12 +140,12 @@ final class OrderSubmitter {
         });
   }
 
-  private void repeatUntilFinal(OrderRequest request, ObjLongConsumer<Reason> callback) {
+  private void repeatUntilFinal(OrderRequest request, ResultCallback callback) {
     attemptRequest(
         request,
-        (reason, orderId, _) -> {
+        (reason, orderId, tradingDay) -> {
           if (reason.endsRetries()) {
-            callback.accept(reason, orderId);
+            callback.onResult(reason, orderId, tradingDay);
           } else {
             venue.scheduleRetry(client, () -> repeatUntilFinal(request, callback));
           }

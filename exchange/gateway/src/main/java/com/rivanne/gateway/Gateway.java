@@ -141,7 +141,7 @@ public final class Gateway {
 
   /**
    * Returns the earliest {@link EventLoop#getTimeNs} at which {@code shard} is known to have opened
-   * {@code day}, which must be the latest one. Thread-safe.
+   * {@code day}, if this gateway ran on that day and it is recent. Thread-safe.
    */
   public OptionalLong findDayStartNs(int shard, int day) {
     return Arrays.stream(listings)

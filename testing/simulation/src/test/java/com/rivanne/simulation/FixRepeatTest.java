@@ -27,6 +27,20 @@ class FixRepeatTest extends FixScenario {
     assertAnswers(buyer, request, "35=9|11=c|39=0");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"35=G|41=a" + TERMS, "35=F|41=a" + BUY, "35=G|41=x" + TERMS, "35=F|41=x" + BUY})
+  void shouldRepeatRejectionOfWrongOrderId(String fields) {
+    String request = fields + "|11=c|37=" + (Long.parseLong(enterOrder()) << 1);
+    assertAnswers(buyer, request, "35=9|11=c");
+    String rejection = selectFields(buyer.received.getLast(), "35=|11=|37=|39=|102=|58=");
+    assertThat(rejection).containsAnyOf("58=OrderID (37) must be", "58=unknown_order");
+
+    assertAnswers(buyer, request, rejection);
+    assertAnswers(buyer, request + "|97=Y", rejection);
+    assertAnswers(logOn("OTHER", "RIVANNE", Map.of(7001, "1")), request, rejection);
+  }
+
   @Test
   void shouldNotRejectResendOfFirmThatSessionNoLongerHas() {
     enterOrder();

@@ -84,10 +84,14 @@ abstract class FixScenario {
   }
 
   void proposeDayCommand(DayCommand.Type type) {
+    proposeDayCommand(type, 1);
+  }
+
+  void proposeDayCommand(DayCommand.Type type, int day) {
     var session =
         new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
     var ledger = new LedgerClient(session, Duration.ofSeconds(10));
-    waitUntil(ledger.proposeCommand(new DayCommand(type, 1, 0))::isDone);
+    waitUntil(ledger.proposeCommand(new DayCommand(type, day, 0))::isDone);
   }
 
   void submitSell(String clientOrderId, String price, int quantity) {

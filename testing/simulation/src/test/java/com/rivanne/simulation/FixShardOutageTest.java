@@ -1,15 +1,19 @@
 package com.rivanne.simulation;
 
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.cluster.Role;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Logons while one of two shards has no leader. */
+/** Logons and requests while one of two shards has no leader. */
 class FixShardOutageTest extends FixScenario {
   private static final int STATE_SHARD =
       Math.floorMod(SimulatedCluster.CREDENTIAL.name().hashCode(), 2);
+  private static final int RESTING_ORDER_COUNT = 200;
 
   FixShardOutageTest() {
     super(
@@ -35,6 +39,33 @@ class FixShardOutageTest extends FixScenario {
     buyer.setConnecting(true);
 
     assertTradesOn(1 - STATE_SHARD, buyer);
+  }
+
+  @Test
+  void shouldNotDelayRequestBehindFurtherExpiries() {
+    for (int index = 0; index < RESTING_ORDER_COUNT; index++) {
+      int expectedCount = index + 1;
+      buyer.sendMessage(
+          "35=D|54=2|40=2|44=20|38=1|11=s%d|55=SIM%d".formatted(index, 1 - STATE_SHARD));
+      waitUntil(() -> buyer.received.size() == expectedCount);
+      assertThat(getField(buyer.received.getLast(), 150)).isEqualTo("0");
+    }
+    buyer.received.clear();
+    buyer.pauseAfterNextReport();
+    closeFirstDay(false);
+    int expiryCount = buyer.received.size();
+    assertThat(expiryCount).isBetween(1, RESTING_ORDER_COUNT - 1);
+    // A query for the day of a further expiry would not be answered.
+    stopShard(1 - STATE_SHARD);
+    buyer.setWritable(true);
+    waitUntil(() -> buyer.received.size() > expiryCount);
+
+    buyer.sendMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + STATE_SHARD);
+    runFor(1);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "11=|150="))
+        .contains("11=a|150=0");
   }
 
   private void assertTradesOn(int shard, SimulatedInitiator initiator) {

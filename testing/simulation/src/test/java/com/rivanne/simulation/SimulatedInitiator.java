@@ -161,6 +161,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     link.inputLost = true;
   }
 
+  /** Makes the link unwritable when the gateway sends its next ExecutionReport. */
+  void pauseAfterNextReport() {
+    link.pausesAfterReport = true;
+  }
+
   void setWritable(boolean writable) {
     link.writable = writable;
     link.loop.execute(link.acceptor::onWritable);
@@ -272,6 +277,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     private boolean inputLost;
     private boolean outputLost;
     private boolean writable = true;
+    private boolean pausesAfterReport;
 
     SimulatedLink(SimulatedNode gateway) {
       gatewayId = gateway.getId();
@@ -300,6 +306,12 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
     @Override
     public void sendMessage(String message) {
+      if (pausesAfterReport
+          && MessageUtils.getStringField(message, MsgType.FIELD).equals(MsgType.EXECUTION_REPORT)) {
+        pausesAfterReport = false;
+        writable = false;
+        acceptor.onWritable();
+      }
       deliverInput(() -> session.next(MessageUtils.parse(session, message)));
     }
 

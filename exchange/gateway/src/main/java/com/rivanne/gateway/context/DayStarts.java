@@ -2,6 +2,7 @@ package com.rivanne.gateway.context;
 
 import com.rivanne.cluster.shard.DayNotice;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -11,9 +12,11 @@ import java.util.stream.Stream;
 public final class DayStarts {
   private static final int ALL_SHARDS = -1;
 
-  private record Start(int day, long timeNs) {}
+  private static final int RETAINED_DAY_COUNT = 32;
 
-  private final Map<Integer, Start> startsByShard = new ConcurrentHashMap<>();
+  private record ShardDay(int shard, int day) {}
+
+  private final Map<ShardDay, Long> startTimesNs = new ConcurrentHashMap<>();
 
   /** The notice's transit time makes each start later, never earlier. */
   public void addNotice(DayNotice notice, long nowNs) {
@@ -27,13 +30,17 @@ public final class DayStarts {
 
   /** Returns the known times, at most two, at which {@code shard} had opened {@code day}. */
   public LongStream listStartsNs(int shard, int day) {
-    return Stream.of(startsByShard.get(shard), startsByShard.get(ALL_SHARDS))
-        .filter(start -> start != null && start.day() == day)
-        .mapToLong(Start::timeNs);
+    return Stream.of(new ShardDay(shard, day), new ShardDay(ALL_SHARDS, day))
+        .map(startTimesNs::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Long::longValue);
   }
 
   private void addStart(int shard, int day, long timeNs) {
-    startsByShard.merge(
-        shard, new Start(day, timeNs), (known, added) -> day > known.day() ? added : known);
+    if (startTimesNs.putIfAbsent(new ShardDay(shard, day), timeNs) == null) {
+      startTimesNs
+          .keySet()
+          .removeIf(key -> key.shard() == shard && key.day() <= day - RETAINED_DAY_COUNT);
+    }
   }
 }

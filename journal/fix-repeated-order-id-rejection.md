@@ -1,0 +1,13 @@
+# A repeated FIX replace with a wrong `OrderID`
+
+A review of the journal (a model) suspected that a repeat of such a cancel or replace was rejected as a duplicate. In
+the simulator it was not, because [the cancel that uses the ID up](fix-stale-rejection-id.md) names itself, and has no
+ID of the gateway's. But a replace with a resend flag got `cancelled_before_arrival` instead of its first rejection.
+
+**Cause.** A shard stores only that the ID is used up, and the gateway checked no `OrderID` of a resent replace.
+
+**Fix.** If the shard says that the ID of such a replace is used up, the gateway repeats the check.
+
+**Tests.** `FixRepeatTest.shouldRepeatRejectionOfWrongOrderId`.
+
+**Cost.** One more query. If the check passes meanwhile, the repeat is still rejected, but as `cancelled_before_arrival`.
