@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.client.MassCancel;
 import com.rivanne.client.Request;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.IgnoredColumns;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Side;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderFileTest {
   private static final String HEADER =
@@ -146,6 +149,81 @@ class OrderFileTest {
 
   @Test
   void shouldRefuseAValueInAnUnknownColumnUnlessItIsIgnored() throws IOException {
+    String text =
+        HEADER.replace("\n", ",Stop Price,\n") + ROWS.replace(",false\n", ",false,11.5,note\n");
+
+    assertThatThrownBy(() -> readText(text))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("line 3, column 12 (Stop Price): '11.5' is in an unknown column")
+        .hasMessageEndingWith("--ignore-column Stop_Price,13");
+    assertThatThrownBy(() -> readText(text, "stop_price")).hasMessageContaining("column 13");
+    assertThatThrownBy(() -> readText(text, "post_only"))
+        .hasMessageContaining("applies only to unknown columns");
+    assertThat(readText(text, "stop_price", "13")).isEqualTo(EXPECTED_REQUESTS);
+  }
+
+  @Test
+  void shouldRefuseOversizedRows() {
+    assertThatThrownBy(() -> readText(HEADER + "1".repeat(1_000_000)))
+        .hasMessageContaining("exceeds the maximum");
+    assertThatThrownBy(() -> readText(HEADER + ",".repeat(1_000_000)))
+        .hasMessageContaining("more than 1024 cells");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-5", "1.5", "1000000000001", "99999999999999999999999"})
+  void shouldLeaveAQuantityOutsideTheLimitsForTheVenueToReject(String quantity) throws IOException {
+    List<Request> requests = readText(HEADER + "1,1,new,AAA,buy,limit,day,1," + quantity + "\n");
+
+    assertThat(Limits.isValidQuantity(requests.getFirst().quantity())).isFalse();
+  }
+
+  @Test
+  void shouldKeepAQuotedIdExactly() throws IOException {
+    List<Request> requests = readText(HEADER + "1,\" =a,\"\"b \",new,AAA,buy,limit,day,1,1\n");
+
+    assertThat(requests.getFirst().clientOrderId()).isEqualTo(" =a,\"b ");
+  }
+
+  @Test
+  void shouldReadMassCancelsAndRefuseAPriceFilter() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("cancels.csv"),
+            HEADER + "1,a,mass_cancel\n1,b,Mass Cancel,AAA,SELL\n");
+    List<MassCancel> cancels = new ArrayList<>();
+
+    OrderFile.open(file, IgnoredColumns.NONE).readRequests(_ -> {}, cancels::add);
+
+    assertThat(cancels)
+        .containsExactly(MassCancel.forFirm(1, "a"), new MassCancel(1, "b", "AAA", Side.SELL));
+    assertThatThrownBy(() -> readText(HEADER + "1,a,mass_cancel,AAA,buy,,,9.5\n"))
+        .hasMessageContaining("is not allowed in a mass cancel");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,1,new,AAA,sell,limit,day,1.250,1.000,,\n",
+        "1,1,new,AAA,sell,market,ioc,,\"1,000\",,\n1,2,new,AAA,sell,limit,day,\"1,250\",5,,\n"
+      })
+  void shouldNotTakeAnAmbiguousNumberAsEvidenceOfTheNotation(String rows) {
+    assertThatThrownBy(() -> readText(HEADER + rows)).hasMessageContaining("is ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,a,new,AAA,buy,limit,day,9.5,10", "2,M,mass_cancel,"})
+  void shouldRefuseATruncatedLastRow(String row) {
+    assertThatThrownBy(() -> readText(CLEAN_TEXT + row))
+        .hasMessageContaining("line 6")
+        .hasMessageContaining("may be truncated");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The bytes equal those of a complete file without a last line ending",
+      withExceptions = AssertionError.class)
+  void shouldRefuseAFileThatIsTruncatedInItsLastCell() {
     String text =
         HEADER.replace("quantity,", "").replace("post_only", "quantity")
             + "1,a,new,AAA,buy,limit,day,9.5,,1000\n";
