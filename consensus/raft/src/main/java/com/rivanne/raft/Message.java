@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 public record Message(long senderBootId, long receiverBootId, long term, Body body) {
 
   /**
+   * Returns a handshake that only conveys the {@code tombstone} of a deleted replica. It names no
+   * boot, so it counts toward no quorum.
+   */
+  public static Message createRemovalNotice(Membership tombstone) {
+    var attestation = new Attestation(Trust.DAMAGED, Map.of(), tombstone);
+    return new Message(0, 0, tombstone.term(), new Handshake(0, false, attestation));
+  }
+
+  /**
    * Returns whether this message belongs on the connection for bulk data. Bulk messages should stay
    * in order among themselves; reordering them is safe but causes retransmissions.
    */

@@ -8,7 +8,6 @@ import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.replication.host.RecoveredNode;
 import com.rivanne.replication.host.ReplicaHost;
 import com.rivanne.replication.host.ReplicaStatus;
-import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -36,7 +35,7 @@ final class ListCluster {
   final List<Integer> committedValues = new ArrayList<>();
 
   private final ReplicationConfig config;
-  private final Topology topology;
+  private ThreeNodeTopology topology;
 
   ListCluster() {
     this(1);
@@ -84,6 +83,10 @@ final class ListCluster {
       host.getEventLoop(loopIndex).execute(() -> new ReplicaHost(host, loopIndex, node, factory));
     }
     replicaHosts[nodeId] = callOnLoop(nodeId, () -> new ReplicaHost(host, 0, node, factory));
+  }
+
+  void placeGroups(List<Integer> nodeIds) {
+    topology = topology.withReplicaNodeIds(nodeIds);
   }
 
   void cutPower(int nodeId) {

@@ -7,10 +7,20 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Three nodes with {@code loopCount} event loops each, which all hold {@code groupCount} groups.
+ * Three nodes with {@code loopCount} event loops each, and {@code groupCount} groups on {@code
+ * replicaNodeIds}.
  */
-record ThreeNodeTopology(int groupCount, int loopCount) implements Topology {
+record ThreeNodeTopology(int groupCount, int loopCount, int revision, List<Integer> replicaNodeIds)
+    implements Topology {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+
+  ThreeNodeTopology(int groupCount, int loopCount) {
+    this(groupCount, loopCount, 0, NODE_IDS);
+  }
+
+  ThreeNodeTopology withReplicaNodeIds(List<Integer> nodeIds) {
+    return new ThreeNodeTopology(groupCount, loopCount, revision + 1, nodeIds);
+  }
 
   private record TestNode(int id, String name, int eventLoopCount) implements Node {
     @Override
@@ -22,11 +32,6 @@ record ThreeNodeTopology(int groupCount, int loopCount) implements Topology {
   @Override
   public UUID clusterId() {
     return new UUID(1, 2);
-  }
-
-  @Override
-  public int revision() {
-    return 0;
   }
 
   @Override
@@ -68,11 +73,11 @@ record ThreeNodeTopology(int groupCount, int loopCount) implements Topology {
 
   @Override
   public List<Integer> getGroupIds(int nodeId) {
-    return IntStream.range(0, groupCount).boxed().toList();
+    return IntStream.range(0, replicaNodeIds.contains(nodeId) ? groupCount : 0).boxed().toList();
   }
 
   @Override
   public List<Integer> getReplicaNodeIds(int groupId) {
-    return NODE_IDS;
+    return replicaNodeIds;
   }
 }

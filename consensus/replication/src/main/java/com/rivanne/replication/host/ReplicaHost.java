@@ -225,7 +225,8 @@ public final class ReplicaHost {
       } else {
         Message copy = message.copy();
         nodeReplicas.runOnOwner(groupId, owned -> owned.onMessage(peerId, copy));
-        provisioner.createIfMember(context, groupId, message, ReplicaHost.this::startReplica);
+        provisioner.createIfMember(
+            context, peerId, groupId, message, ReplicaHost.this::startReplica);
       }
     }
 

@@ -8,6 +8,7 @@ import com.rivanne.replication.disk.DataDirectory.StoredReplica;
 import com.rivanne.replication.disk.LogSuffix;
 import com.rivanne.replication.disk.StorageLoss;
 import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replication.peer.PeerNetwork;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.SnapshotStore;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Creates and deletes a node's replicas as their groups' memberships change. Thread-safe.
  *
  * <p>A deleted replica leaves a tombstone: a damaged hard state with the membership that excluded
- * it. Only a newer membership creates the replica again.
+ * it. Only a newer membership creates the replica again. A peer with an older one may need this
+ * node for a quorum, and no other replica may have the tombstone's membership, so it is sent that.
  */
 final class ReplicaProvisioner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProvisioner.class);
@@ -60,10 +62,14 @@ final class ReplicaProvisioner {
 
   /**
    * Creates an empty replica if {@code message} shows that this node has joined its group, and
-   * passes it to {@code onCreated} on the calling loop.
+   * passes it to {@code onCreated} on the calling loop. Tells {@code peerId} if the node has left.
    */
   void createIfMember(
-      LoopContext context, int groupId, Message message, Consumer<StoredReplica> onCreated) {
+      LoopContext context,
+      int peerId,
+      int groupId,
+      Message message,
+      Consumer<StoredReplica> onCreated) {
     Membership membership = message.findMembership();
     if (membership == null
         || !membership.isMember(context.nodeId())
@@ -71,8 +77,15 @@ final class ReplicaProvisioner {
       return;
     }
     Membership tombstone = tombstoneByGroupId.get(groupId);
-    if ((tombstone != null && !membership.isNewerThan(tombstone))
-        || !claimedGroupIds.add(groupId)) {
+    if (tombstone != null && !membership.isNewerThan(tombstone)) {
+      // Version 0 is the guess of a replica that lost its log. An outdated tombstone could exclude
+      // that replica, and make it delete its files.
+      if (membership.version() > 0 && !claimedGroupIds.contains(groupId)) {
+        sendRemovalNotice(context, peerId, groupId, tombstone);
+      }
+      return;
+    }
+    if (!claimedGroupIds.add(groupId)) {
       return;
     }
     LOGGER.info("Joining {}", context.getCluster().getGroupName(groupId));
@@ -120,6 +133,14 @@ final class ReplicaProvisioner {
           context.disk().replaceState(groupId, tombstone, () -> fileWorker.execute(deletion));
           context.disk().submitWrites();
         });
+  }
+
+  private static void sendRemovalNotice(
+      LoopContext context, int peerId, int groupId, Membership tombstone) {
+    PeerNetwork.Route route = context.network().openRoute(peerId);
+    if (route != null) {
+      route.sendMessage(groupId, Message.createRemovalNotice(tombstone));
+    }
   }
 
   private static void deleteFiles(SnapshotStore snapshots) {
