@@ -5,4 +5,4 @@
 - **Cause.** That file was the only record of the owner, and an unreadable one was overwritten.
 - **Fix.** The log names its owner too. If neither record exists, a directory with a log or an intact snapshot is refused. The file is now replaced atomically.
 - **Test.** `DataDirectoryOwnerTest`.
-- **Cost.** A node that loses both records, but keeps a snapshot, needs an operator.
+- **Cost.** A node that loses both records, but keeps a snapshot, needed an operator until [a later fix](corrupt-identity-and-log.md).

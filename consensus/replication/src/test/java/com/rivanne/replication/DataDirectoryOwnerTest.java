@@ -1,7 +1,10 @@
 package com.rivanne.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.raft.Trust;
+import com.rivanne.storage.SnapshotStore;
 import com.rivanne.testkit.disk.FileDamage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,16 +30,41 @@ class DataDirectoryOwnerTest {
     assertThatThrownBy(() -> cluster.startNode(2)).hasMessageContaining("belongs to node 1");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void shouldHealWithoutItsIdentityFileAndItsLog(FileDamage damage) {
+    damageOwnerRecords(damage);
+
+    cluster.startNode(2);
+
+    cluster.assertReplicasConverge();
+  }
+
   @Test
-  void shouldRefuseASnapshotOfUnknownOwnerAtEveryStart() {
-    cluster.disks[2].listPaths().stream()
-        .filter(path -> path.equals("identity") || path.endsWith(".wal"))
-        .forEach(path -> FileDamage.DELETE.applyTo(cluster.disks[2], path));
+  void shouldKeepButNotLoadASnapshotOfUnknownOwnerAtEveryStart() {
+    cluster.cutPower(0);
+    cluster.cutPower(1);
+    cluster.disks[2].restoreImage(cluster.disks[1].captureImage());
+    var replicaDirectory = cluster.disks[2].getRoot().openSubdirectory("shard-0");
+    long snapshotIndex = new SnapshotStore(replicaDirectory).loadSnapshot().index();
+    damageOwnerRecords(FileDamage.DELETE);
 
     for (int startCount = 0; startCount < 2; startCount++) {
-      assertThatThrownBy(() -> cluster.startNode(2)).hasMessageContaining("may belong to another");
+      cluster.startNode(2);
+      cluster.runUntilStable();
+      assertThat(cluster.getStatus(2).appliedIndex()).isZero();
+      assertThat(cluster.getStatus(2).raft().trust()).isEqualTo(Trust.DAMAGED);
       cluster.cutPower(2);
     }
+
+    cluster
+        .disks[2]
+        .getRoot()
+        .openSubdirectory("shard-0")
+        .renameFile("snapshot.unowned", "snapshot");
+    cluster.startNode(2);
+    cluster.runUntilStable();
+    assertThat(cluster.getStatus(2).appliedIndex()).isEqualTo(snapshotIndex);
   }
 
   @ParameterizedTest
@@ -47,5 +75,12 @@ class DataDirectoryOwnerTest {
     cluster.startNode(2);
 
     cluster.assertReplicasConverge();
+  }
+
+  private void damageOwnerRecords(FileDamage damage) {
+    assertThat(cluster.disks[2].listPaths()).contains("shard-0/snapshot");
+    cluster.disks[2].listPaths().stream()
+        .filter(path -> path.equals("identity") || path.endsWith(".wal"))
+        .forEach(path -> damage.applyTo(cluster.disks[2], path));
   }
 }

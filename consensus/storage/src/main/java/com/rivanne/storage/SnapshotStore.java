@@ -19,6 +19,7 @@ public final class SnapshotStore {
   private static final FileFormat FORMAT = new FileFormat("RVSN", 2);
   private static final String FILE_NAME = "snapshot";
   private static final String TEMPORARY_FILE_NAME = "snapshot.tmp";
+  private static final String UNOWNED_FILE_NAME = "snapshot.unowned";
   private static final String FILES_DIRECTORY_NAME = "files";
 
   private final Directory directory;
@@ -143,6 +144,21 @@ public final class SnapshotStore {
   public void deleteSnapshot() {
     directory.deleteFile(FILE_NAME);
     directory.sync();
+  }
+
+  /**
+   * Durably renames the snapshot, whose owner is unknown, so that it counts as lost.
+   *
+   * @return whether there was one
+   */
+  public boolean quarantineSnapshot() {
+    boolean hasSnapshot = directory.hasFile(FILE_NAME);
+    if (hasSnapshot) {
+      directory.renameFile(FILE_NAME, UNOWNED_FILE_NAME);
+    }
+    // Also covers the rename of a process that was killed before its sync.
+    directory.sync();
+    return hasSnapshot;
   }
 
   /** Returns the stored snapshot, or null if it is missing or corrupt. */

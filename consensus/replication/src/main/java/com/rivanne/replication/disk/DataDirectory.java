@@ -112,12 +112,8 @@ public final class DataDirectory {
     var directory = new DataDirectory(root, recoveredWal);
     if (recoveredWal.owner() != null) {
       verifyOwner(recoveredWal.owner(), expectedIdentity);
-    } else if (identity == null && directory.hasUsableData(cluster, nodeId)) {
-      throw new StorageException(
-          "file identity is missing or corrupt and the write-ahead log names no owner, so the data"
-              + " directory may belong to another node than "
-              + expectedIdentity
-              + "; put that file back, or empty the directory to copy the data from the peers");
+    } else if (identity == null) {
+      directory.quarantineUnownedData(cluster, nodeId);
     }
     if (identity == null) {
       writeIdentity(root, expectedIdentity);
@@ -137,14 +133,26 @@ public final class DataDirectory {
     }
   }
 
-  /** Retained files do not count: they are used only if they match the manifest of a snapshot. */
-  private boolean hasUsableData(Topology cluster, int nodeId) {
-    return !recoveredWal.groups().isEmpty()
-        || findGroupIds(cluster, nodeId).stream()
-            .map(cluster::getGroupName)
-            .filter(root::hasSubdirectory)
-            .map(name -> new SnapshotStore(root.openSubdirectory(name)))
-            .anyMatch(store -> store.findIntactSnapshot() != null);
+  /** Retained files can stay: they are used only if they match the manifest of a snapshot. */
+  private void quarantineUnownedData(Topology cluster, int nodeId) {
+    // Only an intact log of an earlier release has groups but no owner.
+    if (!recoveredWal.groups().isEmpty()) {
+      throw new StorageException(
+          "file identity is missing or corrupt and the write-ahead log names no owner, so the data"
+              + " directory may belong to another node than "
+              + describeIdentity(cluster, nodeId)
+              + "; put that file back, or empty the directory to copy the data from the peers");
+    }
+    for (int groupId : findGroupIds(cluster, nodeId)) {
+      String name = cluster.getGroupName(groupId);
+      if (root.hasSubdirectory(name)
+          && new SnapshotStore(root.openSubdirectory(name)).quarantineSnapshot()) {
+        LOGGER.warn(
+            "Renamed {}/snapshot to snapshot.unowned: neither file identity nor the write-ahead"
+                + " log names its owner",
+            name);
+      }
+    }
   }
 
   public WriteAheadLog getLog() {
