@@ -76,11 +76,11 @@ public final class NodeServer {
           "run 'rivanne format' first if the cluster is new; to join a running one, delete "
               + directory.getUnformattedMarkerFile());
     }
+    LayoutGuard.checkLayout(directory);
     // A second of CPU time, which is not worth it where nodes share their CPUs.
     if (options.pinLoops() && node.role() != Role.LEDGER) {
       ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
     }
-    LayoutGuard.checkLayout(directory, resolver.getDeployment().config());
     IncarnationGuard.checkIncarnation(
         directory, nodeName, resolver.getDeployment().getAddresses(node));
     ProcessEventSink.startLog(nodeName);

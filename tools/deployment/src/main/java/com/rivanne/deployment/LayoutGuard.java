@@ -26,12 +26,15 @@ public final class LayoutGuard {
 
   private LayoutGuard() {}
 
-  /** Checks {@code config} against the constraints recorded earlier, and records any new ones. */
-  public static void checkLayout(ClusterDirectory directory, ClusterConfig config)
-      throws IOException {
+  /**
+   * Checks the configuration against the constraints recorded earlier, and records any new ones.
+   */
+  public static void checkLayout(ClusterDirectory directory) throws IOException {
     Path file = directory.getLayoutFile();
-    Set<String> constraints = listConstraints(config);
     try (var _ = directory.lockFiles()) {
+      // A copy from before the lock could be older than what another process has recorded since.
+      ClusterConfig config = ClusterFileReader.readDeployment(directory).config();
+      Set<String> constraints = listConstraints(config);
       List<String> recordedConstraints =
           FileStatus.exists(file) ? Files.readAllLines(file) : List.of();
       for (String constraint : recordedConstraints) {

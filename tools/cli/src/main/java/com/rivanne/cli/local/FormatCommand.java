@@ -41,7 +41,7 @@ public final class FormatCommand extends ClusterCommand {
       throw new CommandException(
           "this cluster is already formatted; a node without data copies it from its peers");
     }
-    LayoutGuard.checkLayout(getClusterDirectory(), deployment.config());
+    LayoutGuard.checkLayout(getClusterDirectory());
     getErr()
         .println("Formatted " + String.join(", ", nodes.stream().map(NodeConfig::name).toList()));
     return ExitCode.SUCCESS;

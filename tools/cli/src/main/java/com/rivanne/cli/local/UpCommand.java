@@ -54,7 +54,7 @@ public final class UpCommand extends ClusterCommand {
     List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
     getErr().println("Starting the nodes in " + directory.root());
     setup.formatNodes(deployment, deployment.selectLocalNodes(List.of()));
-    LayoutGuard.checkLayout(directory, deployment.config());
+    LayoutGuard.checkLayout(directory);
 
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
       ClusterStarter starter =

@@ -1,0 +1,75 @@
+package com.rivanne.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.deployment.planning.ClusterPlan;
+import com.rivanne.deployment.planning.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LayoutGuardTest {
+  private final Deployment deployment =
+      new ClusterPlan(1, 4, 1, 1, List.of(new InstrumentConfig(0, "ACME", 100, 0)))
+          .createDeployment(Machine.detectResources());
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void createDirectory(@TempDir Path root) {
+    directory = new ClusterDirectory(root);
+  }
+
+  @Test
+  void shouldAcceptARevisionThatIsRecordedWhileItWaitsForTheLock() throws Exception {
+    writePlacement(1, List.of(1, 2, 3));
+    LayoutGuard.checkLayout(directory);
+    String recordedLayout = Files.readString(directory.getLayoutFile());
+    Files.delete(directory.getLayoutFile());
+    writePlacement(0, List.of(0, 1, 2));
+    FutureTask<Void> check =
+        new FutureTask<>(
+            () -> {
+              LayoutGuard.checkLayout(directory);
+              return null;
+            });
+
+    try (var _ = directory.lockFiles()) {
+      Thread thread = Thread.ofPlatform().start(check);
+      while (thread.getState() != Thread.State.WAITING && !check.isDone()) {
+        Thread.sleep(1);
+      }
+      writePlacement(1, List.of(1, 2, 3));
+      Files.writeString(directory.getLayoutFile(), recordedLayout);
+    }
+
+    check.get();
+    assertThat(directory.getLayoutFile()).hasContent(recordedLayout);
+  }
+
+  @Test
+  void shouldRefuseAFileWithAnEarlierRevisionOrAMoveWithinARevision() throws IOException {
+    writePlacement(1, List.of(1, 2, 3));
+    LayoutGuard.checkLayout(directory);
+
+    for (int revision = 0; revision <= 1; revision++) {
+      writePlacement(revision, List.of(0, 1, 2));
+      assertThatThrownBy(() -> LayoutGuard.checkLayout(directory))
+          .hasMessageContaining("in revision 1; undo the edit");
+    }
+  }
+
+  private void writePlacement(int revision, List<Integer> nodeIds) throws IOException {
+    ClusterConfig config = deployment.config();
+    ClusterFileWriter.writeDeployment(
+        directory,
+        deployment.withConfig(config.withTopology(revision, config.nodes(), List.of(nodeIds))));
+  }
+}
