@@ -35,6 +35,7 @@ final class RandomizedGroupRun {
   private final int snapshotPercent;
   private Placement placement;
   private int commandCount;
+  private boolean hasEmptiedDisk;
   int damageCount;
   int installedSnapshotCount;
 
@@ -190,8 +191,12 @@ final class RandomizedGroupRun {
     damageCount++;
     if (random.nextBoolean()) {
       node.restartEmpty();
+      hasEmptiedDisk = true;
     } else {
-      node.restartFrom(pickOne(backups.get(node.id)));
+      StoredState backup = pickOne(backups.get(node.id));
+      // A spare node's backup is that of an empty disk until the node has caught up.
+      hasEmptiedDisk |= backup.hardState().damaged();
+      node.restartFrom(backup);
     }
   }
 
@@ -212,6 +217,7 @@ final class RandomizedGroupRun {
     // One empty disk halts two voters during a change; see Tally.isMajorityDamaged.
     if (voterCount == 2
         && size > voterCount
+        && hasEmptiedDisk
         && group.nodes.stream()
             .anyMatch(
                 node -> node.replica.getStatus().waitReason() == WaitReason.MAJORITY_DAMAGED)) {

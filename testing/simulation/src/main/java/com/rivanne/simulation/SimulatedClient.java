@@ -178,6 +178,7 @@ final class SimulatedClient implements SessionListener {
     if (report.sequence() <= replayedSequenceByShard[shard]) {
       checkRule(
           reportsBeforeReplay.contains(report), "a recovery reuses no report sequence", report);
+      onProgress(shard, report.epoch());
       return;
     }
     checkRule(

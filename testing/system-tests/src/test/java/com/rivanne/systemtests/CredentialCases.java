@@ -56,6 +56,13 @@ abstract class CredentialCases {
   }
 
   @Test
+  void shouldRefuseCredentialForUnlistedFirm() {
+    assertThat(
+            cluster.commands.runInProcess("credential other --firms 41").assertExitCode(2).stderr())
+        .contains("1-40");
+  }
+
+  @Test
   void shouldRefuseOrdersOfReadOnlyCredential() throws Exception {
     ClientCredential credential = cluster.issueCredential("reader", "--firms 31 --read-only");
     ApiClient api = cluster.connectApi(SplitCluster.LOCAL_GATEWAY, credential);

@@ -52,6 +52,7 @@ class ReadQueueTest {
     for (int index = 0; index < 200; index++) {
       submitReads(Credential.forToken("flooder-" + index, "token", FirmSet.of(1)), 1);
     }
+    assertThat(startedReads).hasSize(ReadQueue.MAX_RUNNING_READS);
     submitReads(FIRST, 1);
 
     assertThatThrownBy(() -> submitReads(FIRST, 1)).hasMessageContaining("too many reads");

@@ -153,7 +153,13 @@ public final class MarketDataChecker {
           instrument,
           firstSequence,
           lastSequence);
-      tradeSequences.put(instrument, lastSequence);
+      Long previous = tradeSequences.put(instrument, lastSequence);
+      checkRule(
+          firstSequence <= lastSequence && (previous == null || firstSequence == previous + 1),
+          "P2: a gap in public trades starts after the last delivered trade",
+          instrument,
+          firstSequence,
+          lastSequence);
     }
 
     private void recordBook(DepthBook book) {
