@@ -7,8 +7,8 @@ violation. Since requests without a day are checked against the archived IDs, so
 
 **Fix.** Every attempt names the day on which its request was generated. `unknown_order` is a violation unless the order
 belongs to an earlier day, and so is `trading_day_archived` unless it answers a retry from an earlier day that already
-has its result.
+has its result. After either answer, `load` asks the venue whether that day is archived.
 
 **Tests.** `LoadAfterArchiveTest` and `IssueDaysTest`.
 
-**Cost.** For a closed day that is not archived yet, `load` would not notice a wrong `unknown_order`. `check` does.
+**Cost.** One query after each epoch that had such an answer.

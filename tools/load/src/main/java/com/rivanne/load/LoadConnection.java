@@ -3,14 +3,17 @@ package com.rivanne.load;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.NetChange;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.DeferredTask;
 import java.util.Arrays;
@@ -143,6 +146,28 @@ final class LoadConnection implements SessionListener {
     context.measurements().recordSettledEpoch(epoch);
     context.answers().checkAnswers();
     unsettledFills.settleFills(epoch, context.loop().getTimeNs());
+    checkArchivedDay(context.tracker().takeAssumedArchivedDay());
+  }
+
+  /** The answer to any query by client order ID states the last archived day. */
+  private void checkArchivedDay(int day) {
+    if (day == 0) {
+      return;
+    }
+    session.queryOrder(
+        firms.streamFirms().findFirst().orElseThrow(),
+        Query.ANY_INSTRUMENT,
+        OrderIds.NONE,
+        ClientOrderId.of("archived-day"),
+        result -> {
+          if (result.reason() != Reason.NONE) {
+            context.tracker().assumeArchivedDay(day);
+          } else if (result.archivedDay() < day) {
+            context
+                .violations()
+                .addViolation("the venue forgot a request of day " + day + " before its archiving");
+          }
+        });
   }
 
   private void resumeBacklogs() {

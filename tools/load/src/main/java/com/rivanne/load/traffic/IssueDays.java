@@ -10,6 +10,7 @@ import org.agrona.collections.LongArrayList;
 final class IssueDays {
   private final LongArrayList firstCounters = new LongArrayList();
   private final IntArrayList days = new IntArrayList();
+  private int assumedArchivedDay;
 
   IssueDays() {
     firstCounters.addLong(0);
@@ -32,9 +33,27 @@ final class IssueDays {
     return days.getInt(index);
   }
 
-  /** Returns whether the venue may have archived, and so forgotten, the request of {@code key}. */
-  boolean mayBeArchived(long key) {
-    return key != RequestKeys.NONE && getDay(key) < getLatestDay();
+  /**
+   * Returns whether the venue may have archived, and so forgotten, the request of {@code key}. If
+   * so, {@link #takeAssumedArchivedDay} covers its day.
+   */
+  boolean tryAssumeArchived(long key) {
+    if (key == RequestKeys.NONE || getDay(key) >= getLatestDay()) {
+      return false;
+    }
+    assumeArchivedDay(getDay(key));
+    return true;
+  }
+
+  void assumeArchivedDay(int day) {
+    assumedArchivedDay = Math.max(assumedArchivedDay, day);
+  }
+
+  /** Returns the highest day that was assumed to be archived since the previous call, or 0. */
+  int takeAssumedArchivedDay() {
+    int day = assumedArchivedDay;
+    assumedArchivedDay = 0;
+    return day;
   }
 
   private int getLatestDay() {

@@ -106,6 +106,16 @@ public final class RequestTracker {
     issueDays.advanceDay(day, keys.getLastCounter() + 1);
   }
 
+  /** Returns the day through which the results since the previous call imply an archive, or 0. */
+  public int takeAssumedArchivedDay() {
+    return issueDays.takeAssumedArchivedDay();
+  }
+
+  /** Returns {@code day} to {@link #takeAssumedArchivedDay}, because it could not be checked. */
+  public void assumeArchivedDay(int day) {
+    issueDays.assumeArchivedDay(day);
+  }
+
   /** Returns the number of requests and deliberate retries that have no final result yet. */
   public int getPendingCount() {
     return pendingCount;
@@ -211,7 +221,7 @@ public final class RequestTracker {
       applyOutcome(slot, reason, orderId);
     } else if ((table.getInt(slot, REASON_CODE) != reason.getCode()
             || table.getLong(slot, ORDER_ID) != orderId)
-        && !(reason == Reason.TRADING_DAY_ARCHIVED && issueDays.mayBeArchived(key))) {
+        && !(reason == Reason.TRADING_DAY_ARCHIVED && issueDays.tryAssumeArchived(key))) {
       reportViolation(slot, "got another result on a retry: " + reason + ", order " + orderId);
     }
     table.addValue(slot, PENDING_ATTEMPT_COUNT, -1);
@@ -380,7 +390,7 @@ public final class RequestTracker {
   private void applyRejection(int slot, int targetSlot, Reason reason) {
     boolean isTargetArchived =
         reason == Reason.UNKNOWN_ORDER
-            && issueDays.mayBeArchived(table.getLong(slot, ORIGINAL_KEY));
+            && issueDays.tryAssumeArchived(table.getLong(slot, ORIGINAL_KEY));
     if (!reason.getStatus().isFinal()
         || (IMPOSSIBLE_REASONS.contains(reason) && !isTargetArchived)) {
       reportViolation(slot, "got the unexpected result " + reason);

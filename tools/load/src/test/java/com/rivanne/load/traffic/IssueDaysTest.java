@@ -10,7 +10,7 @@ class IssueDaysTest {
   void shouldKeepEachKeysDayAndExcuseOnlyEarlierDays() {
     IssueDays days = new IssueDays();
     days.advanceDay(3, 1);
-    assertThat(days.mayBeArchived(1)).isFalse();
+    assertThat(days.tryAssumeArchived(1)).isFalse();
 
     days.advanceDay(4, 100);
     days.advanceDay(3, 150);
@@ -18,7 +18,9 @@ class IssueDaysTest {
 
     assertThat(LongStream.of(1, 99, 100, 175, 300).mapToInt(days::getDay))
         .containsExactly(3, 3, 4, 4, 4);
-    assertThat(LongStream.of(RequestKeys.NONE, 99, 100, 300).filter(days::mayBeArchived))
+    assertThat(LongStream.of(RequestKeys.NONE, 99, 100, 300).filter(days::tryAssumeArchived))
         .containsExactly(99L);
+    assertThat(days.takeAssumedArchivedDay()).isEqualTo(3);
+    assertThat(days.takeAssumedArchivedDay()).isZero();
   }
 }
