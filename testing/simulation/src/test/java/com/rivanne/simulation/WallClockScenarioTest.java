@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times of a shard's reports while wall clocks are wrong, and afterwards. */
 class WallClockScenarioTest {
@@ -78,6 +79,16 @@ class WallClockScenarioTest {
     assertThat(submitOrderAtRealTime("failover")).isAfter(correctedTime).isBefore(futureTime);
     assertThat(queryTime("during")).isEqualTo(futureTime);
     assertThat(queryTime("corrected")).isEqualTo(correctedTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard's time follows the clocks of most nodes, also if they are wrong",
+      withExceptions = AssertionError.class)
+  void shouldNotSetARightTimeBack() {
+    Instant rightTime = submitOrderAtRealTime("before");
+    setAllClockErrors(Duration.ofDays(-1));
+    assertThat(submitOrder("during")).isAfterOrEqualTo(rightTime);
   }
 
   private void setAllClockErrors(Duration error) {
