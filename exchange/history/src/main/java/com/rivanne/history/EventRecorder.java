@@ -12,6 +12,7 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
 import com.rivanne.storage.CorruptDataException;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,7 @@ final class EventRecorder {
     checkOrderInProgress(false);
     event.timeUs = Math.max(event.timeUs, timeUs);
     if (gaps.restoreGapPending() && timeUs != Timestamps.NONE) {
-      skipRestoreGap(timeUs);
+      skipRange(afterSequence -> gaps.withRestoreGap(afterSequence, timeUs));
     }
   }
 
@@ -99,12 +100,15 @@ final class EventRecorder {
       gaps = gaps.withGap(event.sequence);
       publishEvent();
     }
+    if (RestoreRounds.isRecovery(markedRound) && gaps.needsRecoveryOffset(lastSequence)) {
+      skipRange(afterSequence -> gaps.withRecoveryOffset(afterSequence));
+    }
   }
 
   /** The gap lies between two blocks, because only a block's header holds a sequence. */
-  private void skipRestoreGap(long timeUs) {
+  private void skipRange(LongFunction<SequenceGaps> addGapAfter) {
     padOpenBlock();
-    gaps = gaps.withRestoreGap(lastSequence, timeUs);
+    gaps = addGapAfter.apply(lastSequence);
     lastSequence += gaps.restoreGaps().getLast().sequenceCount();
     appendPadding();
   }

@@ -1,8 +1,11 @@
 package com.rivanne.history;
 
-/** Marks the round of a restore in the argument of {@link ShardHistory#skipSequences}. */
+/**
+ * Marks the round of a restore or a recovery in the argument of {@link ShardHistory#skipSequences}.
+ */
 public final class RestoreRounds {
   private static final long RESTORE_FLAG = 1L << 62;
+  private static final long RECOVERY_FLAG = 1L << 61;
 
   private RestoreRounds() {}
 
@@ -13,11 +16,20 @@ public final class RestoreRounds {
     return round | RESTORE_FLAG;
   }
 
+  /** With such a round, a restored shard also skips {@link SequenceGaps#RECOVERY_OFFSET}. */
+  public static long markAsRecovery(long round) {
+    return round | RECOVERY_FLAG;
+  }
+
+  static boolean isRecovery(long markedRound) {
+    return (markedRound & RECOVERY_FLAG) != 0;
+  }
+
   static boolean isRestore(long markedRound) {
     return (markedRound & RESTORE_FLAG) != 0;
   }
 
   static long getRound(long markedRound) {
-    return markedRound & ~RESTORE_FLAG;
+    return markedRound & ~(RESTORE_FLAG | RECOVERY_FLAG);
   }
 }

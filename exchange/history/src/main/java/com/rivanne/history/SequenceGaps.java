@@ -13,13 +13,20 @@ import java.util.stream.Stream;
  * numbered as if those sequences did not exist. Immutable.
  *
  * @param firstSequences the sequence of each {@link EventType#GAP} event, in ascending order
- * @param restoreGaps the ranges between two blocks that restores have skipped
+ * @param restoreGaps the ranges between two blocks that restores and {@link #RECOVERY_OFFSET} have
+ *     skipped
  * @param restoreGapPending whether a restore has yet to skip its range
  */
 record SequenceGaps(
     List<Long> firstSequences, List<RestoreGap> restoreGaps, boolean restoreGapPending) {
   /** More than a shard can assign in an hour. */
   static final long SKIPPED_SEQUENCE_COUNT = 1L << 36;
+
+  /**
+   * What the first recovery of a restored shard skips in addition. Without it, the clock of a later
+   * restore would reach the recovered shard's sequences after 6 days; with it, after 34 years.
+   */
+  static final long RECOVERY_OFFSET = 1L << 47;
 
   static final SequenceGaps NONE = new SequenceGaps(List.of(), List.of(), false);
 
@@ -81,13 +88,40 @@ record SequenceGaps(
    * earlier restore of the same backup.
    */
   SequenceGaps withRestoreGap(long afterSequence, long timeUs) {
+    long offsetS = hasRecoveryOffset() ? RECOVERY_OFFSET / SEQUENCES_PER_SECOND : 0;
     long elapsedS =
-        Math.clamp(TimeUnit.MICROSECONDS.toSeconds(timeUs) - TIME_ORIGIN_S, 0, MAX_ELAPSED_S);
+        Math.clamp(
+            TimeUnit.MICROSECONDS.toSeconds(timeUs) - TIME_ORIGIN_S + offsetS,
+            offsetS,
+            MAX_ELAPSED_S);
     long gapCount = firstSequences.size() + (restoreGaps.size() + 1L) * RESERVED_GAPS_PER_RESTORE;
     long endSequence = gapCount * SKIPPED_SEQUENCE_COUNT + elapsedS * SEQUENCES_PER_SECOND;
-    var gap = new RestoreGap(afterSequence, Math.max(0, endSequence - afterSequence));
+    return withRange(
+        new RestoreGap(afterSequence, Math.max(0, endSequence - afterSequence)), false);
+  }
+
+  /**
+   * Returns whether the shard was restored, and has yet to skip an offset for which it has room.
+   */
+  boolean needsRecoveryOffset(long lastSequence) {
+    return (restoreGapPending || !restoreGaps.isEmpty())
+        && !hasRecoveryOffset()
+        && lastSequence + RECOVERY_OFFSET < MAX_ELAPSED_S * SEQUENCES_PER_SECOND;
+  }
+
+  SequenceGaps withRecoveryOffset(long afterSequence) {
+    return withRange(new RestoreGap(afterSequence, RECOVERY_OFFSET), restoreGapPending);
+  }
+
+  private boolean hasRecoveryOffset() {
+    return restoreGaps.stream().anyMatch(gap -> gap.sequenceCount() == RECOVERY_OFFSET);
+  }
+
+  private SequenceGaps withRange(RestoreGap gap, boolean isRestoreGapPending) {
     return new SequenceGaps(
-        firstSequences, Stream.concat(restoreGaps.stream(), Stream.of(gap)).toList(), false);
+        firstSequences,
+        Stream.concat(restoreGaps.stream(), Stream.of(gap)).toList(),
+        isRestoreGapPending);
   }
 
   /** Returns {@code sequence} less the skipped sequences up to it. Does not allocate. */

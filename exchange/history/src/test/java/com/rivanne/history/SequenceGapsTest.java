@@ -5,26 +5,107 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** Each new shard stands for one restore of the same backup. */
 class SequenceGapsTest {
-  private static final long BACKUP_SEQUENCE = 1000;
   private static final Instant FIRST_RESTORE = Instant.parse("2027-03-01T00:00:00Z");
+  // The time in which the clock of a restore advances by the gap of one recovery.
+  private static final long GAP_DURATION_S = 1 << 19;
+  private static final long SEQUENCES_PER_HOUR = 3600L << 17;
 
-  @Test
-  @ExpectedToFail("A recovery skips as many sequences as the clock of a restore does in 6 days")
-  void shouldNotRestoreIntoTheSequencesOfAnEarlierRestoreThatWasRecovered() {
-    long recoveredSequence =
-        getRestoredSequence(FIRST_RESTORE) + SequenceGaps.SKIPPED_SEQUENCE_COUNT;
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void shouldNotRestoreIntoTheSequencesOfAnEarlierRestoreThatWasRecovered(int recoveryCount) {
+    long recoveredSequence = restoreShard(FIRST_RESTORE, recoveryCount).getLastSequence();
 
-    long laterSequence = getRestoredSequence(FIRST_RESTORE.plusSeconds(1 << 19));
+    Instant laterTime = FIRST_RESTORE.plusSeconds(recoveryCount * GAP_DURATION_S);
+    long laterSequence = restoreShard(laterTime, 0).getLastSequence();
 
-    assertThat(laterSequence).isNotEqualTo(recoveredSequence);
+    assertThat(Math.abs(recoveredSequence - laterSequence)).isGreaterThan(1L << 46);
   }
 
-  private static long getRestoredSequence(Instant time) {
-    long timeUs = ChronoUnit.MICROS.between(Instant.EPOCH, time);
-    SequenceGaps gaps = SequenceGaps.NONE.withRestoreGap(BACKUP_SEQUENCE, timeUs);
-    return BACKUP_SEQUENCE + gaps.restoreGaps().getLast().sequenceCount();
+  @Test
+  void shouldKeepTheOrderOfTwoRestoresThatWereBothRecovered() {
+    long firstSequence = restoreShard(FIRST_RESTORE, 1).getLastSequence();
+
+    long laterSequence = restoreShard(FIRST_RESTORE.plusSeconds(3600), 1).getLastSequence();
+
+    assertThat(laterSequence - firstSequence).isEqualTo(SEQUENCES_PER_HOUR);
+  }
+
+  @Test
+  @ExpectedToFail("A second recovery skips as many sequences as a restore's clock does in 6 days")
+  void shouldNotRecoverIntoTheSequencesOfAnEarlierRestoreThatWasRecoveredTwice() {
+    long firstSequence = restoreShard(FIRST_RESTORE, 2).getLastSequence();
+
+    long laterSequence =
+        restoreShard(FIRST_RESTORE.plusSeconds(GAP_DURATION_S), 1).getLastSequence();
+
+    assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
+  @Test
+  void shouldFollowTheClockWhenABackupOfARecoveredRestoreIsRestored() {
+    ShardHistory first = restoreShard(FIRST_RESTORE, 1);
+    ShardHistory later = restoreShard(FIRST_RESTORE, 1);
+    long backupSequence = first.getLastSequence();
+
+    applyRestore(first, 3, FIRST_RESTORE.plusSeconds(3600));
+    applyRestore(later, 3, FIRST_RESTORE.plusSeconds(7200));
+
+    assertThat(first.getLastSequence() - backupSequence)
+        .isGreaterThan(SequenceGaps.SKIPPED_SEQUENCE_COUNT);
+    assertThat(later.getLastSequence() - first.getLastSequence()).isEqualTo(SEQUENCES_PER_HOUR);
+  }
+
+  @Test
+  void shouldSkipBeyondAnEarlierRecoveryThatTheSurvivorMissed() {
+    ShardHistory survivor = restoreShard(FIRST_RESTORE, 0);
+
+    survivor.skipSequences(RestoreRounds.markAsRecovery(3));
+
+    assertThat(survivor.getLastSequence() - restoreShard(FIRST_RESTORE, 1).getLastSequence())
+        .isGreaterThan(SequenceGaps.SKIPPED_SEQUENCE_COUNT / 2);
+  }
+
+  @Test
+  void shouldSkipOnlyOneGapForAnEntryWithoutTheFlagOrWithoutARestore() {
+    ShardHistory restored = restoreShard(FIRST_RESTORE, 0);
+    long restoredSequence = restored.getLastSequence();
+    ShardHistory original = new TestReplica(HistoryConfig.SMALL, 1).history;
+
+    restored.skipSequences(2);
+    original.skipSequences(RestoreRounds.markAsRecovery(1));
+
+    assertThat(restored.getLastSequence() - restoredSequence)
+        .isEqualTo(original.getLastSequence())
+        .isEqualTo(EventType.GAP.getSequenceCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2051-01-01T00:00:00Z", "2200-01-01T00:00:00Z"})
+  void shouldKeepSequencesWithin48Bits(Instant time) {
+    ShardHistory history = restoreShard(time, 2);
+
+    applyRestore(history, 4, time.plus(7300, ChronoUnit.DAYS));
+
+    assertThat(history.getLastSequence()).isLessThan(1L << 48);
+  }
+
+  private static ShardHistory restoreShard(Instant time, int recoveryCount) {
+    ShardHistory history = new TestReplica(HistoryConfig.SMALL, 1).history;
+    applyRestore(history, 1, time);
+    for (int round = 2; round < 2 + recoveryCount; round++) {
+      history.skipSequences(RestoreRounds.markAsRecovery(round));
+    }
+    return history;
+  }
+
+  private static void applyRestore(ShardHistory history, int round, Instant time) {
+    history.skipSequences(RestoreRounds.markAsRestore(round));
+    history.advanceTime(ChronoUnit.MICROS.between(Instant.EPOCH, time));
   }
 }

@@ -9,6 +9,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.disk.MemoryDisk;
@@ -49,25 +50,27 @@ class IdleRecoveryTest {
       closeDay(1);
       scenario.archiveNextDay();
     }
-    var operator = scenario.operator;
-    Backup backup =
-        scenario.awaitResult(
-            new BackupWriter(
-                    operator,
-                    new MemoryDisk(1).getRoot(),
-                    operator.getEventLoop(),
-                    TIMEOUT,
-                    1 << 20)
-                .writeBackup());
-    List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    nodes.forEach(SimulatedNode::killProcess);
-    nodes.forEach(node -> node.restoreClusterBackup(backup));
-    nodes.forEach(SimulatedNode::restartProcess);
-    scenario.waitUntilUp();
-    scenario.reopenAfterRecovery(/* historyChanged= */ true);
+    restoreCluster();
 
     assertThat(checkReaders().reports())
         .containsExactlyInAnyOrderElementsOf(archived ? List.of() : getLiveReports());
+  }
+
+  @Test
+  void shouldTradeAndArchiveBeyondTheSequencesOfRestoresAfterARestoredShardIsRecovered() {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    restoreCluster();
+    stopSurvivors(0);
+
+    recoverGroup(0);
+    scenario.submitRequest(RequestGenerator.createProbe(0));
+
+    assertThat(checkReaders().reports())
+        .containsAll(getLiveReports())
+        .anyMatch(report -> OrderIds.getReportSequence(report.orderId()) > 1L << 47);
+    closeDay(1);
+    assertThat(scenario.archiveNextDay().isPassed()).isTrue();
   }
 
   @Test
@@ -133,6 +136,25 @@ class IdleRecoveryTest {
     scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
     readers.checkTrades(history.reports());
     return history;
+  }
+
+  private void restoreCluster() {
+    var operator = scenario.operator;
+    Backup backup =
+        scenario.awaitResult(
+            new BackupWriter(
+                    operator,
+                    new MemoryDisk(1).getRoot(),
+                    operator.getEventLoop(),
+                    TIMEOUT,
+                    1 << 20)
+                .writeBackup());
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(node -> node.restoreClusterBackup(backup));
+    nodes.forEach(SimulatedNode::restartProcess);
+    scenario.waitUntilUp();
+    scenario.reopenAfterRecovery(/* historyChanged= */ true);
   }
 
   private List<Report> getLiveReports() {

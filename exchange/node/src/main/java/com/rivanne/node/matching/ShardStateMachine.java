@@ -6,6 +6,7 @@ import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.RestoreRounds;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
@@ -160,7 +161,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
     List<byte[]> entries = new ArrayList<>();
     entries.add(createVersionEntry(ClusterVersions.V4));
-    entries.add(ShardEntries.encodeSkipSequences(recoveryRound));
+    entries.add(ShardEntries.encodeSkipSequences(RestoreRounds.markAsRecovery(recoveryRound)));
     // The kept log can end any number of days before the settled epoch.
     for (ClosedDay day : target.calendar().closedDays()) {
       if (day.closeEpoch() > getEpochs().getSettledEpoch()) {
