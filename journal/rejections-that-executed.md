@@ -10,7 +10,7 @@
 | A request for a firm or instrument whose addition was unfinished | Gateways list an addition once any shard has stored it, but shards open it only once all have. In between, a shard rejected the request without using its ID, so a delayed attempt could execute afterwards. | The shard answers `no_leader`, which is not final. Older clients cannot decode a new code. |
 
 **Wrong guess.** At first the shard refused cancels too. FIX resolves a resent order with a cancel, which it repeats until the result is
-final, so an interrupted addition would have held that session's reports. A cancel has no order to change there, and is rejected as before.
+final, so an interrupted addition would have held that session's reports. Rejecting all cancels was [wrong too](cancel-during-an-addition.md).
 
 **Tests.** `MassCancelResultTest`, and `ControlsTest.shouldNotRejectARequestThatExecutesOnceAnAdditionFinishes`.
 

@@ -228,6 +228,7 @@ public final class ClientSession {
             cursor,
             shardCount,
             cursor.hasHistory() ? cursor.getHistoryId() : historyId,
+            resources,
             listener);
     SessionError error = findCursorError(cursor);
     if (error != null) {
@@ -401,7 +402,10 @@ public final class ClientSession {
         }
         case LOGON_ACCEPTED -> onLogonAccepted(decoder);
         case SESSION_ERROR -> onSessionError(decoder.readSessionError());
-        case CHECKPOINT -> listener.onCheckpoint(decoder.readCheckpoint());
+        case CHECKPOINT -> {
+          resources.recordEvent();
+          listener.onCheckpoint(decoder.readCheckpoint());
+        }
         case HEARTBEAT -> link.recordHeartbeatAnswer();
         case LOGON,
             REQUEST,
@@ -523,13 +527,11 @@ public final class ClientSession {
     }
 
     private void onReport(ExecutionReport report) {
-      resources.recordEvent();
       checkInstrument(report.getInstrumentId());
       getSubscribedStream().onReport(report);
     }
 
     private void onNet(NetChange net) {
-      resources.recordEvent();
       if (net.getAsset() != NetChange.CASH) {
         checkInstrument(net.getAsset());
       }

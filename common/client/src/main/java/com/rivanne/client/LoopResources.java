@@ -83,8 +83,8 @@ final class LoopResources {
   }
 
   /**
-   * Call before each received event. One iteration can deliver thousands, and a slow listener would
-   * delay the tick and its heartbeats beyond the gateway's timeout.
+   * Call before each call of a listener or callback. One iteration can deliver thousands, and a
+   * slow listener would delay the tick and its heartbeats beyond the gateway's timeout.
    */
   void recordEvent() {
     if (++eventCount % EVENTS_PER_CLOCK_READ == 0) {

@@ -103,6 +103,7 @@ final class PendingQueries {
   private void completeQuery(QueryResult result) {
     PendingQuery pending = queriesById.remove(result.queryId());
     if (pending != null) {
+      resources.recordEvent();
       pending.callback.accept(result);
     }
   }

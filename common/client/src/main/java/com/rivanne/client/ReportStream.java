@@ -17,6 +17,7 @@ import java.util.Arrays;
 final class ReportStream {
   private final FirmSet firms;
   private final int topicMask;
+  private final LoopResources resources;
   private final SessionListener listener;
   private final long[] reportSequences;
   private final long historyId;
@@ -34,9 +35,11 @@ final class ReportStream {
       ReportCursor cursor,
       int shardCount,
       long historyId,
+      LoopResources resources,
       SessionListener listener) {
     this.firms = firms;
     this.topicMask = topicMask;
+    this.resources = resources;
     this.listener = listener;
     this.historyId = historyId;
     reportSequences = cursor.getReportSequences(shardCount);
@@ -88,12 +91,14 @@ final class ReportStream {
       if (report.isFill()) {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }
+      resources.recordEvent();
       listener.onReport(report);
     }
   }
 
   void onProgress(ProgressDecoder progress) {
     advanceShard(progress.shard(), progress.reportSequence());
+    resources.recordEvent();
     listener.onProgress(progress.shard(), progress.openEpoch());
     checkEstablished();
   }
@@ -106,6 +111,7 @@ final class ReportStream {
     onEpochSettled(net.getEpoch() - 1);
     if (++receivedNetCount > deliveredNetCount) {
       deliveredNetCount = receivedNetCount;
+      resources.recordEvent();
       listener.onNet(net);
     }
   }
@@ -115,6 +121,7 @@ final class ReportStream {
       settledEpoch = epoch;
       deliveredNetCount = 0;
       receivedNetCount = 0;
+      resources.recordEvent();
       listener.onEpochSettled(epoch);
       checkEstablished();
     }

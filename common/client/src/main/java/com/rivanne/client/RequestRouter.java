@@ -104,7 +104,6 @@ final class RequestRouter implements PackedResults.Handler {
     if (SHARD_WORDS * shard >= shardWords.length) {
       return;
     }
-    resources.recordEvent();
     prefetchQueues();
     long queue = getQueue(shard);
     if (InFlightRequests.getSize(queue) == 0
@@ -125,6 +124,7 @@ final class RequestRouter implements PackedResults.Handler {
     long correlationId = inFlight.getFirstCorrelationId(queue);
     setQueue(shard, inFlight.removeFirst(queue));
     pendingCount--;
+    resources.recordEvent();
     listener.onResult(correlationId, reason, orderId, tradingDay);
   }
 
@@ -215,6 +215,7 @@ final class RequestRouter implements PackedResults.Handler {
   }
 
   void reportRetry(PendingRequest pending, Reason reason) {
+    resources.recordEvent();
     listener.onRetry(pending.correlationId, reason);
   }
 
@@ -222,6 +223,7 @@ final class RequestRouter implements PackedResults.Handler {
     pendingCount--;
     Reason reportedReason = unknownRequests.recordResult(pending.request, reason);
     int tradingDay = recordedDay != 0 ? recordedDay : getUnrecordedDay(pending.request, reason);
+    resources.recordEvent();
     listener.onResult(pending.correlationId, reportedReason, orderId, tradingDay);
   }
 

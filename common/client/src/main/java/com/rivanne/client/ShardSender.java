@@ -95,11 +95,12 @@ final class ShardSender {
 
   /** Returns the result of a request that strict order forbids, or null if it may be sent. */
   @Nullable Reason refuseIfBlocked(OrderRequest request) {
-    if (!undecided.blocksRequest(request)) {
+    long sequence = window.getEndSequence();
+    if (!undecided.blocksRequest(request, sequence)) {
       return null;
     }
-    Reason reason = undecided.selectReason(request, blockingReason);
-    undecided.addRequest(request, reason);
+    Reason reason = undecided.selectReason(request, sequence, blockingReason);
+    undecided.addRequest(request, sequence, reason);
     return reason;
   }
 
@@ -182,8 +183,8 @@ final class ShardSender {
         abandonRequest(sequence, blockingReason);
       } else if (pending.inFlight) {
         predecessorMayRetry |= !pending.lastAttempt || options.strictOrder();
-      } else if (undecided.blocksRequest(pending.request)) {
-        abandonRequest(sequence, undecided.selectReason(pending.request, blockingReason));
+      } else if (undecided.blocksRequest(pending.request, sequence)) {
+        abandonRequest(sequence, undecided.selectReason(pending.request, sequence, blockingReason));
       } else if (!predecessorMayRetry) {
         // No predecessor will be retried, so this request need not depend on their success.
         pending.lastAttempt = true;
@@ -246,8 +247,8 @@ final class ShardSender {
       if (pending == null || pending.inFlight) {
         continue;
       }
-      if (undecided.blocksRequest(pending.request)) {
-        abandonRequest(sequence, undecided.selectReason(pending.request, blockingReason));
+      if (undecided.blocksRequest(pending.request, sequence)) {
+        abandonRequest(sequence, undecided.selectReason(pending.request, sequence, blockingReason));
       } else {
         sendAttempt(pending, sequence);
       }
@@ -309,7 +310,7 @@ final class ShardSender {
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
     if (options.strictOrder() && !reason.getStatus().isFinal()) {
-      undecided.addRequest(pending.request, reason);
+      undecided.addRequest(pending.request, sequence, reason);
     }
     boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);

@@ -240,6 +240,20 @@ class RequestDeliveryTest {
     assertThat(venue.orderIdsByClientId).isEmpty();
   }
 
+  @Test
+  void shouldRetryARequestThatPrecedesAnUndecidableOneInStrictOrder() {
+    RivanneClient client = fixture.connectClient(RETRYING.withStrictOrder(true));
+    List<Reason> firstReasons = List.of(Reason.RATE_LIMITED, Reason.TRADING_DAY_REQUIRED);
+    venue.refusalPolicy =
+        _ -> venue.attemptCount <= 2 ? firstReasons.get(venue.attemptCount - 1) : Reason.NONE;
+
+    var earlier = client.submitRequest(ORDER);
+    var undecidable = client.submitRequest(createOrder("second", "AAA"));
+
+    assertThat(fixture.awaitValue(undecidable).reason()).isEqualTo(Reason.TRADING_DAY_REQUIRED);
+    assertThat(fixture.awaitValue(earlier).reason()).isEqualTo(Reason.NONE);
+  }
+
   @Property(seed = "7", tries = 100)
   void shouldApplyEveryRequestInOrderWhenItRetriesRefusals(@ForAll long seed) {
     List<Result> results = runUnderFaults(seed, RETRYING.withRequestTimeout(Duration.ofHours(1)));

@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class SlowListenerTest {
-  private static final int REPORT_COUNT = 400;
+  private static final int EVENT_COUNT = 400;
+  private static final int CALLBACK_MS = 25;
 
   private final ClientFixture fixture = new ClientFixture(1);
   private final EventLoop loop = fixture.clientHost.getEventLoop(0);
@@ -24,25 +25,47 @@ class SlowListenerTest {
 
   @Test
   void shouldSendHeartbeatsWhileOneIterationDeliversABacklog() {
-    var options = ClientOptions.DEFAULT.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
-    RivanneClient client =
-        fixture.awaitValue(
-            RivanneClient.connect(
-                createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, options));
-    fixture.venue.lastReportSequence = REPORT_COUNT / FakeVenue.SHARD_COUNT;
-    fixture.venue.eventsPerInterval = REPORT_COUNT;
+    RivanneClient client = connectClient();
+    fixture.venue.lastReportSequence = EVENT_COUNT / FakeVenue.SHARD_COUNT;
+    fixture.venue.eventsPerInterval = EVENT_COUNT;
     ReportListener listener =
         new ReportListener() {
           @Override
           public void onReport(Report report, ReportCursor cursor) {
-            listenerTimeMs += 25;
+            listenerTimeMs += CALLBACK_MS;
           }
         };
 
     var _ =
         client.subscribe(
             FakeVenue.FIRMS, Set.of(ReportTopic.FILLS), ReportCursor.BEGINNING, listener);
-    fixture.runUntil(() -> listenerTimeMs == 25 * REPORT_COUNT);
+
+    assertHeartbeatsDuringCallbacks();
+  }
+
+  @Test
+  void shouldSendHeartbeatsBetweenSlowQueryCallbacks() {
+    RivanneClient client = connectClient();
+
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      var _ =
+          client
+              .searchOrders(OrderQuery.ofClientOrderId(1, "id-" + index))
+              .whenComplete((_, _) -> listenerTimeMs += CALLBACK_MS);
+    }
+
+    assertHeartbeatsDuringCallbacks();
+  }
+
+  private RivanneClient connectClient() {
+    var options = ClientOptions.DEFAULT.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
+    return fixture.awaitValue(
+        RivanneClient.connect(
+            createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, options));
+  }
+
+  private void assertHeartbeatsDuringCallbacks() {
+    fixture.runUntil(() -> listenerTimeMs == CALLBACK_MS * EVENT_COUNT);
     fixture.runForMs(10);
 
     flushTimesMs.add(listenerTimeMs);

@@ -491,8 +491,8 @@ public final class ShardState {
 
   /** A gateway forwards a request only for an instrument that some shard has listed. */
   private boolean mustAwaitAddition(OrderRequest request, Reason referenceError) {
-    // No order can exist to cancel, and a FIX session's reports wait for the result of a cancel.
-    if (request.getAction() == Action.CANCEL) {
+    // That cancel changes no order, and a FIX session's reports wait for its result.
+    if (isSelfNamingCancel(request)) {
       return false;
     }
     return referenceError == Reason.UNKNOWN_INSTRUMENT

@@ -273,12 +273,15 @@ class ControlsTest {
     shard.applyCommand(new ExtendListing(listing, false));
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NO_LEADER);
     assertThat(getReason(firmOrder)).isEqualTo(Reason.NO_LEADER);
-    assertThat(getReason(Requests.createCancel("cancel", "resent").setInstrumentId(3)))
+    OrderRequest cancel = Requests.createCancel("cancel", "instrument").setInstrumentId(3);
+    assertThat(getReason(cancel)).isEqualTo(Reason.NO_LEADER);
+    assertThat(getReason(Requests.createCancel("resent", "resent").setInstrumentId(3)))
         .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     shard.applyCommand(new ExtendListing(listing, true));
 
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NONE);
     assertThat(getReason(firmOrder)).isEqualTo(Reason.NONE);
+    assertThat(getReason(cancel)).isEqualTo(Reason.NONE);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# Slow callbacks for epochs and queries still starved the heartbeats
+
+Found by an independent test of the Java client (a model). With 200 ms in `onEpochSettled`, or 20 ms in each of 2,000 query
+callbacks, cancel-on-disconnect fired.
+
+**Cause.** [The first fix](slow-listener-heartbeats.md) counted four kinds of received message, and not the calls of the application's code.
+
+**Fix.** The count is taken before each call: for results, also those of a timeout, retries, reports, nets, epochs, progress,
+queries, checkpoints and market events.
+
+**Test.** `SlowListenerTest.shouldSendHeartbeatsBetweenSlowQueryCallbacks`.
+
+**Cost.** None beyond the first fix.
