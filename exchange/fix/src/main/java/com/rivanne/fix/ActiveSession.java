@@ -5,6 +5,8 @@ import com.rivanne.fix.SessionState.SentReport;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldException;
 import quickfix.FieldNotFound;
@@ -15,6 +17,7 @@ import quickfix.field.BusinessRejectReason;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
+import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
 final class ActiveSession implements FixEngine.Listener {
@@ -25,6 +28,9 @@ final class ActiveSession implements FixEngine.Listener {
 
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  // The Text of the Logout with which QuickFIX engines answer a MsgSeqNum that they have passed.
+  private static final Pattern LOW_SEQUENCE_TEXT =
+      Pattern.compile("MsgSeqNum too low, expecting (\\d{1,10})\\b");
 
   /** A Logon with ResetSeqNumFlag within the session. */
   record Reset(Message logon, SessionOptions options) {}
@@ -59,6 +65,8 @@ final class ActiveSession implements FixEngine.Listener {
   // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
   private @Nullable Message deferredResendRequest;
   private @Nullable Reset requestedReset;
+  // What the initiator's Logout expects, as after a second restore of one backup; otherwise 0.
+  private int logoutExpectedSequence;
   private boolean closed;
 
   ActiveSession(VenueSession venue, FixLink link, Message logon, Runnable closeHandler) {
@@ -213,7 +221,11 @@ final class ActiveSession implements FixEngine.Listener {
     engine.close();
     gapBudget.releasePermits();
     orderEntry.close();
-    return createState(messages.getNextSenderMsgSeqNum(), delivery.listUnconfirmedReports());
+    int nextSequence = messages.getNextSenderMsgSeqNum();
+    // An initiator that expects a higher number has discarded the messages of this connection.
+    return logoutExpectedSequence > nextSequence
+        ? createState(logoutExpectedSequence, null)
+        : createState(nextSequence, delivery.listUnconfirmedReports());
   }
 
   @Override
@@ -259,6 +271,10 @@ final class ActiveSession implements FixEngine.Listener {
     switch (Fields.getMessageType(message)) {
       case MsgType.LOGON -> requestReset(message);
       case MsgType.RESEND_REQUEST -> handleResendRequest(message);
+      case MsgType.LOGOUT -> {
+        logoutExpectedSequence = parseExpectedSequence(message);
+        engine.processMessage(message);
+      }
       case MsgType.HEARTBEAT -> {
         if (delivery.applyHeartbeat(message)) {
           onConfirmation();
@@ -267,6 +283,13 @@ final class ActiveSession implements FixEngine.Listener {
       }
       default -> engine.processMessage(message);
     }
+  }
+
+  /** Returns the valid MsgSeqNum that the Text of {@code logout} asks for, or 0. */
+  private static int parseExpectedSequence(Message logout) {
+    Matcher matcher = LOW_SEQUENCE_TEXT.matcher(Fields.getText(logout, Text.FIELD, ""));
+    long sequence = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    return sequence <= MAX_SEQUENCE ? (int) sequence : 0;
   }
 
   private void requestReset(Message resetLogon) {

@@ -141,10 +141,12 @@ final class VenueSession implements StateStore.Listener {
     if (!options.resetsSequences()
         && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
       // The abandoned history may have used MsgSeqNums beyond the restored one.
+      int raisedSequence =
+          Math.min(state.nextOutboundSequence(), ActiveSession.MAX_SEQUENCE)
+              + SEQUENCES_SKIPPED_AFTER_RESTORE;
       loadedState =
           loadedState.withNextOutboundSequence(
-              Math.min(state.nextOutboundSequence(), ActiveSession.MAX_SEQUENCE)
-                  + SEQUENCES_SKIPPED_AFTER_RESTORE);
+              Math.max(raisedSequence, options.nextExpectedSequence()));
     }
     String problem = options.findSequenceProblem(loadedState);
     if (problem == null) {

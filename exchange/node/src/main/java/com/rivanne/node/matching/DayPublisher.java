@@ -5,20 +5,21 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.matching.TradingDays;
 import com.rivanne.protocol.Timestamps;
 import com.rivanne.transport.Connection;
-import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Keeps a leader's gateways informed of the trading days. Owned by the shard's event loop. */
 final class DayPublisher {
-  private final EventLoop loop;
+  // Stamps the log entries too, so that a wrong wall clock does not change the age of an open.
+  private final LongSupplier stampClock;
   private final int shard;
   private final ShardState state;
   private final List<Connection> connections = new ArrayList<>();
   private DayNotice notice;
 
-  DayPublisher(EventLoop loop, int shard, ShardState state) {
-    this.loop = loop;
+  DayPublisher(LongSupplier stampClock, int shard, ShardState state) {
+    this.stampClock = stampClock;
     this.shard = shard;
     this.state = state;
     notice = createNotice();
@@ -59,6 +60,6 @@ final class DayPublisher {
   }
 
   private long computeAgeUs(long timeUs) {
-    return timeUs == Timestamps.NONE ? 0 : Math.max(0, loop.getWallTimeUs() - timeUs);
+    return timeUs == Timestamps.NONE ? 0 : Math.max(0, stampClock.getAsLong() - timeUs);
   }
 }

@@ -81,7 +81,7 @@ final class ShardLeader {
     this.timeCorrector = new TimeCorrector(loop, context.clock(), replica, state);
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
-    this.dayPublisher = new DayPublisher(loop, shard, state);
+    this.dayPublisher = new DayPublisher(context::getStampTimeUs, shard, state);
     state.getHistory().setLiveSink(feeds);
     timeCorrector.checkTime();
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
