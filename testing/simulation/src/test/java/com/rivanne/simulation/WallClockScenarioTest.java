@@ -82,12 +82,27 @@ class WallClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard's time follows the clocks of most nodes, also if they are wrong",
-      withExceptions = AssertionError.class)
   void shouldNotSetARightTimeBack() {
     Instant rightTime = submitOrderAtRealTime("before");
     setAllClockErrors(Duration.ofDays(-1));
+    assertThat(submitOrder("during")).isAfterOrEqualTo(rightTime);
+    setAllClockErrors(Duration.ZERO);
+    submitOrderAtRealTime("after");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that starts while most clocks are behind takes the shard's time to be false",
+      withExceptions = AssertionError.class)
+  void shouldNotSetARightTimeBackAfterARestart() {
+    Instant rightTime = submitOrderAtRealTime("before");
+    setAllClockErrors(Duration.ofDays(-1));
+
+    scenario.getMembers(0).forEach(SimulatedNode::killProcess);
+    scenario.getMembers(0).forEach(SimulatedNode::restartProcess);
+    scenario.waitUntilUp();
+    setAllClockErrors(Duration.ofDays(-1));
+
     assertThat(submitOrder("during")).isAfterOrEqualTo(rightTime);
   }
 

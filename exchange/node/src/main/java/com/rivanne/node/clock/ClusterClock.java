@@ -4,6 +4,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +19,8 @@ public final class ClusterClock {
 
   private final EventLoop monotonicClock;
   private volatile Estimate estimate;
+  // The offset from the monotonic time that a majority first confirmed.
+  private volatile OptionalLong initialOffsetUs = OptionalLong.empty();
 
   /** A peer's wall time, and this node's monotonic time at its receipt. */
   record Sample(long wallTimeUs, long receiptTimeNs) {
@@ -63,7 +66,7 @@ public final class ClusterClock {
   public boolean isConfirmed(long timeUs, EventLoop loop) {
     Estimate current = estimate;
     long nowNs = monotonicClock.getTimeNs();
-    long offsetUs = timeUs - TimeUnit.NANOSECONDS.toMicros(nowNs);
+    long offsetUs = getOffsetUs(timeUs);
     long agreeingCount =
         current.samples().stream()
             .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs))
@@ -72,8 +75,30 @@ public final class ClusterClock {
         > current.peerCount() + 1;
   }
 
+  /**
+   * Returns whether {@code timeUs} is not behind the first confirmed time plus the monotonic time
+   * since. After a jump forward and its correction it is not; after only a jump back it is.
+   */
+  public boolean continuesInitialTime(long timeUs) {
+    OptionalLong initial = initialOffsetUs;
+    return initial.isEmpty()
+        || getOffsetUs(timeUs) >= initial.getAsLong() - MAX_AGREEING_DIFFERENCE_US;
+  }
+
   /** Replaces the samples with the latest one of each peer that has ever answered. */
   void setSamples(Collection<Sample> samples, int peerCount) {
+    updateEstimate(samples, peerCount);
+    long timeUs = getTimeUs(monotonicClock);
+    if (initialOffsetUs.isEmpty() && isConfirmed(timeUs, monotonicClock)) {
+      initialOffsetUs = OptionalLong.of(getOffsetUs(timeUs));
+    }
+  }
+
+  private long getOffsetUs(long timeUs) {
+    return timeUs - TimeUnit.NANOSECONDS.toMicros(monotonicClock.getTimeNs());
+  }
+
+  private void updateEstimate(Collection<Sample> samples, int peerCount) {
     long nowNs = monotonicClock.getTimeNs();
     List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
     // One peer cannot outvote this node.

@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sets a led shard's time back if it is far ahead of the clocks of most nodes. Loop-owned. */
+/**
+ * Sets a led shard's time back if it is far ahead of the clocks of most nodes, unless those have
+ * only jumped back. Loop-owned.
+ */
 final class TimeCorrector {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeCorrector.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -33,6 +36,7 @@ final class TimeCorrector {
     if (state.isFarAheadOf(timeUs)
         && loop.getTimeNs() - nextProposalTimeNs >= 0
         && clock.isConfirmed(timeUs, loop)
+        && clock.continuesInitialTime(timeUs)
         && replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
       nextProposalTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
       LOGGER.warn(

@@ -1,0 +1,18 @@
+# A right time fell when most clocks jumped back
+
+Found by an independent review of changed checks (a model), in the simulator. With all clocks set back by a day, the next order's time
+was a day before the previous one's. Release 0.2.0 kept times from falling there.
+
+**Cause.** [The correction of a false time](clock-jump.md) took any shard that is far ahead of most clocks to be wrong.
+
+**Fix.** A node remembers the first confirmed offset between the wall time and its monotonic clock. A correction may return to that
+offset or stay above it, as after a jump forward or an upgrade of a shard that was ahead. Below it, the time stands still.
+
+**Rejected.** Removing the correction, which would leave a shard frozen after one jump of a machine that runs all nodes.
+
+**What remains.** A node that starts while most clocks are behind sees exactly what one sees whose shard was ahead. Either choice is wrong in one
+of the two cases. `WallClockScenarioTest.shouldNotSetARightTimeBackAfterARestart` is expected to fail.
+
+**Test.** `WallClockScenarioTest.shouldNotSetARightTimeBack`.
+
+**Cost.** Clocks that were ahead from the nodes' start need a restart after their correction.
