@@ -2,7 +2,8 @@
 
 Found by reading the fixes (a model). `b517ea05` was on main with cluster version 4. Later fixes added entry types and flags
 to that version. A node of `b517ea05` could join the newer nodes, or open their data, and would have ignored the flags: it
-would have given other results for the same entries.
+would have given other results for the same entries. An independent test of upgrades (a model) then showed the loss of an accepted
+order on real processes: the older followers took any flag for a full disk.
 
 **Fix.** The node protocol has version 6 and the file `identity` version 4, so the two builds refuse each other, and the
 upgrade is a full stop like any other.

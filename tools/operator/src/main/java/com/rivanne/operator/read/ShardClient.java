@@ -67,7 +67,10 @@ public final class ShardClient implements ShardReader {
     return sendRequest(new HeadRequest(shard), ShardHead.class, _ -> true);
   }
 
-  /** Returns the digest of the events after {@code afterSequence} through a committed sequence. */
+  /**
+   * Returns the digest of the events after {@code afterSequence} through a committed sequence.
+   * Needs an answer also for an empty range.
+   */
   public CompletableFuture<Long> computeDigest(long afterSequence, long throughSequence) {
     return continueDigest(new DigestPage(afterSequence, 0), throughSequence);
   }
@@ -87,18 +90,18 @@ public final class ShardClient implements ShardReader {
   }
 
   private CompletableFuture<Long> continueDigest(DigestPage total, long throughSequence) {
-    if (total.throughSequence() >= throughSequence) {
-      return CompletableFuture.completedFuture(total.digest());
-    }
+    boolean isEmpty = total.throughSequence() >= throughSequence;
     return sendRequest(
             new DigestRequest(shard, total.throughSequence(), throughSequence),
             DigestPage.class,
-            page -> page.throughSequence() > total.throughSequence())
+            page -> isEmpty || page.throughSequence() > total.throughSequence())
         .thenCompose(
-            page ->
-                continueDigest(
-                    new DigestPage(page.throughSequence(), total.digest() + page.digest()),
-                    throughSequence));
+            page -> {
+              var sum = new DigestPage(page.throughSequence(), total.digest() + page.digest());
+              return sum.throughSequence() >= throughSequence
+                  ? CompletableFuture.completedFuture(sum.digest())
+                  : continueDigest(sum, throughSequence);
+            });
   }
 
   private <T> CompletableFuture<T> sendRequest(

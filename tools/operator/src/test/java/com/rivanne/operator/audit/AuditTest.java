@@ -187,6 +187,17 @@ class AuditTest {
   }
 
   @Test
+  void shouldFailWhenAReplicaOfAShardWithoutEventsIsDown() {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.getNode(nodeId).getFills(0).clear();
+      cluster.getNode(nodeId).getFills(1).clear();
+    }
+    cluster.getNode(2).host.killProcess();
+
+    assertThat(runAudit().uncheckedCount()).isEqualTo(2);
+  }
+
+  @Test
   void shouldFailWithoutAShardLeader() {
     cluster.getNode(cluster.shardLeaderId).host.pauseProcess();
 

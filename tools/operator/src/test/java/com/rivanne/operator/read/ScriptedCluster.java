@@ -280,6 +280,7 @@ public final class ScriptedCluster {
 
     private static DigestPage computeDigest(DigestRequest request, List<Fill> fills) {
       return request.throughSequence() > fills.size()
+              || request.afterSequence() >= request.throughSequence()
           ? new DigestPage(request.afterSequence(), 0)
           : new DigestPage(
               request.afterSequence() + 1, fills.get((int) request.afterSequence()).getQuantity());
