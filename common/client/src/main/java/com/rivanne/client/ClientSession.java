@@ -50,6 +50,7 @@ public final class ClientSession {
   private final RequestRouter requests;
   private final PendingQueries queries;
   private final UnlistedRequests unlistedRequests;
+  private final HeldRequests heldRequests;
   private @Nullable LogonAccepted logon;
   private @Nullable ReportStream reports;
   private @Nullable MarketStream marketStream;
@@ -76,6 +77,7 @@ public final class ClientSession {
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
     unlistedRequests = new UnlistedRequests(resources.loop, this, options.maxPendingPerShard());
+    heldRequests = new HeldRequests(this, requests, listener);
     link.connect();
   }
 
@@ -108,7 +110,7 @@ public final class ClientSession {
 
   /** Returns the number of submitted requests that have no result yet. */
   public int getPendingCount() {
-    return requests.getPendingCount() + unlistedRequests.getRequestCount();
+    return requests.getPendingCount() + heldRequests.getRequestCount();
   }
 
   /**
@@ -117,7 +119,7 @@ public final class ClientSession {
    * it until a result or a logon makes the shard writable again.
    */
   public boolean isWritable(int shard) {
-    return requests.isWritable(shard);
+    return !heldRequests.blocksListedRequests() && requests.isWritable(shard);
   }
 
   /**
@@ -131,22 +133,7 @@ public final class ClientSession {
         || (request.hasOriginalId() && request.getOriginalClientOrderId().isEmpty())) {
       throw new IllegalArgumentException("a client order ID is missing in " + request);
     }
-    LogonAccepted current = getLogon();
-    int shard = current.referenceData().findShard(request);
-    return shard >= 0
-        ? requests.submitRequest(request, shard, correlationId, current)
-        : submitUnlistedRequest(new OrderRequest().copyFrom(request), correlationId);
-  }
-
-  private @Nullable Reason submitUnlistedRequest(OrderRequest request, long correlationId) {
-    return unlistedRequests.addRequest(
-        listing -> listing.findShard(request) >= 0,
-        reason -> {
-          Reason result = reason == Reason.NONE ? submitRequest(request, correlationId) : reason;
-          if (result != null) {
-            listener.onResult(correlationId, result, OrderIds.NONE, 0);
-          }
-        });
+    return heldRequests.submitRequest(request, correlationId);
   }
 
   /**
@@ -290,6 +277,10 @@ public final class ClientSession {
 
   UnlistedRequests getUnlistedRequests() {
     return unlistedRequests;
+  }
+
+  HeldRequests getHeldRequests() {
+    return heldRequests;
   }
 
   void flushDueHeartbeat(long nowNs) {
@@ -492,6 +483,7 @@ public final class ClientSession {
       if (marketStream != null) {
         marketStream.removeInstruments(changedIds);
       }
+      heldRequests.abandonInstruments(changedIds);
       requests.forEachSender(sender -> sender.abandonInstruments(changedIds));
       queries.abandonInstruments(changedIds);
       if (!link.isClosed()) {

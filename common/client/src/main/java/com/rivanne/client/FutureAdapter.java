@@ -20,7 +20,6 @@ import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Endpoint;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,8 @@ final class FutureAdapter implements SessionListener {
   private CompletableFuture<ReportCursor> subscribed = new CompletableFuture<>();
   private final BookBuilder books = new BookBuilder();
   private MarketDataListener marketDataListener = new MarketDataListener() {};
+  private long lastMarketDataCallNumber;
+  private long appliedMarketDataCallNumber;
   private long nextCorrelationId;
   private boolean connectTimedOut;
 
@@ -68,46 +70,20 @@ final class FutureAdapter implements SessionListener {
 
   void submitRequest(Request request, int tradingDay, CompletableFuture<Result> future) {
     Instrument instrument = getReferenceData().findInstrument(request.instrument());
-    if (instrument == null) {
-      awaitSymbol(
-          request.instrument(),
-          reason -> {
-            if (reason == Reason.NONE) {
-              submitRequest(request, tradingDay, future);
-            } else {
-              future.complete(new Result(request, reason, OrderIds.NONE));
-            }
-          });
-    } else {
-      sendRequest(
-          request.copyTo(reusedRequest, instrument.id()),
-          tradingDay,
-          (reason, orderId, day) -> future.complete(new Result(request, reason, orderId, day)));
-    }
+    sendRequest(
+        request.copyTo(reusedRequest, instrument == null ? 0 : instrument.id()),
+        instrument == null ? request.instrument() : null,
+        tradingDay,
+        (reason, orderId, day) -> future.complete(new Result(request, reason, orderId, day)));
   }
 
   CompletableFuture<MassCancelResult> cancelOrders(MassCancel request, int tradingDay) {
     List<OrderRequest> shardRequests = request.toShardRequests(getReferenceData());
     if (shardRequests.isEmpty()) {
-      CompletableFuture<Reason> listed = new CompletableFuture<>();
-      awaitSymbol(Objects.requireNonNull(request.instrument()), listed::complete);
-      return listed.thenCompose(
-          reason ->
-              reason == Reason.NONE
-                  ? cancelOrders(request, tradingDay)
-                  : CompletableFuture.completedFuture(new MassCancelResult(request, reason, 0)));
+      return sendMassCancel(request, request.createRequest(0), request.instrument(), tradingDay);
     }
-    List<CompletableFuture<MassCancelResult>> shardResults = new ArrayList<>();
-    for (OrderRequest shardRequest : shardRequests) {
-      CompletableFuture<MassCancelResult> shardResult = new CompletableFuture<>();
-      shardResults.add(shardResult);
-      sendRequest(
-          shardRequest,
-          tradingDay,
-          (reason, count, day) ->
-              shardResult.complete(new MassCancelResult(request, reason, count, day)));
-    }
-    return shardResults.stream()
+    return shardRequests.stream()
+        .map(shardRequest -> sendMassCancel(request, shardRequest, null, tradingDay))
         .reduce((left, right) -> left.thenCombine(right, MassCancelResult::mergeWith))
         .orElseThrow()
         .thenApply(
@@ -168,17 +144,38 @@ final class FutureAdapter implements SessionListener {
       ReportCursor cursor,
       ReportListener listener,
       CompletableFuture<ReportCursor> future) {
-    // A failed call must leave the listener of an existing subscription in place.
-    getSession().subscribe(firms, topicMask, cursor);
-    reportListener = listener;
-
-    subscribed = future;
+    runAfterListing(
+        logon -> logon.permittedFirms().containsAll(firms),
+        future,
+        () -> {
+          // A failed call must leave the listener of an existing subscription in place.
+          getSession().subscribe(firms, topicMask, cursor);
+          reportListener = listener;
+          subscribed = future;
+        });
   }
 
-  void subscribeMarketData(Set<String> symbols, MarketDataListener listener) {
-    getSession().subscribeMarketData(symbols.stream().map(this::getInstrument).toList());
-    books.retainBooks(symbols);
-    marketDataListener = listener;
+  void subscribeMarketData(
+      Set<String> symbols, MarketDataListener listener, CompletableFuture<Set<String>> future) {
+    long callNumber = ++lastMarketDataCallNumber;
+    runAfterListing(
+        logon -> symbols.stream().allMatch(symbol -> hasSymbol(logon, symbol)),
+        future,
+        () -> {
+          List<Instrument> instruments = symbols.stream().map(this::getInstrument).toList();
+          // A later call has replaced this one if it did not have to wait.
+          if (callNumber > appliedMarketDataCallNumber) {
+            appliedMarketDataCallNumber = callNumber;
+            getSession().subscribeMarketData(instruments);
+            books.retainBooks(symbols);
+            marketDataListener = listener;
+          }
+          future.complete(symbols);
+        });
+  }
+
+  void confirmListing(CompletableFuture<ReferenceData> future) {
+    runAfterListing(logon -> false, future, () -> future.complete(getReferenceData()));
   }
 
   /** Thread-safe. */
@@ -259,14 +256,38 @@ final class FutureAdapter implements SessionListener {
     return instrument;
   }
 
-  private void sendRequest(OrderRequest request, int tradingDay, Submission submission) {
+  private CompletableFuture<MassCancelResult> sendMassCancel(
+      MassCancel request,
+      OrderRequest shardRequest,
+      @Nullable String unlistedSymbol,
+      int tradingDay) {
+    CompletableFuture<MassCancelResult> result = new CompletableFuture<>();
+    sendRequest(
+        shardRequest,
+        unlistedSymbol,
+        tradingDay,
+        (reason, count, day) -> result.complete(new MassCancelResult(request, reason, count, day)));
+    return result;
+  }
+
+  /** An {@code unlistedSymbol} overrides the instrument ID of {@code request}. */
+  private void sendRequest(
+      OrderRequest request,
+      @Nullable String unlistedSymbol,
+      int tradingDay,
+      Submission submission) {
     if (tradingDay == RivanneClient.UNKNOWN_DAY) {
       request.setTradingDay(0, DaySource.UNKNOWN);
     } else {
       request.setTradingDay(tradingDay);
     }
     long correlationId = nextCorrelationId++;
-    Reason immediateReason = getSession().submitRequest(request, correlationId);
+    Reason immediateReason =
+        unlistedSymbol == null
+            ? getSession().submitRequest(request, correlationId)
+            : getSession()
+                .getHeldRequests()
+                .submitUnlistedRequest(request, unlistedSymbol, correlationId);
     if (immediateReason == null) {
       submissionsById.put(correlationId, submission);
     } else {
@@ -318,14 +339,29 @@ final class FutureAdapter implements SessionListener {
     termination.completeExceptionally(failure);
   }
 
-  /** Calls {@code callback} once, as {@link UnlistedRequests#addRequest} describes. */
-  private void awaitSymbol(String symbol, Consumer<Reason> callback) {
-    Reason refusal =
-        getSession()
-            .getUnlistedRequests()
-            .addRequest(listing -> listing.findInstrument(symbol) != null, callback);
-    if (refusal != null) {
-      callback.accept(refusal);
+  /**
+   * Runs {@code action} once the listing satisfies {@code isListed}, or shard 0 has confirmed that
+   * it is current. Fails {@code future} if shard 0 does not answer, or if {@code action} throws.
+   */
+  private void runAfterListing(
+      Predicate<LogonAccepted> isListed, CompletableFuture<?> future, Runnable action) {
+    Consumer<Reason> callback =
+        reason -> {
+          try {
+            if (reason != Reason.NONE && reason != Reason.UNKNOWN_INSTRUMENT) {
+              throw new ClientException(reason);
+            }
+            action.run();
+          } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+          }
+        };
+    Reason immediateReason =
+        isListed.test(getSession().getLogon())
+            ? Reason.NONE
+            : getSession().getUnlistedRequests().addRequest(isListed, callback);
+    if (immediateReason != null) {
+      callback.accept(immediateReason);
     }
   }
 
@@ -334,22 +370,14 @@ final class FutureAdapter implements SessionListener {
    */
   private void resolveSymbol(
       @Nullable String symbol, CompletableFuture<?> future, IntConsumer action) {
-    if (symbol == null || getReferenceData().findInstrument(symbol) != null) {
-      action.accept(symbol == null ? Query.ANY_INSTRUMENT : getInstrument(symbol).id());
-      return;
-    }
-    awaitSymbol(
-        symbol,
-        reason -> {
-          try {
-            if (reason != Reason.NONE && reason != Reason.UNKNOWN_INSTRUMENT) {
-              throw new ClientException(reason);
-            }
-            action.accept(getInstrument(symbol).id());
-          } catch (RuntimeException e) {
-            future.completeExceptionally(e);
-          }
-        });
+    runAfterListing(
+        logon -> symbol == null || hasSymbol(logon, symbol),
+        future,
+        () -> action.accept(symbol == null ? Query.ANY_INSTRUMENT : getInstrument(symbol).id()));
+  }
+
+  private static boolean hasSymbol(LogonAccepted logon, String symbol) {
+    return logon.referenceData().findInstrument(symbol) != null;
   }
 
   private ClientSession getSession() {

@@ -49,7 +49,7 @@ public record MassCancel(
     return named == null ? List.of() : List.of(createRequest(named.id()));
   }
 
-  private OrderRequest createRequest(int instrumentId) {
+  OrderRequest createRequest(int instrumentId) {
     OrderRequest request = new OrderRequest();
     request.getClientOrderId().setText(clientOrderId);
     return request

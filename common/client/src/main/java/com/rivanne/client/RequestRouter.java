@@ -72,12 +72,9 @@ final class RequestRouter implements PackedResults.Handler {
   @Nullable Reason submitRequest(
       OrderRequest request, int shard, long correlationId, LogonAccepted logon) {
     if (link.isClosed()) {
-      return unknownRequests.recordResult(request, Reason.NO_GATEWAY);
+      return recordRefusal(request, Reason.NO_GATEWAY);
     }
-    if (shardWords.length == 0) {
-      sendersByShard = new ShardSender[logon.referenceData().getShardCount()];
-      shardWords = new long[SHARD_WORDS * sendersByShard.length];
-    }
+    allocateShards(logon);
     long deadlineNs = resources.getIterationTimeNs() + requestTimeoutNs;
     int tradingDay = unknownRequests.selectTradingDay(request, logon.tradingDay());
     long queue = getQueue(shard);
@@ -97,6 +94,18 @@ final class RequestRouter implements PackedResults.Handler {
     PendingRequest pending = new PendingRequest(correlationId, deadlineNs);
     pending.request.copyFrom(request).setTradingDay(tradingDay, request.getDaySource());
     return submitToSender(getSender(shard), pending);
+  }
+
+  /** Refuses {@code request} and, as strict order does, all later requests for its instruments. */
+  Reason blockRequest(OrderRequest request, int shard, LogonAccepted logon) {
+    allocateShards(logon);
+    getSender(shard).blockInstruments(request);
+    return recordRefusal(request, Reason.OUT_OF_ORDER);
+  }
+
+  /** Returns the result to report for {@code request}, which was not sent. */
+  Reason recordRefusal(OrderRequest request, Reason reason) {
+    return unknownRequests.recordResult(request, reason);
   }
 
   @Override
@@ -234,13 +243,20 @@ final class RequestRouter implements PackedResults.Handler {
     return reason == Reason.TRADING_DAY_REQUIRED ? 0 : request.getTradingDay();
   }
 
+  private void allocateShards(LogonAccepted logon) {
+    if (shardWords.length == 0) {
+      sendersByShard = new ShardSender[logon.referenceData().getShardCount()];
+      shardWords = new long[SHARD_WORDS * sendersByShard.length];
+    }
+  }
+
   private @Nullable Reason submitToSender(ShardSender sender, PendingRequest pending) {
     Reason refusal = sender.refuseIfBlocked(pending.request);
     if (refusal != null) {
-      return unknownRequests.recordResult(pending.request, refusal);
+      return recordRefusal(pending.request, refusal);
     }
     if (!sender.hasSpaceFor(pending.request)) {
-      return unknownRequests.recordResult(pending.request, Reason.CLIENT_QUEUE_FULL);
+      return recordRefusal(pending.request, Reason.CLIENT_QUEUE_FULL);
     }
     pendingCount++;
     sender.submitRequest(pending);

@@ -94,6 +94,14 @@ public final class RivanneClient implements AutoCloseable {
     return adapter.getLatestLogon().referenceData();
   }
 
+  /**
+   * Waits until {@link #getReferenceData} and {@link #getPermittedFirms} have every addition that
+   * preceded this call. The future fails with {@link ClientException} if shard 0 does not answer.
+   */
+  public CompletableFuture<ReferenceData> confirmListing() {
+    return runOnLoop(adapter::confirmListing);
+  }
+
   /** Returns the firms that the credential can act for. */
   public FirmSet getPermittedFirms() {
     return adapter.getLatestLogon().permittedFirms();
@@ -186,11 +194,7 @@ public final class RivanneClient implements AutoCloseable {
   public CompletableFuture<Set<String>> subscribeMarketData(
       Collection<String> symbols, MarketDataListener listener) {
     Set<String> symbolSet = new LinkedHashSet<>(symbols);
-    return runOnLoop(
-        future -> {
-          adapter.subscribeMarketData(symbolSet, listener);
-          future.complete(symbolSet);
-        });
+    return runOnLoop(future -> adapter.subscribeMarketData(symbolSet, listener, future));
   }
 
   /** Returns a future that completes after {@link #close}, or fails with what ended the client. */

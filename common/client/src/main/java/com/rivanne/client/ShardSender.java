@@ -104,6 +104,11 @@ final class ShardSender {
     return reason;
   }
 
+  /** Blocks the later requests for the instruments of {@code request}, which was not sent. */
+  void blockInstruments(OrderRequest request) {
+    undecided.addRequest(request, window.getEndSequence(), Reason.OUT_OF_ORDER);
+  }
+
   void submitRequest(PendingRequest pending) {
     window.addRequest(pending);
     sendWaitingRequests();

@@ -1,7 +1,7 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
@@ -25,7 +25,7 @@ final class UnlistedRequests {
   private boolean queryPending;
 
   private record WaitingRequest(
-      long number, Predicate<ReferenceData> isListed, Consumer<Reason> callback) {}
+      long number, Predicate<LogonAccepted> isListed, Consumer<Reason> callback) {}
 
   UnlistedRequests(EventLoop loop, ClientSession session, int maxRequestCount) {
     // Deferred, because a refused query would give a result before addRequest returns.
@@ -34,15 +34,11 @@ final class UnlistedRequests {
     this.maxRequestCount = maxRequestCount;
   }
 
-  int getRequestCount() {
-    return requests.size();
-  }
-
   /**
    * Returns null if {@code callback} runs once later: with {@link Reason#NONE} when the listing
    * satisfies {@code isListed}, or else with the request's result. Otherwise returns that result.
    */
-  @Nullable Reason addRequest(Predicate<ReferenceData> isListed, Consumer<Reason> callback) {
+  @Nullable Reason addRequest(Predicate<LogonAccepted> isListed, Consumer<Reason> callback) {
     if (session.isClosed()) {
       return Reason.NO_GATEWAY;
     }
@@ -62,8 +58,8 @@ final class UnlistedRequests {
    * Releases the requests whose instruments are now listed, before a later one can overtake them.
    */
   void onListingChange() {
-    ReferenceData listing = session.getLogon().referenceData();
-    completeRequests(request -> request.isListed().test(listing), Reason.NONE);
+    LogonAccepted logon = session.getLogon();
+    completeRequests(request -> request.isListed().test(logon), Reason.NONE);
   }
 
   private void startQuery() {

@@ -146,6 +146,7 @@ final class FakeVenue {
           } while (decoder.hasNextRequest());
         }
         case SUBSCRIBE -> onSubscribe(decoder.readSubscribe());
+        case SUBSCRIBE_MARKET_DATA -> decoder.readSubscribeMarketData();
         case QUERY -> onQuery(decoder.readQuery());
         default -> throw new AssertionError("client sent a gateway message");
       }

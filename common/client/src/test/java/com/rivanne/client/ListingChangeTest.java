@@ -9,9 +9,11 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session whose instruments differ from those of the shards. */
 class ListingChangeTest implements SessionListener {
@@ -82,6 +84,105 @@ class ListingChangeTest implements SessionListener {
     assertThat(client.getReferenceData().getSymbol(2)).isEqualTo("NEW");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldSendAMassCancelBetweenAnUnlistedOrderAndALaterOrder(boolean isAdded) {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.shardListing = isAdded ? appendInstrument("NEW") : initialListing;
+
+    var earlier = client.submitRequest(createOrder("earlier", "NEW"));
+    var massCancel = client.cancelOrders(MassCancel.forFirm(1, "all"));
+    var later = client.submitRequest(createOrder("later", "AAA"));
+
+    assertThat(fixture.awaitValue(earlier).reason())
+        .isEqualTo(isAdded ? Reason.NONE : Reason.UNKNOWN_INSTRUMENT);
+    assertThat(fixture.awaitValue(massCancel).reason()).isEqualTo(Reason.NONE);
+    assertThat(fixture.awaitValue(later).reason()).isEqualTo(Reason.NONE);
+    assertThat(venue.orderIdsByClientId.keySet())
+        .containsExactlyElementsOf(
+            isAdded ? List.of("earlier", "all", "later") : List.of("all", "later"));
+  }
+
+  @Test
+  void shouldHoldAMassCancelBehindAnUnlistedId() {
+    ClientSession session = openSession();
+    venue.shardListing = appendInstrument("NEW");
+
+    submitOrderAndMassCancel(session);
+    assertThat(session.isWritable(0)).isFalse();
+    fixture.runUntil(() -> session.getPendingCount() == 0);
+
+    assertThat(reasons).containsExactly(Reason.NONE, Reason.NONE);
+    assertThat(venue.orderIdsByClientId.keySet()).containsExactly("order", "all");
+  }
+
+  @Test
+  void shouldGiveHeldRequestsTheirResultsOnClose() {
+    ClientSession session = openSession();
+    submitOrderAndMassCancel(session);
+
+    session.close();
+
+    assertThat(reasons).containsExactly(Reason.NO_GATEWAY, Reason.NO_GATEWAY);
+    assertThat(session.getPendingCount()).isZero();
+  }
+
+  @Test
+  void shouldNotDelayAListedOrderWhileNoShardConfirmsTheListing() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.queryReason = Reason.NO_LEADER;
+
+    var unlisted = client.submitRequest(createOrder("unlisted", "NEW"));
+    var listed = client.submitRequest(createOrder("listed", "BBB"));
+
+    assertThat(fixture.awaitValue(listed).reason()).isEqualTo(Reason.NONE);
+    assertThat(unlisted).isNotDone();
+  }
+
+  @Test
+  void shouldBlockTheSuccessorsOfAnUndecidedUnlistedRequestInStrictOrder() {
+    RivanneClient client = fixture.connectClient(ClientFixture.RETRYING.withStrictOrder(true));
+    venue.shardListing = appendInstrument("NEW");
+    venue.queryReason = Reason.NO_LEADER;
+    fixture.awaitValue(client.submitRequest(createOrder("undecided", "NEW")));
+    venue.queryReason = Reason.NONE;
+
+    fixture.awaitValue(client.submitRequest(createOrder("same-symbol", "NEW")));
+    fixture.awaitValue(client.submitRequest(createOrder("other-symbol", "BBB")));
+    fixture.awaitValue(client.cancelOrders(MassCancel.forFirm(1, "all")));
+    fixture.awaitValue(client.submitRequest(createOrder("after-mass-cancel", "BBB")));
+
+    assertThat(venue.orderIdsByClientId.keySet()).containsExactly("other-symbol");
+  }
+
+  @Test
+  void shouldNotSendAHeldRequestToTheIdsNewInstrument() {
+    venue.logonListing = appendInstrument("WRONG");
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.killGateways();
+    fixture.runForMs(100);
+    var unlisted = client.submitRequest(createOrder("unlisted", "NEW"));
+    var massCancel = client.cancelOrders(MassCancel.forFirm(1, "all"));
+    var removed = client.submitRequest(createOrder("removed", "WRONG"));
+    venue.logonListing = appendInstrument("NEW");
+    venue.shardListing = venue.logonListing;
+    venue.startGateways();
+
+    fixture.awaitValue(CompletableFuture.allOf(unlisted, massCancel));
+    assertThat(fixture.awaitValue(removed).reason()).isEqualTo(Reason.NO_GATEWAY);
+    assertThat(venue.orderIdsByClientId.keySet()).containsExactly("unlisted", "all");
+  }
+
+  @Test
+  void shouldConfirmTheListingBeforeRefusingMarketData() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.shardListing = appendInstrument("NEW");
+
+    var symbols = client.subscribeMarketData(List.of("NEW"), new MarketDataListener() {});
+
+    assertThat(fixture.awaitValue(symbols)).containsExactly("NEW");
+  }
+
   @Override
   public void onResult(long correlationId, Reason reason, long orderId) {
     reasons.add(reason);
@@ -101,6 +202,11 @@ class ListingChangeTest implements SessionListener {
     assertThat(session.getPendingCount()).isOne();
     fixture.runUntil(() -> !reasons.isEmpty());
     return reasons.removeFirst();
+  }
+
+  private void submitOrderAndMassCancel(ClientSession session) {
+    session.submitRequest(createOrder("order", "NEW").copyTo(new OrderRequest(), 2), 1);
+    session.submitRequest(MassCancel.forFirm(1, "all").toShardRequests(initialListing).get(0), 2);
   }
 
   private ReferenceData appendInstrument(String symbol) {
