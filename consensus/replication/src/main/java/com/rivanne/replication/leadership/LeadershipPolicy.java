@@ -2,6 +2,7 @@ package com.rivanne.replication.leadership;
 
 import com.rivanne.raft.FollowerStatus;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.raft.RaftRole;
 import com.rivanne.replication.GroupPolicy;
 import com.rivanne.transport.NodeEvent;
 import java.util.Comparator;
@@ -92,8 +93,11 @@ public final class LeadershipPolicy {
     previousCommitIndex = raft.getCommitIndex();
     // An unfit replica may have the only log that can win. It leads until it can hand over.
     boolean leaderOverdue = leaderless.recordCheck(raft.getLeaderId() == RaftReplica.NO_LEADER);
+    // A candidate has already deposed the leader, and its voters wait for an election timeout.
     raft.setCampaigningAllowed(
-        (local.healthy() && local.loopCaughtUp() && !resigned) || leaderOverdue);
+        (local.healthy() && local.loopCaughtUp() && !resigned)
+            || leaderOverdue
+            || raft.getStatus().role() == RaftRole.CANDIDATE);
   }
 
   public void setPreferredLeader(int nodeId) {
