@@ -34,7 +34,9 @@ public final class BookBuilder {
     } else if (kind == MarketEvent.Kind.SNAPSHOT_START) {
       booksByInstrument.put(instrumentId, new DepthBook(symbol));
       completeBooks.clear(instrumentId);
-      reportSkippedTrades(symbol, event.getQuantity(), event.getQuantity(), listener);
+      if (event.getPrice() == MarketEvent.HAS_TRADE_COUNT) {
+        reportSkippedTrades(symbol, event.getQuantity(), event.getQuantity(), listener);
+      }
     } else {
       DepthBook book = booksByInstrument.get(instrumentId);
       if (book != null) {

@@ -50,6 +50,7 @@ final class FutureAdapter implements SessionListener {
   private CompletableFuture<ReportCursor> subscribed = new CompletableFuture<>();
   private final BookBuilder books = new BookBuilder();
   private MarketDataListener marketDataListener = new MarketDataListener() {};
+  private Set<String> marketSymbols = Set.of();
   private long lastMarketDataCallNumber;
   private long appliedMarketDataCallNumber;
   private long nextCorrelationId;
@@ -168,6 +169,7 @@ final class FutureAdapter implements SessionListener {
             appliedMarketDataCallNumber = callNumber;
             getSession().subscribeMarketData(instruments);
             books.retainBooks(symbols);
+            marketSymbols = symbols;
             marketDataListener = listener;
           }
           future.complete(symbols);
@@ -197,6 +199,15 @@ final class FutureAdapter implements SessionListener {
   @Override
   public void onListingChange(LogonAccepted logon) {
     latestLogon = logon;
+    if (!marketSymbols.isEmpty()) {
+      // A corrected listing can lack a symbol, and a later one can have it under another ID.
+      getSession()
+          .subscribeMarketData(
+              marketSymbols.stream()
+                  .filter(symbol -> hasSymbol(logon, symbol))
+                  .map(this::getInstrument)
+                  .toList());
+    }
   }
 
   @Override

@@ -28,14 +28,28 @@ class BookBuilderTest implements MarketDataListener {
     assertThat(gaps).containsExactly("A 7-8", "A 10-12");
   }
 
+  @Test
+  void shouldNotReportAGapAfterASnapshotOfAnEarlierRelease() {
+    applyEvent(Kind.SNAPSHOT_START, 0, 0, 0);
+    applyEvent(Kind.TRADE, 4, 1);
+    applyEvent(Kind.SNAPSHOT_START, 0, 0, 0);
+    applyEvent(Kind.TRADE, 5, 1);
+
+    assertThat(gaps).isEmpty();
+  }
+
   @Override
   public void onTradeGap(String instrument, long firstSequence, long lastSequence) {
     gaps.add(instrument + " " + firstSequence + "-" + lastSequence);
   }
 
   private void applyEvent(Kind kind, long sequence, long quantity) {
+    applyEvent(kind, sequence, 1, quantity);
+  }
+
+  private void applyEvent(Kind kind, long sequence, long price, long quantity) {
     ByteWriter writer = new ByteWriter();
-    MarketEvent.appendTo(writer, kind, 0, sequence, Side.BUY, 1, quantity, 1);
+    MarketEvent.appendTo(writer, kind, 0, sequence, Side.BUY, price, quantity, 1);
     builder.applyEvent(new MarketEvent().wrap(writer.getArray(), 0, writer.getLength()), "A", this);
   }
 }

@@ -27,6 +27,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -76,6 +77,7 @@ final class FakeVenue {
   int attemptCount;
   long lastReportSequence;
   long settledEpoch;
+  final Map<Integer, BitSet> marketInstrumentIdsByShard = new HashMap<>();
 
   private final Simulator simulator;
   private final SimulatedHost[] hosts = new SimulatedHost[2];
@@ -146,7 +148,10 @@ final class FakeVenue {
           } while (decoder.hasNextRequest());
         }
         case SUBSCRIBE -> onSubscribe(decoder.readSubscribe());
-        case SUBSCRIBE_MARKET_DATA -> decoder.readSubscribeMarketData();
+        case SUBSCRIBE_MARKET_DATA -> {
+          var subscription = decoder.readSubscribeMarketData();
+          marketInstrumentIdsByShard.put(subscription.shard(), subscription.instrumentIds());
+        }
         case QUERY -> onQuery(decoder.readQuery());
         default -> throw new AssertionError("client sent a gateway message");
       }

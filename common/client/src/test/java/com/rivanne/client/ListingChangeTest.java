@@ -8,6 +8,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,27 @@ class ListingChangeTest implements SessionListener {
     var symbols = client.subscribeMarketData(List.of("NEW"), new MarketDataListener() {});
 
     assertThat(fixture.awaitValue(symbols)).containsExactly("NEW");
+  }
+
+  @Test
+  void shouldResumeMarketDataForASymbolThatACorrectionHasMoved() {
+    venue.logonListing = appendInstrument("MOVED");
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    fixture.awaitValue(client.subscribeMarketData(List.of("MOVED"), new MarketDataListener() {}));
+    venue.killGateways();
+    fixture.runForMs(100);
+    venue.marketInstrumentIdsByShard.clear();
+    List<Instrument> instruments = new ArrayList<>(appendInstrument("NEW").getInstruments());
+    instruments.add(new Instrument(3, "MOVED", 100, 1));
+    venue.logonListing = new ReferenceData(FakeVenue.SHARD_COUNT, instruments);
+    venue.shardListing = venue.logonListing;
+
+    venue.startGateways();
+    fixture.runUntil(() -> client.getReferenceData().getSymbol(2).equals("NEW"));
+    fixture.runForMs(100);
+
+    assertThat(venue.marketInstrumentIdsByShard.values().stream().flatMapToInt(BitSet::stream))
+        .containsExactly(3);
   }
 
   @Override

@@ -9,6 +9,9 @@ import com.rivanne.codec.LittleEndian;
  * thread-safe.
  */
 public final class MarketEvent {
+  /** The price of a snapshot's start that has a trade count. Release 0.2.0 sends 0 and no count. */
+  public static final long HAS_TRADE_COUNT = 1;
+
   public static final int ENCODED_BYTES = 35;
 
   private static final int SEQUENCE_OFFSET = 0;

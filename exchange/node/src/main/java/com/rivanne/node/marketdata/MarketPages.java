@@ -152,7 +152,14 @@ final class MarketPages {
       long tradeCount = book == null ? 0 : book.getFillCount();
       if (!start.hasStartedBook(instrumentId)) {
         MarketEvent.appendTo(
-            events, Kind.SNAPSHOT_START, instrumentId, sequence, Side.BUY, 0, tradeCount, timeUs);
+            events,
+            Kind.SNAPSHOT_START,
+            instrumentId,
+            sequence,
+            Side.BUY,
+            MarketEvent.HAS_TRADE_COUNT,
+            tradeCount,
+            timeUs);
         if (!tradingState.equals(TradingState.UNRESTRICTED)) {
           MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
         }
