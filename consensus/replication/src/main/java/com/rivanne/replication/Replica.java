@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import com.rivanne.transport.WorkerKind;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /** A state machine's view of its Raft group. Call on the event loop unless noted otherwise. */
@@ -27,6 +28,9 @@ public interface Replica {
   int getLeaderId();
 
   long getTerm();
+
+  /** Returns the node IDs of the voters in the latest membership that this replica knows. */
+  List<Integer> getVoterIds();
 
   /**
    * Appends a copy of the first {@code length} bytes of {@code payload}, at least one.

@@ -1,25 +1,38 @@
 package com.rivanne.settlement;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The seal reports of one shard's replicas, of which only what {@code quorumSize} nodes report
+ * The seal reports of one shard's replicas, of which only what a majority of the voters reports
  * equally counts. So a diverged replica can neither have its fills settled nor stop the ledger.
  */
-public record SealQuorum(List<Vote> votes, int quorumSize) {
+public record SealQuorum(List<Vote> votes) {
   /**
    * What one connection has reported. A node has two votes while its replica changes event loops.
    *
+   * @param voterIds the shard's voters according to this replica
    * @param history starts at the epoch that the replica knows to be settled
    */
-  public record Vote(int nodeId, SealHistory history) {}
+  public record Vote(int nodeId, List<Integer> voterIds, SealHistory history) {}
+
+  /**
+   * Returns whether the nodes that are the keys of {@code voterIdsByNodeId} include a majority of
+   * the voters that one of them knows. The memberships of other nodes have no effect, so a stale
+   * one blocks nothing, and a single node suffices only if it is the only voter.
+   */
+  public static boolean isMajority(Map<Integer, List<Integer>> voterIdsByNodeId) {
+    return voterIdsByNodeId.values().stream()
+        .anyMatch(
+            voterIds ->
+                2 * voterIds.stream().filter(voterIdsByNodeId::containsKey).count()
+                    > voterIds.size());
+  }
 
   /** Returns the quorum's history from {@code firstEpoch}, or null if none agrees on that epoch. */
   public @Nullable SealHistory findHistoryFrom(long firstEpoch) {
@@ -39,22 +52,21 @@ public record SealQuorum(List<Vote> votes, int quorumSize) {
 
   /** Returns whether a quorum has seen an epoch after {@code epoch} settle. */
   public boolean hasSettledAfter(long epoch) {
-    return votes.stream()
+    return isMajority(
+        votes.stream()
             .filter(vote -> vote.history().getFirstEpoch() > epoch)
-            .map(Vote::nodeId)
-            .distinct()
-            .count()
-        >= quorumSize;
+            .collect(Collectors.toMap(Vote::nodeId, Vote::voterIds, (first, _) -> first)));
   }
 
-  private @Nullable FillTotals findTotals(List<Vote> candidates, long epoch) {
-    Map<FillTotals, Set<Integer>> nodeIdsByTotals = new HashMap<>();
+  private static @Nullable FillTotals findTotals(List<Vote> candidates, long epoch) {
+    Map<FillTotals, Map<Integer, List<Integer>>> nodesByTotals = new HashMap<>();
     for (Vote vote : candidates) {
       FillTotals totals = vote.history().findTotals(epoch);
       if (totals != null) {
-        Set<Integer> nodeIds = nodeIdsByTotals.computeIfAbsent(totals, _ -> new HashSet<>());
-        nodeIds.add(vote.nodeId());
-        if (nodeIds.size() >= quorumSize) {
+        Map<Integer, List<Integer>> voterIdsByNodeId =
+            nodesByTotals.computeIfAbsent(totals, _ -> new HashMap<>());
+        voterIdsByNodeId.put(vote.nodeId(), vote.voterIds());
+        if (isMajority(voterIdsByNodeId)) {
           return totals;
         }
       }

@@ -127,6 +127,11 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public List<Integer> getVoterIds() {
+    return raft.getMembership().voterIds();
+  }
+
+  @Override
   public long proposeEntry(byte[] payload, int length) {
     if (length == 0 || length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(

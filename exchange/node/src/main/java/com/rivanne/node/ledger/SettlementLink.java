@@ -4,11 +4,12 @@ import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.node.sealing.SettlementMessage;
-import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
+import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Connection;
@@ -32,7 +33,8 @@ final class SettlementLink implements ConnectionHandler {
   private final int nodeId;
   private final EventLoop loop;
   private final ReconnectingLink link;
-  // These two describe the current connection only.
+  // These three describe the current connection only.
+  private final Map<Integer, ShardStatus> statusesByShard = new HashMap<>();
   private final Map<Integer, SealHistory> historiesByShard = new HashMap<>();
   private final ByteWriter partialRows = new ByteWriter();
   private @Nullable Connection connection;
@@ -46,6 +48,7 @@ final class SettlementLink implements ConnectionHandler {
   interface Listener {
     void onLinkOpen(SettlementLink link);
 
+    /** The seals or the voters that a replica of {@code shard} reports have changed. */
     void onSealReport(int shard);
 
     void onDeltaRows(int shard, long epoch, byte[] rows);
@@ -97,6 +100,11 @@ final class SettlementLink implements ConnectionHandler {
     return historiesByShard.get(shard);
   }
 
+  /** Returns the last status of the loop's replica of {@code shard}, also on a follower. */
+  @Nullable ShardStatus findStatus(int shard) {
+    return statusesByShard.get(shard);
+  }
+
   /** Returns whether the loop's replica has reported exactly {@code range} for {@code epoch}. */
   boolean hasDelta(long epoch, FillRange range) {
     SealHistory history = findHistory(range.shard());
@@ -142,15 +150,16 @@ final class SettlementLink implements ConnectionHandler {
   public void onFrame(Connection source, ByteReader frame) {
     SettlementMessage message = SettlementMessage.readFrom(frame);
     silentTicks = 0;
-    if (message instanceof Probe) {
+    lastFrameAtNs = loop.getTimeNs();
+    if (message instanceof LoopStatus status) {
+      recordStatus(status);
       return;
     }
     if (listener == null) {
       throw message.createUnexpectedException();
     }
-    lastFrameAtNs = loop.getTimeNs();
+
     switch (message) {
-      case CutAcknowledgement _ -> {}
       case SealReport report -> {
         recordReport(report);
         listener.onSealReport(report.shard());
@@ -171,6 +180,20 @@ final class SettlementLink implements ConnectionHandler {
   @Override
   public void onClose(Connection closed, String reason) {
     clearConnectionState();
+  }
+
+  private void recordStatus(LoopStatus loopStatus) {
+    Map<Integer, ShardStatus> previousStatuses = new HashMap<>(statusesByShard);
+    statusesByShard.clear();
+    loopStatus.shards().forEach(status -> statusesByShard.put(status.shard(), status));
+    for (ShardStatus status : loopStatus.shards()) {
+      // A shard whose window is full reports no further seal after a change of its voters.
+      ShardStatus previous = previousStatuses.get(status.shard());
+      if (listener != null
+          && (previous == null || !previous.voterIds().equals(status.voterIds()))) {
+        listener.onSealReport(status.shard());
+      }
+    }
   }
 
   private void recordReport(SealReport report) {
@@ -194,6 +217,7 @@ final class SettlementLink implements ConnectionHandler {
     connection = null;
     connectionNumber++;
     deltaOverdue = false;
+    statusesByShard.clear();
     historiesByShard.clear();
     partialRows.clear();
   }

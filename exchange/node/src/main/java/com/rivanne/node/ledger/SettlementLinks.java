@@ -6,6 +6,7 @@ import com.rivanne.cluster.Links;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
@@ -13,15 +14,20 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger node's links to all matching loops. Seal reports show which loop has a shard. */
 final class SettlementLinks {
+  // A replica that trails another by more epochs counts as one that applies no seals.
+  private static final int MAX_SEAL_LAG_EPOCHS = 20;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final Map<Endpoint.Service, SettlementLink> linksByEndpoint = new LinkedHashMap<>();
@@ -62,10 +68,12 @@ final class SettlementLinks {
     for (SettlementLink link : links) {
       SealHistory history = link.findHistory(shard);
       if (history != null) {
-        votes.add(new SealQuorum.Vote(link.getNodeId(), history));
+        ShardStatus status = link.findStatus(shard);
+        List<Integer> voterIds = status == null ? List.of() : status.voterIds();
+        votes.add(new SealQuorum.Vote(link.getNodeId(), voterIds, history));
       }
     }
-    return new SealQuorum(votes, config.getReplicaNodeIds(shard).size() / 2 + 1);
+    return new SealQuorum(votes);
   }
 
   /**
@@ -94,13 +102,9 @@ final class SettlementLinks {
     return overdueLink;
   }
 
-  /** Returns the number of shards of whose replicas a majority is reachable. */
+  /** Returns the number of shards of whose voters a majority is reachable and applies seals. */
   int getReachableShardCount() {
-    return (int)
-        config.shardReplicas().stream()
-            .filter(
-                nodeIds -> 2 * nodeIds.stream().filter(this::isReachable).count() > nodeIds.size())
-            .count();
+    return (int) IntStream.range(0, getShardCount()).filter(this::hasReachableQuorum).count();
   }
 
   private void onTick() {
@@ -130,8 +134,21 @@ final class SettlementLinks {
     return link;
   }
 
-  private boolean isReachable(int nodeId) {
-    return getLinks(nodeId).stream().allMatch(SettlementLink::isReachable);
+  private boolean hasReachableQuorum(int shard) {
+    Map<Integer, ShardStatus> statusesByNodeId = new HashMap<>();
+    long highestEpoch = 0;
+    for (SettlementLink link : links) {
+      ShardStatus status = link.findStatus(shard);
+      if (status != null && link.isReachable()) {
+        statusesByNodeId.put(link.getNodeId(), status);
+        highestEpoch = Math.max(highestEpoch, status.sealedEpoch());
+      }
+    }
+    long minEpoch = highestEpoch - MAX_SEAL_LAG_EPOCHS;
+    return SealQuorum.isMajority(
+        statusesByNodeId.entrySet().stream()
+            .filter(entry -> entry.getValue().sealedEpoch() >= minEpoch)
+            .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().voterIds())));
   }
 
   private List<SettlementLink> getLinks(int nodeId) {

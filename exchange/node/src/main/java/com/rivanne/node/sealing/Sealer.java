@@ -6,11 +6,13 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
-import com.rivanne.node.sealing.SettlementMessage.CutAcknowledgement;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
+import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
+import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
+import com.rivanne.replication.Replica;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.ShardDelta;
 import com.rivanne.settlement.ShardEpochs;
@@ -114,7 +116,13 @@ public final class Sealer {
     shards.values().forEach(hosted -> hosted.pacer().proposeSealIfDue());
   }
 
-  private record HostedShard(SealableShard shard, SealPacer pacer) {}
+  private record HostedShard(SealableShard shard, SealPacer pacer) {
+    ShardStatus getStatus() {
+      Replica replica = shard.getReplica();
+      return new ShardStatus(
+          replica.getGroupId(), shard.getEpochs().getSealedEpoch(), replica.getVoterIds());
+    }
+  }
 
   /** A connection from a ledger node, which carries only probes unless that node leads. */
   private final class LedgerSession implements ConnectionHandler {
@@ -130,7 +138,7 @@ public final class Sealer {
       SettlementMessage message = SettlementMessage.readFrom(frame);
       switch (message) {
         case Cut cut -> handleCut(cut);
-        case Probe probe -> probe.send(connection);
+        case Probe _ -> sendStatus();
         case DeltaRequest request -> handleDeltaRequest(request);
         default -> throw message.createUnexpectedException();
       }
@@ -141,12 +149,17 @@ public final class Sealer {
       subscribers.remove(this);
     }
 
+    private void sendStatus() {
+      new LoopStatus(shards.values().stream().map(HostedShard::getStatus).toList())
+          .send(connection);
+    }
+
     private void handleCut(Cut cut) {
+      sendStatus();
       if (!subscribers.contains(this)) {
         subscribers.add(this);
         shards.values().forEach(hosted -> reportSeals(hosted.shard()));
       }
-      new CutAcknowledgement().send(connection);
       relay.onDirectCut(cut);
     }
 

@@ -5,13 +5,15 @@ import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.transport.Connection;
+import java.util.List;
 
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** A connection with more unsent bytes has a peer that stopped reading, and is closed. */
   long MAX_QUEUED_BYTES = 256L << 20;
@@ -41,7 +43,7 @@ public sealed interface SettlementMessage {
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
               frame.readVarLong());
-      case CutAcknowledgement.TYPE -> new CutAcknowledgement();
+      case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case Probe.TYPE -> new Probe();
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
@@ -88,17 +90,39 @@ public sealed interface SettlementMessage {
     }
   }
 
-  /** Shows the ledger leader that a matching loop is reachable, even if its shards cannot seal. */
-  record CutAcknowledgement() implements SettlementMessage {
+  /**
+   * A matching loop's answer to each cut or probe from a ledger node, which it sends even if its
+   * shards cannot seal.
+   *
+   * @param shards the replicas whose state machines run on the loop
+   */
+  record LoopStatus(List<ShardStatus> shards) implements SettlementMessage {
     private static final int TYPE = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
+      ListCodec.writeList(writer, shards, ShardStatus::writeTo);
     }
   }
 
-  /** Shows a ledger follower that a matching loop, which echoes it, is reachable. */
+  /** The last epoch that a replica has sealed, and the voters of its latest membership. */
+  record ShardStatus(int shard, long sealedEpoch, List<Integer> voterIds) {
+    private static ShardStatus readFrom(ByteReader reader) {
+      return new ShardStatus(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          ListCodec.readList(reader, ByteReader::readVarInt));
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeVarInt(shard);
+      writer.writeVarLong(sealedEpoch);
+      ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
+    }
+  }
+
+  /** A ledger follower's request for a {@link LoopStatus}. */
   record Probe() implements SettlementMessage {
     private static final int TYPE = 7;
 

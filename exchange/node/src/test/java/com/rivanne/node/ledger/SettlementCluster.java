@@ -3,6 +3,7 @@ package com.rivanne.node.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
@@ -79,6 +80,7 @@ final class SettlementCluster {
   private final LedgerRole[] ledgers = new LedgerRole[NODE_COUNT];
   private final Map<Fill, Long> epochsByFill = new HashMap<>();
   private final EventLoop readerLoop;
+  private final Map<Integer, ClusterConfig> configsByNodeId = new HashMap<>();
   private int proposedFillCount;
 
   private record RowKey(long epoch, int firm, int asset) {}
@@ -100,7 +102,8 @@ final class SettlementCluster {
   void startNode(int nodeId) {
     SimulatedHost host = simulator.startNode(nodeId, 1);
     hosts[nodeId] = host;
-    var node = new RecoveredNode(host, disks[nodeId].getRoot(), CONFIG, nodeId, REPLICATION);
+    var node =
+        new RecoveredNode(host, disks[nodeId].getRoot(), createView(nodeId), nodeId, REPLICATION);
     host.getEventLoop(0).execute(() -> new ReplicaHost(host, 0, node, createRole(nodeId)));
   }
 
@@ -109,6 +112,13 @@ final class SettlementCluster {
     disks[nodeId].losePower();
     replicas[nodeId] = null;
     shards[nodeId] = null;
+  }
+
+  /** Makes {@code replicaIds} the replicas of shard 0 in the configuration of {@code nodeIds}. */
+  void placeFirstShard(List<Integer> replicaIds, List<Integer> nodeIds) {
+    ClusterConfig config =
+        CONFIG.withTopology(1, CONFIG.nodes(), List.of(replicaIds, SHARD_NODES.get(1)));
+    nodeIds.forEach(nodeId -> configsByNodeId.put(nodeId, config));
   }
 
   SimulatedHost getHost(int nodeId) {
@@ -224,6 +234,10 @@ final class SettlementCluster {
     return new NodeConfig(nodeId, "node-" + nodeId, role, 1);
   }
 
+  private ClusterView createView(int nodeId) {
+    return () -> configsByNodeId.getOrDefault(nodeId, CONFIG);
+  }
+
   private StateMachineFactory createRole(int nodeId) {
     StateMachineFactory role =
         LEDGER_NODES.contains(nodeId) ? createLedgerRole(nodeId) : createShardRole(nodeId);
@@ -243,12 +257,13 @@ final class SettlementCluster {
 
   private StateMachineFactory createLedgerRole(int nodeId) {
     NodeConfig node = CONFIG.getNode(nodeId);
-    ledgers[nodeId] = new LedgerRole(hosts[nodeId], 0, CONFIG, node, LedgerConfig.SMALL, List.of());
+    ledgers[nodeId] =
+        new LedgerRole(hosts[nodeId], 0, createView(nodeId), node, LedgerConfig.SMALL, List.of());
     return ledgers[nodeId];
   }
 
   private StateMachineFactory createShardRole(int nodeId) {
-    Sealer sealer = new Sealer(hosts[nodeId], 0, CONFIG, CONFIG.getNode(nodeId));
+    Sealer sealer = new Sealer(hosts[nodeId], 0, createView(nodeId), CONFIG.getNode(nodeId));
     hosts[nodeId].getEventLoop(0).scheduleRepeating(FILL_PERIOD_NS, () -> proposeFill(nodeId));
     return (replica, files, state) -> {
       shards[nodeId] = new FillingShard(replica, sealer, state, this::recordFill);

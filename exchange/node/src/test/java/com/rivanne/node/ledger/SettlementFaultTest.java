@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SettlementFaultTest {
   private static final List<Integer> FIRST_SHARD_NODES = SHARD_NODES.getFirst();
+  private static final int JOINING_NODE = SHARD_NODES.getLast().getLast();
 
   @Property(seed = "1", tries = 10, shrinking = ShrinkingMode.OFF)
   void shouldSettleEveryFillOnceWhenLeadersDieInMidEpoch(@ForAll long seed) {
@@ -123,6 +124,43 @@ class SettlementFaultTest {
       cluster.assertNormalPace();
     }
     cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldHandOverIfLedgerLeaderNeedsAReplicaThatAppliesNoSeals() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    var network = cluster.simulator.getNetwork();
+    FIRST_SHARD_NODES
+        .subList(0, 2)
+        .forEach(id -> network.partitionHosts(id, FIRST_SHARD_NODES.getLast()));
+    network.partitionHosts(cluster.awaitLeader(LEDGER_NODES), FIRST_SHARD_NODES.get(1));
+
+    cluster.runForMillis(8000);
+
+    cluster.assertNormalPace();
+    cluster.assertEveryFillSettledOnce();
+  }
+
+  @Test
+  void shouldSettleOnAMajorityOfTheVotersWhileAJoiningReplicaIsDown() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.killNode(JOINING_NODE);
+    cluster.placeFirstShard(
+        List.of(5, 6, 7, JOINING_NODE), IntStream.range(0, NODE_COUNT).boxed().toList());
+    cluster.killNode(6);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldNotSettleOnOneOfThreeVotersWhenOneReplicaIsConfigured() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.placeFirstShard(List.of(5), LEDGER_NODES);
+    cluster.runForMillis(500);
+
+    cluster.getEpochs(cluster.awaitLeader(FIRST_SHARD_NODES)).addFill(0, 1, 2, 100, 5);
+
+    assertRecovery(cluster);
   }
 
   @Test

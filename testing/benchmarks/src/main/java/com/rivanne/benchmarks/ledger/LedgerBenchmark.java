@@ -68,7 +68,10 @@ public final class LedgerBenchmark {
       for (int index = loopIndex; index < shards.size(); index += node.eventLoopCount()) {
         deltasByShard.put(shards.get(index), deltas.get(shards.get(index)));
       }
-      host.listen(loopIndex, ServiceId.SETTLEMENT, _ -> new MockSealer(deltasByShard, progress));
+      host.listen(
+          loopIndex,
+          ServiceId.SETTLEMENT,
+          _ -> new MockSealer(resolver.getConfig(), deltasByShard, progress));
     }
   }
 

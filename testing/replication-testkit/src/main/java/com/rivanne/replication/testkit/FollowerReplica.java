@@ -1,6 +1,7 @@
 package com.rivanne.replication.testkit;
 
 import com.rivanne.replication.Replica;
+import java.util.List;
 
 /** A follower without a log or a leader. A subclass supplies the workers. */
 public abstract class FollowerReplica implements Replica {
@@ -33,6 +34,11 @@ public abstract class FollowerReplica implements Replica {
   @Override
   public long getTerm() {
     return 0;
+  }
+
+  @Override
+  public List<Integer> getVoterIds() {
+    return List.of();
   }
 
   @Override
