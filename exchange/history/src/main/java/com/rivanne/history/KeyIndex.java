@@ -87,6 +87,10 @@ final class KeyIndex {
       segments.add(segment);
       segment.loadFile();
       tableCount = id.firstTable() + segment.getTableCount();
+      boolean isComplete = tableCount % (1L << layout.tablesPerSegmentLog2()) == 0;
+      if (!isComplete && tableCount != activeTableNumber) {
+        segment.shrinkFilters();
+      }
     }
     if (!canFollow(activeTableNumber, tableCount)) {
       throw new CorruptDataException(
@@ -143,17 +147,15 @@ final class KeyIndex {
   long estimateFilterBytes() {
     long totalBytes = 0;
     long mergeBytes = 0;
-    int fanIn = 1 << layout.mergeFanInLog2();
-    int carryCount = 1;
-    for (int level = 0; level <= layout.maxLevel(); level++) {
-      int segmentCount = 0;
-      for (IndexSegment segment : segments) {
-        segmentCount += segment.getId().level() == level ? 1 : 0;
+    int firstIndex = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      totalBytes += segments.get(index).getFilterBytes();
+      long range = getMergeRange(segments.get(index));
+      if (index + 1 == segments.size() || getMergeRange(segments.get(index + 1)) != range) {
+        mergeBytes =
+            Math.max(mergeBytes, estimateMergeBytes(segments.subList(firstIndex, index + 1)));
+        firstIndex = index + 1;
       }
-      totalBytes += segmentCount * IndexSegment.computeFilterBytes(layout, level);
-      carryCount = segmentCount + carryCount >= fanIn && level < layout.maxLevel() ? 1 : 0;
-      mergeBytes =
-          carryCount == 1 ? IndexSegment.computeFilterBytes(layout, level + 1) : mergeBytes;
     }
     return totalBytes + mergeBytes;
   }
@@ -249,9 +251,13 @@ final class KeyIndex {
         });
   }
 
-  /** As {@link #rotateTable}, but skips table numbers so that no merge spans two trading days. */
+  /**
+   * As {@link #rotateTable}, but skips table numbers so that no merge spans two trading days. The
+   * last segment then cannot grow, so its filters shrink.
+   */
   void startDay(long firstBlock) {
     rotateTable(firstBlock);
+    workers.runTask(workers.writer, segments.getLast()::shrinkFilters, () -> {});
     activeTableNumber =
         Math.ceilDiv(activeTableNumber, getTablesPerTopSegment()) * getTablesPerTopSegment();
   }
@@ -321,6 +327,29 @@ final class KeyIndex {
                 workers.writer,
                 () -> retired.forEach(IndexSegment::closeFile),
                 () -> retiredSegments.removeAll(retired)));
+  }
+
+  /** Returns a number that is equal for the segments that merges can combine. */
+  private long getMergeRange(IndexSegment segment) {
+    return segment.getId().firstTable() / getTablesPerTopSegment();
+  }
+
+  /** Returns the filter size of the largest merge that is due among the segments of one range. */
+  private long estimateMergeBytes(List<IndexSegment> rangeSegments) {
+    boolean canGrow =
+        getMergeRange(rangeSegments.getFirst()) == activeTableNumber / getTablesPerTopSegment();
+    int carryCount = canGrow ? 1 : 0;
+    long mergeBytes = 0;
+    for (int level = 0; level < layout.maxLevel(); level++) {
+      int segmentCount = carryCount;
+      for (IndexSegment segment : rangeSegments) {
+        segmentCount += segment.getId().level() == level ? 1 : 0;
+      }
+      carryCount = segmentCount >= 1 << layout.mergeFanInLog2() ? 1 : 0;
+      mergeBytes =
+          carryCount == 1 ? IndexSegment.computeFilterBytes(layout, level + 1) : mergeBytes;
+    }
+    return mergeBytes;
   }
 
   private long getTablesPerTopSegment() {

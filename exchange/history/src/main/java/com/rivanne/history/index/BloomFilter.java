@@ -1,6 +1,7 @@
 package com.rivanne.history.index;
 
 import com.rivanne.codec.BitMixer;
+import java.util.Arrays;
 
 /**
  * A split-block Bloom filter: a hash sets one bit in each of eight adjacent words. A probe has no
@@ -11,13 +12,14 @@ import com.rivanne.codec.BitMixer;
  */
 final class BloomFilter {
   private static final int WORDS_PER_BLOCK = 8;
+  private static final int BITS_PER_BLOCK = WORDS_PER_BLOCK * Long.SIZE;
   private static final int BIT_INDEX_BITS = 6;
 
   private final long blockCount;
   private final long[] words;
 
   BloomFilter(long bitCount) {
-    blockCount = Math.ceilDiv(bitCount, WORDS_PER_BLOCK * Long.SIZE);
+    blockCount = Math.ceilDiv(bitCount, BITS_PER_BLOCK);
     words = new long[Math.toIntExact(blockCount * WORDS_PER_BLOCK)];
   }
 
@@ -43,6 +45,40 @@ final class BloomFilter {
       match &= words[offset + index] >>> (bitIndexes >>> (index * BIT_INDEX_BITS));
     }
     return match != 0;
+  }
+
+  long getByteCount() {
+    return (long) words.length * Long.BYTES;
+  }
+
+  /**
+   * Returns the smallest filter that merging adjacent blocks yields with at least {@code
+   * bitsPerHash} bits for each added hash. It contains every hash of this one. No thread may add
+   * meanwhile.
+   */
+  BloomFilter foldBlocks(int bitsPerHash) {
+    double minBlockCount = Math.max(1, estimateHashCount() * bitsPerHash / BITS_PER_BLOCK);
+    int factor = (int) Math.max(1, blockCount / minBlockCount);
+    // Only a divisor maps all hashes of one block to the same new block.
+    while (blockCount % factor != 0) {
+      factor--;
+    }
+    if (factor == 1) {
+      return this;
+    }
+    BloomFilter folded = new BloomFilter(blockCount / factor * BITS_PER_BLOCK);
+    for (int index = 0; index < words.length; index++) {
+      int block = index / WORDS_PER_BLOCK / factor;
+      folded.words[block * WORDS_PER_BLOCK + index % WORDS_PER_BLOCK] |= words[index];
+    }
+    return folded;
+  }
+
+  /** Derives the number of distinct hashes from the fraction of bits that are set. */
+  private double estimateHashCount() {
+    double bitCount = (double) words.length * Long.SIZE;
+    double setBitCount = Arrays.stream(words).map(Long::bitCount).sum();
+    return -bitCount / WORDS_PER_BLOCK * Math.log1p(-setBitCount / bitCount);
   }
 
   // Monotonic in the hash, so adding a sorted run writes memory in order.

@@ -31,9 +31,10 @@ public final class IndexSegment {
   private final Directory directory;
   private final HistoryLayout layout;
   private final SegmentId id;
-  private final BloomFilter filter;
   // For each run of level 0. A filter is published before its run.
   private final List<BloomFilter> runFilters = new CopyOnWriteArrayList<>();
+  private volatile BloomFilter filter;
+  private volatile long filterBytes;
   private volatile List<IndexRun> runs = List.of();
   private volatile @Nullable StorageFile file;
   private @Nullable PacedAppender appender;
@@ -45,12 +46,27 @@ public final class IndexSegment {
     this.layout = layout;
     this.id = id;
     filter = new BloomFilter((long) layout.filterBitsPerId() << getIdCountLog2(layout, id.level()));
+    filterBytes = computeFilterBytes(layout, id.level());
   }
 
   /** Returns the heap that the filters of a complete segment of {@code level} take. */
   public static long computeFilterBytes(HistoryLayout layout, int level) {
     long bitsPerId = (long) layout.filterBitsPerId() + (level == 0 ? RUN_FILTER_BITS_PER_ID : 0);
     return (bitsPerId << getIdCountLog2(layout, level)) / Byte.SIZE;
+  }
+
+  /** Returns the heap that the filters take once the segment has all its runs. */
+  public long getFilterBytes() {
+    return filterBytes;
+  }
+
+  /** Sizes the filters for the IDs that they hold. No table may be appended afterwards. */
+  public void shrinkFilters() {
+    BloomFilter folded = filter.foldBlocks(layout.filterBitsPerId());
+    filter = folded;
+    runFilters.replaceAll(runFilter -> runFilter.foldBlocks(RUN_FILTER_BITS_PER_ID));
+    filterBytes =
+        folded.getByteCount() + runFilters.stream().mapToLong(BloomFilter::getByteCount).sum();
   }
 
   public SegmentId getId() {
@@ -72,9 +88,10 @@ public final class IndexSegment {
 
   /** Reads the filter blocks of {@code hashes} into the CPU cache; returns an arbitrary value. */
   public long preloadHashes(long[] hashes, int hashCount) {
+    BloomFilter current = filter;
     long sum = 0;
     for (int index = 0; index < hashCount; index++) {
-      sum += filter.preloadBlock(hashes[index]);
+      sum += current.preloadBlock(hashes[index]);
     }
     return sum;
   }
