@@ -82,6 +82,31 @@ class DiskHealthTest {
   }
 
   @Test
+  void shouldCommitOnAFollowerThatLacksSpaceWhileOnlyTheLeaderHasLostTheOther() {
+    setFreeBytes(2, 2400);
+    cluster.simulator.getNetwork().partitionHosts(0, 1);
+    cluster.runUntilStable();
+
+    cluster.commitValues(1);
+
+    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
+  }
+
+  @Test
+  void shouldCommitOnAFollowerThatLacksSpaceWhileTheOtherNeedsASnapshot() {
+    cluster.cutPower(1);
+    cluster.commitValues(3000);
+    setFreeBytes(2, 2400);
+    cluster.startNode(1);
+    cluster.hosts[1].stallWorkers(WorkerKind.BACKGROUND);
+    cluster.runUntilStable();
+
+    cluster.commitValues(1);
+
+    assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
+  }
+
+  @Test
   void shouldStopTheNodeAfterAFailedSync() {
     List<Throwable> failures = new ArrayList<>();
     cluster.hosts[1].setFailureHandler(failures::add);

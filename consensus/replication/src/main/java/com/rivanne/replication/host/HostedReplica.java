@@ -22,6 +22,7 @@ import com.rivanne.replication.machine.CompatibilityMonitor;
 import com.rivanne.replication.machine.SnapshotRequests;
 import com.rivanne.replication.machine.StateMachineDriver;
 import com.rivanne.replication.machine.StateMachineLifecycle;
+import com.rivanne.replication.peer.ReplicaReport;
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.replicationapi.Topology;
 import java.util.List;
@@ -410,11 +411,15 @@ final class HostedReplica implements ApplyScheduler.Applier {
     return workerStalled ? DiskCondition.STALLED : shared;
   }
 
-  /** Returns whether the disk is almost exhausted and the other replicas can commit without it. */
+  /** Returns whether the disk is almost exhausted and the leader can commit without it. */
   private boolean isSavingSpace() {
-    StateMachineDriver driver = lifecycle.getDriver();
-    return binding.getContext().disk().isReserveExhausted()
-        && (driver == null || !driver.getHandle().isDiskSpaceLow());
+    if (!binding.getContext().disk().isReserveExhausted()) {
+      return false;
+    }
+    ReplicaReport report = compatibility.findReport(raft.getLeaderId());
+    return report == null
+        || !report.needsLowSpaceVoters()
+        || !raft.getMembership().isVoter(binding.getContext().nodeId());
   }
 
   /** A full backlog stays full until it has space for all that the leader will then send. */

@@ -27,12 +27,13 @@ public final class CompatibilityMonitor {
   private static final int CHECKS_PER_REPORT = 2;
   private static final int REPORT_EXPIRY_IN_CHECKS = 10 * CHECKS_PER_REPORT;
 
-  private record PeerSupport(int maxClusterVersion, long expiryCheckCount) {}
+  private record PeerSupport(ReplicaReport report, long expiryCheckCount) {}
 
   private final LoopBinding binding;
   private final int groupId;
   private final RaftReplica raft;
   private final StateMachineLifecycle lifecycle;
+  private final VoterDisks voterDisks;
   private final int maxClusterVersion;
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
   private long checkCount;
@@ -48,6 +49,7 @@ public final class CompatibilityMonitor {
     this.groupId = groupId;
     this.raft = raft;
     this.lifecycle = lifecycle;
+    voterDisks = new VoterDisks(binding, raft);
     maxClusterVersion = binding.getContext().config().maxClusterVersion();
   }
 
@@ -67,14 +69,19 @@ public final class CompatibilityMonitor {
   }
 
   public void onReport(int peerId, ReplicaReport report) {
-    supportByPeerId.put(
-        peerId, new PeerSupport(report.maxClusterVersion(), checkCount + REPORT_EXPIRY_IN_CHECKS));
+    supportByPeerId.put(peerId, new PeerSupport(report, checkCount + REPORT_EXPIRY_IN_CHECKS));
     clusterVersion = Math.max(clusterVersion, report.clusterVersion());
     StateMachineDriver driver = findDriver();
     if (driver != null) {
       driver.getDigests().compareReport(peerId, report);
     }
     haltIfIncompatible();
+  }
+
+  /** Returns the last report of {@code peerId}, or null without a recent one. */
+  public @Nullable ReplicaReport findReport(int peerId) {
+    PeerSupport support = supportByPeerId.get(peerId);
+    return support == null || checkCount > support.expiryCheckCount() ? null : support.report();
   }
 
   /** The peer may come back with another build. */
@@ -145,7 +152,10 @@ public final class CompatibilityMonitor {
               .getDigests()
               .findConfirmedSample(raft.getMembership().voterIds(), context.nodeId());
     }
-    var report = new ReplicaReport(clusterVersion, maxClusterVersion, latest, confirmed);
+    boolean needsLowSpaceVoters = raft.isLeader() && !voterDisks.hasWritableMajority();
+    var report =
+        new ReplicaReport(
+            clusterVersion, maxClusterVersion, latest, confirmed, needsLowSpaceVoters);
     for (int peerId : listPeerIds()) {
       PeerNetwork.Route route = context.network().openRoute(peerId);
       if (route != null) {
@@ -156,10 +166,8 @@ public final class CompatibilityMonitor {
 
   /** Returns the highest version that {@code peerId} can run, or 0 without a recent report. */
   private int findMaxVersion(int peerId) {
-    PeerSupport support = supportByPeerId.get(peerId);
-    return support == null || checkCount > support.expiryCheckCount()
-        ? 0
-        : support.maxClusterVersion();
+    ReplicaReport report = findReport(peerId);
+    return report == null ? 0 : report.maxClusterVersion();
   }
 
   private List<Integer> listPeerIds() {

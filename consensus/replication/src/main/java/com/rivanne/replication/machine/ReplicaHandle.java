@@ -26,6 +26,7 @@ public final class ReplicaHandle implements Replica {
   private final Runnable requestFlush;
   private final Consumer<String> onCorruption;
   private final PendingReads reads;
+  private final VoterDisks voterDisks;
   private final WorkerGroup workers;
   private final Executor writer;
   private boolean proposalsPaused;
@@ -48,6 +49,7 @@ public final class ReplicaHandle implements Replica {
     this.requestFlush = requestFlush;
     this.onCorruption = onCorruption;
     reads = new PendingReads(raft);
+    voterDisks = new VoterDisks(binding, raft);
     workers = new WorkerGroup(binding.getContext().host(), e -> reportCorruption(e.getFileName()));
     writer = workers.createWorker("replica-writer", WorkerKind.BACKGROUND, getStallTimeoutNs());
   }
@@ -158,28 +160,12 @@ public final class ReplicaHandle implements Replica {
 
   @Override
   public boolean isDiskSpaceLow() {
-    DiskCondition localDisk = binding.getContext().disk().getCondition();
-    boolean anySpaceLow = localDisk == DiskCondition.SPACE_LOW;
-    int healthyCount = localDisk == DiskCondition.HEALTHY ? 1 : 0;
-    List<Integer> voterIds = raft.getMembership().voterIds();
-    for (int index = 0; index < voterIds.size(); index++) {
-      DiskCondition peerDisk = binding.getContext().network().findPeerDisk(voterIds.get(index));
-      anySpaceLow |= peerDisk == DiskCondition.SPACE_LOW;
-      healthyCount += peerDisk == DiskCondition.HEALTHY ? 1 : 0;
-    }
-    return anySpaceLow && 2 * healthyCount <= voterIds.size();
+    return voterDisks.hasCondition(DiskCondition.SPACE_LOW) && !voterDisks.hasWritableMajority();
   }
 
   @Override
   public boolean isMemoryLow() {
-    boolean anyMemoryLow = binding.getContext().disk().getCondition() == DiskCondition.MEMORY_LOW;
-    List<Integer> voterIds = raft.getMembership().voterIds();
-    for (int index = 0; index < voterIds.size(); index++) {
-      anyMemoryLow |=
-          binding.getContext().network().findPeerDisk(voterIds.get(index))
-              == DiskCondition.MEMORY_LOW;
-    }
-    return anyMemoryLow;
+    return voterDisks.hasCondition(DiskCondition.MEMORY_LOW);
   }
 
   @Override

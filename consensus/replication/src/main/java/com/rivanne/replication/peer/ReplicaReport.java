@@ -10,16 +10,23 @@ import com.rivanne.codec.ByteWriter;
  * @param maxClusterVersion the highest version that the sender's build can run
  * @param latest the sender's digest at its applied index
  * @param confirmed the latest digest that the sender knows a majority of the voters to share
+ * @param needsLowSpaceVoters whether the sender leads, and cannot commit without voters that lack
+ *     space
  */
 public record ReplicaReport(
-    int clusterVersion, int maxClusterVersion, DigestSample latest, DigestSample confirmed) {
+    int clusterVersion,
+    int maxClusterVersion,
+    DigestSample latest,
+    DigestSample confirmed,
+    boolean needsLowSpaceVoters) {
 
   static ReplicaReport readFrom(ByteReader reader) {
     return new ReplicaReport(
         reader.readVarInt(),
         reader.readVarInt(),
         DigestSample.readFrom(reader),
-        DigestSample.readFrom(reader));
+        DigestSample.readFrom(reader),
+        reader.readBoolean());
   }
 
   void writeTo(ByteWriter writer) {
@@ -27,5 +34,6 @@ public record ReplicaReport(
     writer.writeVarInt(maxClusterVersion);
     latest.writeTo(writer);
     confirmed.writeTo(writer);
+    writer.writeBoolean(needsLowSpaceVoters);
   }
 }

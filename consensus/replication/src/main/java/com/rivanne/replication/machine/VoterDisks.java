@@ -1,0 +1,60 @@
+package com.rivanne.replication.machine;
+
+import com.rivanne.raft.FollowerStatus;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.loop.LoopBinding;
+import com.rivanne.replicationapi.DiskCondition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's view of the disks of its group's voters. Owned by the event loop. */
+final class VoterDisks {
+  private final LoopBinding binding;
+  private final RaftReplica raft;
+
+  VoterDisks(LoopBinding binding, RaftReplica raft) {
+    this.binding = binding;
+    this.raft = raft;
+  }
+
+  /** Returns whether this node or a connected voter has {@code condition}. Allocates nothing. */
+  boolean hasCondition(DiskCondition condition) {
+    boolean found = binding.getContext().disk().getCondition() == condition;
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    for (int index = 0; index < voterIds.size(); index++) {
+      found |= findCondition(voterIds.get(index)) == condition;
+    }
+    return found;
+  }
+
+  /**
+   * Returns whether a majority of the voters is connected and has sound disks with their reserve. A
+   * leader also leaves out the followers that do not answer or need a snapshot.
+   */
+  boolean hasWritableMajority() {
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    int writableCount = 0;
+    for (int index = 0; index < voterIds.size(); index++) {
+      writableCount += isWritable(voterIds.get(index)) ? 1 : 0;
+    }
+    for (FollowerStatus follower : raft.getFollowers()) {
+      if ((!follower.responsive() || follower.needsSnapshot())
+          && voterIds.contains(follower.nodeId())
+          && isWritable(follower.nodeId())) {
+        writableCount--;
+      }
+    }
+    return 2 * writableCount > voterIds.size();
+  }
+
+  private boolean isWritable(int nodeId) {
+    DiskCondition condition = findCondition(nodeId);
+    return condition == DiskCondition.HEALTHY || condition == DiskCondition.MEMORY_LOW;
+  }
+
+  private @Nullable DiskCondition findCondition(int nodeId) {
+    return nodeId == binding.getContext().nodeId()
+        ? binding.getContext().disk().getCondition()
+        : binding.getContext().network().findPeerDisk(nodeId);
+  }
+}
