@@ -1,7 +1,6 @@
 package com.rivanne.node.clock;
 
 import com.rivanne.transport.EventLoop;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -99,25 +98,33 @@ public final class ClusterClock {
   }
 
   private void updateEstimate(Collection<Sample> samples, int peerCount) {
-    long nowNs = monotonicClock.getTimeNs();
-    List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
-    // One peer cannot outvote this node.
-    boolean hasRecentVotes = recentSamples.size() >= 2;
-    List<Sample> usedSamples = hasRecentVotes ? recentSamples : List.copyOf(samples);
-    if (usedSamples.isEmpty()) {
-      estimate = new Estimate(peerCount, usedSamples, 0, 0, 0);
+    if (samples.isEmpty()) {
+      estimate = new Estimate(peerCount, List.of(), 0, 0, 0);
       return;
     }
-    long[] offsetsUs = usedSamples.stream().mapToLong(Sample::getOffsetUs).toArray();
-    Arrays.sort(offsetsUs);
-    // Between these bounds, this node's clock is the lower median of all.
+    long nowNs = monotonicClock.getTimeNs();
+    // Between these bounds, this node's clock is the lower median of all. Unreachable peers count,
+    // or a minority of reachable ones could outvote it.
+    long[] offsetsUs = sortOffsets(samples);
+    long lowerOffsetUs = offsetsUs[Math.max(0, offsetsUs.length / 2 - 1)];
+    long lowerBoundEndNs = nowNs;
+    List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
+    // Two recent samples must support a time that is later than this node's.
+    if (recentSamples.size() >= 2) {
+      lowerOffsetUs = Math.min(lowerOffsetUs, sortOffsets(recentSamples)[recentSamples.size() - 2]);
+      lowerBoundEndNs = findOldestTimeNs(recentSamples, nowNs) + MAX_SAMPLE_AGE_NS;
+    }
     estimate =
         new Estimate(
             peerCount,
-            usedSamples,
-            offsetsUs[Math.max(0, offsetsUs.length / 2 - 1)],
+            List.copyOf(samples),
+            lowerOffsetUs,
             offsetsUs[offsetsUs.length / 2],
-            hasRecentVotes ? findOldestTimeNs(usedSamples, nowNs) + MAX_SAMPLE_AGE_NS : nowNs);
+            lowerBoundEndNs);
+  }
+
+  private static long[] sortOffsets(Collection<Sample> samples) {
+    return samples.stream().mapToLong(Sample::getOffsetUs).sorted().toArray();
   }
 
   private static long findOldestTimeNs(List<Sample> samples, long nowNs) {

@@ -9,6 +9,7 @@ import com.rivanne.testkit.Simulator;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,21 @@ class ClusterClockTest {
 
     assertThat(clock.getTimeUs(loop)).isEqualTo(loop.getWallTimeUs());
     assertThat(clock.isConfirmed(loop.getWallTimeUs(), loop)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60", "0, -60", "60, 0", "-60, 0"})
+  void shouldCountTheLastSamplesOfUnreachablePeers(int ownErrorS, int reachableErrorS) {
+    Sample oldSample = new Sample(realTimeUs, loop.getTimeNs());
+    simulator.runFor(Duration.ofSeconds(10));
+    long nowUs = loop.getWallTimeUs();
+    Sample recentSample =
+        new Sample(nowUs + TimeUnit.SECONDS.toMicros(reachableErrorS), loop.getTimeNs());
+
+    clock.setSamples(List.of(oldSample, oldSample, oldSample, recentSample, recentSample), 5);
+    host.setWallClockError(Duration.ofSeconds(ownErrorS));
+
+    assertThat(clock.getTimeUs(loop)).isCloseTo(nowUs, within(100_000L));
   }
 
   private void setPeerErrors(String errorsS) {
