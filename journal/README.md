@@ -219,6 +219,29 @@ Start with the [baseline](baseline.md).
 - [`status` missed gateways that were cut off from the ledger](status-gateway-without-ledger.md)
 - [A gateway with an outdated listing rejected an accepted order over the binary protocol](unlisted-instrument-ids.md)
 - [A wiped voter was `up` without its shard](voter-without-replica.md)
+- [`audit` passed with a matching node down](audit-of-an-idle-shard.md)
+- [A cancel overtook its order during `instrument add`](cancel-during-an-addition.md)
+- [Changed tests and checkers](changed-checks.md)
+- [Three reproductions that rely on what a fix changed](changed-reproductions.md)
+- [Two wrong clocks of eight outvoted a right one](clock-minority-in-a-partition.md)
+- [A right time fell when most clocks jumped back](clocks-that-jump-back.md)
+- [A corrupt identity file and log needed an operator](corrupt-identity-and-log.md)
+- [Two voters waited for a deleted learner](deleted-learner.md)
+- [Day closes alone exhausted the heap for ID filters](filters-of-closed-days.md)
+- [One fast clock moved the day's open for FIX](fix-open-time-clock.md)
+- [A repeated FIX replace with a wrong `OrderID`](fix-repeated-order-id-rejection.md)
+- [A FIX session locked out by a second restore](fix-second-restore.md)
+- [FIX requests from a day without a Logon](fix-skipped-day.md)
+- [The ledger's leader counted a replica that applied no seals](ledger-connectivity-of-stale-replicas.md)
+- [A false trade gap, and market data that ended with a corrected listing](market-data-with-other-listings.md)
+- [A mass cancel overtook an order for a newly added symbol](mass-cancel-behind-unlisted-order.md)
+- [Refused and unknown attempts during replica moves](refusals-during-moves.md)
+- [`replay` withheld a row because a later one needed its trading day](replay-before-an-undecidable-row.md)
+- [A restore reused the IDs of an earlier restore that was recovered](restore-after-a-recovered-restore.md)
+- [Settlement counted the configured replicas, not the voters](settlement-quorum-of-voters.md)
+- [Slow callbacks for epochs and queries still starved the heartbeats](slow-callbacks-of-other-events.md)
+- [A follower that saved space refused entries that its leader needed](space-saving-by-the-leaders-view.md)
+- [A node's start overlapped a topology change](start-during-a-topology-change.md)
 
 ## Past runs
 
