@@ -28,6 +28,10 @@ abstract class UpFixture {
   }
 
   Path writeOrderFile(String rows) throws IOException {
+    return writeOrderFile(directory, rows);
+  }
+
+  static Path writeOrderFile(Path directory, String rows) throws IOException {
     String header =
         "firm,client_order_id,action,instrument,side,type,time_in_force,price,quantity,"
             + "original_client_order_id\n";

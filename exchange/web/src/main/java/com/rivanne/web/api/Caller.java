@@ -7,6 +7,7 @@ import com.rivanne.protocol.Limits;
 import com.rivanne.web.server.WebException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** An authenticated client, and the gateway session that acts for it. */
 record Caller(Credential credential, RivanneClient client) {
@@ -17,8 +18,27 @@ record Caller(Credential credential, RivanneClient client) {
         : (int) fields.getLong("firm", 1, Integer.MAX_VALUE);
   }
 
-  /** Returns {@link #getFirm} if the credential may read that firm's data. */
-  int getPermittedFirm(Fields fields) {
+  /** The firm that a read concerns, and its instrument unless it concerns all. */
+  record Scope(int firm, Optional<Instrument> instrument) {}
+
+  /**
+   * Resolves {@link #getFirm}, whose data the credential must be allowed to read, and the optional
+   * field {@code instrument}. This gateway may have missed their addition, so either is denied only
+   * after shard 0 has confirmed the listing.
+   */
+  CompletableFuture<Scope> resolveScope(Fields fields) {
+    int firm = getFirm(fields);
+    boolean needsConfirmation =
+        client.getPermittedFirms().contains(firm)
+            ? fields.hasField("instrument")
+                && client.getReferenceData().findInstrument(fields.getString("instrument")) == null
+            : credential.firms().contains(firm);
+    CompletableFuture<?> listing =
+        needsConfirmation ? client.confirmListing() : CompletableFuture.completedFuture(null);
+    return listing.thenApply(_ -> new Scope(getPermittedFirm(fields), findInstrument(fields)));
+  }
+
+  private int getPermittedFirm(Fields fields) {
     int firm = getFirm(fields);
     if (!client.getPermittedFirms().contains(firm)) {
       throw credential.firms().contains(firm)
@@ -28,8 +48,7 @@ record Caller(Credential credential, RivanneClient client) {
     return firm;
   }
 
-  /** Returns the optional field {@code instrument}, which must exist. */
-  Optional<Instrument> findInstrument(Fields fields) {
+  private Optional<Instrument> findInstrument(Fields fields) {
     if (!fields.hasField("instrument")) {
       return Optional.empty();
     }

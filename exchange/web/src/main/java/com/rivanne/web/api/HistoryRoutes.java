@@ -67,8 +67,13 @@ final class HistoryRoutes {
 
   CompletableFuture<WebResponse> readFills(Caller caller, Fields fields) {
     fields.allowFields(List.of("firm", "instrument", "from_epoch", "to_epoch", "cursor"));
-    int firm = caller.getPermittedFirm(fields);
-    int instrumentId = caller.findInstrument(fields).map(Instrument::id).orElse(FillSelection.ANY);
+    return caller.resolveScope(fields).thenCompose(scope -> readFills(caller, fields, scope));
+  }
+
+  private CompletableFuture<WebResponse> readFills(
+      Caller caller, Fields fields, Caller.Scope scope) {
+    int firm = scope.firm();
+    int instrumentId = scope.instrument().map(Instrument::id).orElse(FillSelection.ANY);
     FillSelection selection = new FillSelection(instrumentId, firm, true);
     FillPager pager = new FillPager(history, selection);
     FillCursors cursors =
@@ -100,7 +105,12 @@ final class HistoryRoutes {
         fields.hasField("day")
             ? List.of("firm", "day")
             : List.of("firm", "from_epoch", "to_epoch", "day"));
-    int firm = caller.getPermittedFirm(fields);
+    return caller
+        .resolveScope(fields)
+        .thenCompose(scope -> readStatement(caller, fields, scope.firm()));
+  }
+
+  private CompletableFuture<WebResponse> readStatement(Caller caller, Fields fields, int firm) {
     return statementReads
         .submitRead(
             caller.credential(),

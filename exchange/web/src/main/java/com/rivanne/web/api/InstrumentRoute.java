@@ -1,9 +1,9 @@
 package com.rivanne.web.api;
 
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.InstrumentStates;
 import com.rivanne.operator.control.VenueControls;
-import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Prices;
 import com.rivanne.web.server.SharedResult;
 import com.rivanne.web.server.WebResponse;
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class InstrumentRoute {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(2);
 
+  private final OperatorSession peers;
   private final SharedResult<InstrumentStates> states;
 
   private record InstrumentBody(
@@ -29,25 +30,27 @@ final class InstrumentRoute {
   private record InstrumentsBody(List<InstrumentBody> instruments) {}
 
   InstrumentRoute(OperatorSession peers) {
+    this.peers = peers;
     VenueControls controls = new VenueControls(peers, SHARD_TIMEOUT);
     states = new SharedResult<>(() -> controls.readStates().thenApply(InstrumentStates::new));
   }
 
   CompletableFuture<WebResponse> listInstruments(Caller caller, Fields fields) {
     fields.allowFields(List.of());
-    List<Instrument> instruments = caller.client().getReferenceData().getInstruments();
+    // The shards' answers update the listing of peers, while the caller's session may lag.
     return states
         .getResult()
         .thenApply(
             current ->
                 WebResponse.ofJson(
                     new InstrumentsBody(
-                        instruments.stream()
+                        peers.getConfig().instruments().stream()
                             .map(instrument -> describeInstrument(instrument, current))
                             .toList())));
   }
 
-  private static InstrumentBody describeInstrument(Instrument instrument, InstrumentStates states) {
+  private static InstrumentBody describeInstrument(
+      InstrumentConfig instrument, InstrumentStates states) {
     InstrumentStates.Band band = states.findBand(instrument.id());
     return new InstrumentBody(
         instrument.symbol(),

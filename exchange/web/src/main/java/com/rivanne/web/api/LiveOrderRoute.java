@@ -32,8 +32,12 @@ final class LiveOrderRoute {
 
   CompletableFuture<WebResponse> listOrders(Caller caller, Fields fields) {
     fields.allowFields(List.of("firm", "instrument"));
-    int firm = caller.getPermittedFirm(fields);
-    String symbol = caller.findInstrument(fields).map(Instrument::symbol).orElse(null);
+    return caller.resolveScope(fields).thenCompose(scope -> listOrders(caller, scope));
+  }
+
+  private CompletableFuture<WebResponse> listOrders(Caller caller, Caller.Scope scope) {
+    int firm = scope.firm();
+    String symbol = scope.instrument().map(Instrument::symbol).orElse(null);
     return reads
         .submitRead(caller.credential(), () -> caller.client().listOrders(firm, symbol, MAX_ORDERS))
         .thenApply(

@@ -112,7 +112,12 @@ final class OrderRoutes {
     if (fields.hasField("client_order_id") == fields.hasField("order_id")) {
       throw WebException.ofBadRequest("expected either client_order_id or order_id");
     }
-    int firm = caller.getPermittedFirm(fields);
+    return caller.resolveScope(fields).thenCompose(scope -> queryOrders(caller, fields, scope));
+  }
+
+  private static CompletableFuture<WebResponse> queryOrders(
+      Caller caller, Fields fields, Caller.Scope scope) {
+    int firm = scope.firm();
     OrderQuery query =
         fields.hasField("order_id")
             ? OrderQuery.ofOrderId(firm, fields.getLong("order_id", 1, Long.MAX_VALUE))
@@ -120,11 +125,7 @@ final class OrderRoutes {
     return caller
         .client()
         .searchOrders(
-            caller
-                .findInstrument(fields)
-                .map(Instrument::symbol)
-                .map(query::withInstrument)
-                .orElse(query))
+            scope.instrument().map(Instrument::symbol).map(query::withInstrument).orElse(query))
         .thenApply(
             matches ->
                 WebResponse.ofJson(

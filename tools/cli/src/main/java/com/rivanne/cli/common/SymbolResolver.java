@@ -36,6 +36,10 @@ public final class SymbolResolver {
     return matches.size() == 1 ? matches.getFirst() : text;
   }
 
+  public boolean isListed(String text) {
+    return symbolsByUpperCase.containsKey(text.toUpperCase(Locale.ROOT));
+  }
+
   /** Throws {@link InputException} unless {@code text} resolves to a listed symbol. */
   public int getInstrumentId(String text) {
     int id = symbols.indexOf(resolveSymbol(text));

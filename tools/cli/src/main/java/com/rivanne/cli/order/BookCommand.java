@@ -72,7 +72,7 @@ public final class BookCommand extends ClusterCommand {
     }
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
-      List<String> listedSymbols = resolveSymbols(client.getReferenceData());
+      List<String> listedSymbols = resolveSymbols(ListingChecks.confirmSymbols(client, symbols));
       if (follows) {
         followBooks(client, listedSymbols);
       } else {

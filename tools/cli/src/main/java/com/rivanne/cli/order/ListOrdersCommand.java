@@ -14,6 +14,7 @@ import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Timestamps;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,13 +44,17 @@ final class ListOrdersCommand extends ClusterCommand {
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
       if (!client.getPermittedFirms().contains(firm)) {
+        client.confirmListing().join();
+      }
+      if (!client.getPermittedFirms().contains(firm)) {
         throw new InputException(
             "--firm "
                 + firm
                 + " is not among the credential's firms "
                 + client.getPermittedFirms());
       }
-      ReferenceData referenceData = client.getReferenceData();
+      ReferenceData referenceData =
+          ListingChecks.confirmSymbols(client, Stream.ofNullable(instrument).toList());
       String symbol =
           instrument == null
               ? null

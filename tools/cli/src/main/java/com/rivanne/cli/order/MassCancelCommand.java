@@ -8,6 +8,7 @@ import com.rivanne.client.MassCancel;
 import com.rivanne.client.MassCancelResult;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.console.ExitCode;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -49,16 +50,19 @@ final class MassCancelCommand extends ClusterCommand {
     try (RivanneClient client =
         connection.connectClient(
             getClusterDirectory(), ClientOptions.DEFAULT.withRetryRefusals(true))) {
+      Reason refusal =
+          instrument == null ? Reason.NONE : ListingChecks.tryConfirmSymbol(client, instrument);
       String symbol =
           instrument == null
               ? null
               : new SymbolResolver(client.getReferenceData()).resolveSymbol(instrument);
+      MassCancel request =
+          MassCancel.forFirm(firm, clientOrderId).withInstrument(symbol).withSide(side);
+      int tradingDay = dayOption.selectDay(client);
       MassCancelResult result =
-          client
-              .cancelOrders(
-                  MassCancel.forFirm(firm, clientOrderId).withInstrument(symbol).withSide(side),
-                  dayOption.selectDay(client))
-              .join();
+          refusal == Reason.NONE
+              ? client.cancelOrders(request, tradingDay).join()
+              : new MassCancelResult(request, refusal, 0);
       dayOption.addResult(result.reason(), result.tradingDay());
       dayOption.printNotes(getErr());
       printResult(result);

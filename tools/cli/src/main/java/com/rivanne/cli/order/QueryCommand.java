@@ -57,8 +57,7 @@ final class QueryCommand extends ClusterCommand {
     OrderQuery query = createQuery();
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
-      OrderMatches matches =
-          client.searchOrders(addInstrument(query, client.getReferenceData())).join();
+      OrderMatches matches = client.searchOrders(addInstrument(query, client)).join();
       printMatches(matches.orders());
       matches.orders().stream()
           .filter(match -> match.tradingDay() < client.getTradingDay())
@@ -91,10 +90,11 @@ final class QueryCommand extends ClusterCommand {
     throw new InputException("pass either --firm and --client-order-id, or --order-id");
   }
 
-  private OrderQuery addInstrument(OrderQuery query, ReferenceData referenceData) {
+  private OrderQuery addInstrument(OrderQuery query, RivanneClient client) {
     if (instrument == null) {
       return query;
     }
+    ReferenceData referenceData = ListingChecks.confirmSymbols(client, List.of(instrument));
     int instrumentId = new SymbolResolver(referenceData).getInstrumentId(instrument);
     return query.withInstrument(referenceData.getSymbol(instrumentId));
   }

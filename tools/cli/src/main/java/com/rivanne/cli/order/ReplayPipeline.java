@@ -43,8 +43,6 @@ final class ReplayPipeline {
   private final CompletableFuture<?> termination;
   private final TradingDayOption dayOption;
   private final int tradingDay;
-  private final ReferenceData referenceData;
-  private final SymbolResolver symbolResolver;
   private final RowWriter writer;
   private final long sendIntervalNs;
   private final Deque<UnprintedRow> unprintedRows = new ArrayDeque<>();
@@ -52,6 +50,9 @@ final class ReplayPipeline {
   private final int[] unprintedCountByShard;
   private final int allShards;
   private final Map<ResultStatus, Long> resultCounts = new EnumMap<>(ResultStatus.class);
+  private ReferenceData referenceData;
+  private SymbolResolver symbolResolver;
+  private boolean confirmationAttempted;
   private long nextSendNs = System.nanoTime();
 
   private record UnprintedRow(int shard, CompletableFuture<Answer> result) {}
@@ -73,7 +74,7 @@ final class ReplayPipeline {
   }
 
   void sendRequest(Request request) {
-    String symbol = symbolResolver.resolveSymbol(request.instrument());
+    String symbol = resolveSymbol(request.instrument());
     Instrument instrument = referenceData.findInstrument(symbol);
     sendRow(
         instrument == null ? 0 : instrument.shard(),
@@ -87,8 +88,7 @@ final class ReplayPipeline {
   }
 
   void sendMassCancel(MassCancel request) {
-    String symbol =
-        request.instrument() == null ? null : symbolResolver.resolveSymbol(request.instrument());
+    String symbol = request.instrument() == null ? null : resolveSymbol(request.instrument());
     sendRow(
         allShards,
         () ->
@@ -98,6 +98,22 @@ final class ReplayPipeline {
                 .thenApply(
                     result ->
                         new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
+  }
+
+  /** Waits for shard 0 at most once. The client confirms a symbol that stays unlisted. */
+  private String resolveSymbol(String text) {
+    if (!symbolResolver.isListed(text)) {
+      if (!confirmationAttempted) {
+        confirmationAttempted = true;
+        ListingChecks.tryConfirmSymbol(client, text);
+      }
+      ReferenceData latest = client.getReferenceData();
+      if (latest.getDigest() != referenceData.getDigest()) {
+        referenceData = latest;
+        symbolResolver = new SymbolResolver(latest);
+      }
+    }
+    return symbolResolver.resolveSymbol(text);
   }
 
   /** Gives a row its result even if the client terminates, as it does after a revocation. */

@@ -51,9 +51,13 @@ abstract class RequestCommand extends ClusterCommand {
     Request request = createRequest();
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ClientOptions.DEFAULT)) {
+      Reason refusal = ListingChecks.tryConfirmSymbol(client, instrument);
       String symbol = new SymbolResolver(client.getReferenceData()).resolveSymbol(instrument);
       int tradingDay = dayOption.selectDay(client);
-      Result result = client.submitRequest(request.withInstrument(symbol), tradingDay).join();
+      Result result =
+          refusal == Reason.NONE
+              ? client.submitRequest(request.withInstrument(symbol), tradingDay).join()
+              : new Result(request, refusal, OrderIds.NONE);
       dayOption.addResult(result.reason(), result.tradingDay());
       dayOption.printNotes(getErr());
       printResult(result);

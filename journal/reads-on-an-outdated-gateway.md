@@ -1,0 +1,16 @@
+# HTTP reads and commands denied an instrument or firm that existed
+
+**Found by** an independent test of recent fixes (a model).
+
+**Symptom.** A gateway that had missed an `instrument add` or `firm add` answered reads of a live order with 400 "does not exist".
+
+**Cause.** The routes checked the names against the session's copy of the listing, before the library could confirm it with shard 0.
+So did `order query`, `order list` and `book`, and the library's two subscriptions. The commands that send orders rejected a new symbol that
+was typed in another letter case, and `GET /v1/instruments` omitted it.
+
+**Fix.** Each calls `RivanneClient.confirmListing` before it denies a name. `replay` waits for that once, and follows later changes of
+the listing. `GET /v1/instruments` takes the instruments from the shards' answers that give their states.
+
+**Tests.** `OutdatedGatewayTest` and `ListingChangeTest`.
+
+**Cost.** Such a denial takes a round trip to shard 0. Without that shard, the answer is 503 or exit code 1.
