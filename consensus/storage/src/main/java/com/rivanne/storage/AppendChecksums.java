@@ -2,7 +2,7 @@ package com.rivanne.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,7 @@ final class AppendChecksums {
   private final List<Integer> checksums;
   private long length;
   // The running checksum of the last extent; null until the first append.
-  private @Nullable CRC32C tailChecksum;
+  private @Nullable Checksum tailChecksum;
 
   AppendChecksums(ManifestEntry existing) {
     fileName = existing.name();
@@ -56,16 +56,18 @@ final class AppendChecksums {
     return new ManifestEntry(fileName, length, checksums);
   }
 
-  /** {@link CRC32C} cannot start from a stored value, so it is given the stored bytes again. */
-  private CRC32C resumeTailChecksum(StorageFile file) {
-    CRC32C checksum = new CRC32C();
+  /** A {@link Checksum} cannot start from a stored value, so it is given the stored bytes again. */
+  private Checksum resumeTailChecksum(StorageFile file) {
+    Checksum checksum = Extent.createChecksum();
     int tailBytes = getTailBytes();
     if (tailBytes > 0) {
-      checksum.update(file.readBytes(length - tailBytes, tailBytes));
-      if ((int) checksum.getValue() != checksums.getLast()) {
+      Extent tail = new Extent(fileName, length - tailBytes, tailBytes, checksums.getLast());
+      byte[] bytes = file.readBytes(tail.position(), tailBytes);
+      if (!tail.matchesBytes(bytes)) {
         throw new CorruptDataException(
-            fileName, "checksum mismatch in the last extent, at offset " + (length - tailBytes));
+            fileName, "checksum mismatch in the last extent, at offset " + tail.position());
       }
+      checksum.update(bytes);
     }
     return checksum;
   }

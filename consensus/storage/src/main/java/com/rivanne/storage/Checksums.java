@@ -4,7 +4,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
 import java.util.zip.CRC32C;
 
-/** CRC-32C, the checksum of every file format. */
+/** CRC-32C, the checksum of every file format. Only {@link Extent}s have another. */
 public final class Checksums {
   public static final int BYTES = Integer.BYTES;
 

@@ -1,5 +1,8 @@
 package com.rivanne.storage;
 
+import java.util.zip.CRC32;
+import java.util.zip.Checksum;
+
 /**
  * A range of a retained file with its checksum: the unit of verification and repair. It starts at a
  * multiple of {@link #MAX_BYTES}, and only a file's last extent is shorter than that.
@@ -9,9 +12,27 @@ public record Extent(String fileName, long position, int length, int checksum) {
 
   /** Returns whether {@code bytes} are the contents of this extent. */
   public boolean matchesBytes(byte[] bytes) {
-    // Replacing a record that ends with its own CRC by another leaves the CRC of a range unchanged.
-    return bytes.length == length
-        && Checksums.computeChecksum(bytes, 0, length) == checksum
+    if (bytes.length != length) {
+      return false;
+    }
+    Checksum actual = createChecksum();
+    actual.update(bytes);
+    return (int) actual.getValue() == checksum || matchesLegacyChecksum(bytes);
+  }
+
+  /**
+   * Returns the checksum of extents, which is CRC-32. Records end with their CRC-32C, so replacing
+   * one by another would leave the CRC-32C of the extent unchanged.
+   */
+  static Checksum createChecksum() {
+    return new CRC32();
+  }
+
+  /**
+   * Earlier releases stored the CRC-32C, and a manifest does not record which of the two it has.
+   */
+  private boolean matchesLegacyChecksum(byte[] bytes) {
+    return Checksums.computeChecksum(bytes, 0, length) == checksum
         && (!BlockSegment.isIndexFileName(fileName)
             || BlockSegment.areEntriesAdjacent(position, bytes));
   }

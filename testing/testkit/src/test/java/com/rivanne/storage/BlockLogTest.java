@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockLogTest {
   private final MemoryDisk disk = new MemoryDisk(1);
@@ -156,6 +157,74 @@ class BlockLogTest {
         assertThat(store.writeExtent(extent, new ByteReader(original))).isTrue();
         assertThat(file.readBytes(0, extent.length())).isEqualTo(original);
       }
+    }
+  }
+
+  @Test
+  void shouldFindAndRepairAnIndexWithTheEntriesOfAnotherFile() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    Extent extent = writeIndexExtent(store, 1);
+    byte[] original = readExtent(store, extent);
+    byte[] foreign = createForeignIndex();
+
+    try (StorageFile file = disk.getRoot().openSubdirectory("files").openFile(extent.fileName())) {
+      file.write(0, foreign, 0, foreign.length);
+    }
+
+    assertThat(store.hasExtent(extent)).isFalse();
+    assertThat(store.writeExtent(extent, new ByteReader(foreign))).isFalse();
+    assertThat(store.writeExtent(extent, new ByteReader(original))).isTrue();
+    assertThat(readExtent(store, extent)).isEqualTo(original);
+  }
+
+  @Test
+  void shouldAcceptTheLegacyChecksumOfAnIndexOnlyForAdjacentEntries() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
+    byte[] bytes = readExtent(store, extent);
+    assertThat(extent.matchesBytes(bytes)).isTrue();
+
+    int entryBytes = BlockSegment.INDEX_ENTRY_BYTES;
+    System.arraycopy(bytes, 4 * entryBytes, bytes, 0, 2 * entryBytes);
+
+    assertThat(extent.matchesBytes(bytes)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("An earlier release's checksum cannot tell; see journal/extent-checksums.md")
+  void shouldRefuseTheEntriesOfAnotherFileUnderALegacyChecksum() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
+
+    assertThat(extent.matchesBytes(createForeignIndex())).isFalse();
+  }
+
+  private Extent writeIndexExtent(SnapshotStore store, int payloadBytes) {
+    BlockLog retainedLog = openLog(store.getFilesDirectory());
+    for (long key = 0; key < 8; key++) {
+      retainedLog.appendBlock(key, new byte[payloadBytes]);
+    }
+    return store
+        .createManifest(retainedLog.syncFiles())
+        .getLast()
+        .streamExtents()
+        .toList()
+        .getFirst();
+  }
+
+  private byte[] createForeignIndex() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot().openSubdirectory("other"));
+    return readExtent(store, writeIndexExtent(store, 2));
+  }
+
+  private static Extent toLegacyExtent(SnapshotStore store, Extent extent) {
+    int checksum = Checksums.computeChecksum(readExtent(store, extent), 0, extent.length());
+    return new Extent(extent.fileName(), extent.position(), extent.length(), checksum);
+  }
+
+  private static byte[] readExtent(SnapshotStore store, Extent extent) {
+    try (StorageFile file = store.getFilesDirectory().openFile(extent.fileName())) {
+      return file.readBytes(extent.position(), extent.length());
     }
   }
 
