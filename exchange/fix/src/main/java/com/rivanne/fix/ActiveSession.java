@@ -52,7 +52,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final GapBudget gapBudget;
   private final InputQuarantine quarantine;
   private final FixCounters counters;
-  private final InitiatorClock clock = new InitiatorClock();
+  private final InitiatorClock clock;
   private final InboundGap inboundGap = new InboundGap();
   private final ClientSession client;
   private final RequestDays requestDays;
@@ -83,6 +83,7 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this);
+    clock = new InitiatorClock(engine::sendTestRequest);
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
     refusals = new RefusalTracker(venue, engine, messages, delivery);
     orderEntry =
@@ -267,7 +268,7 @@ final class ActiveSession implements FixEngine.Listener {
     closeHandler.run();
   }
 
-  private void dispatchMessage(Message message) {
+  private void dispatchMessage(Message message) throws FieldNotFound {
     switch (Fields.getMessageType(message)) {
       case MsgType.LOGON -> requestReset(message);
       case MsgType.RESEND_REQUEST -> handleResendRequest(message);
@@ -278,6 +279,8 @@ final class ActiveSession implements FixEngine.Listener {
       case MsgType.HEARTBEAT -> {
         if (delivery.applyHeartbeat(message)) {
           onConfirmation();
+        } else if (clock.applyHeartbeat(message, loop.getTimeNs())) {
+          orderEntry.onTick();
         }
         engine.processMessage(message);
       }

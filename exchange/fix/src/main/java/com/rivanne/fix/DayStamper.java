@@ -1,9 +1,12 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.ClientSession;
+import com.rivanne.fix.InitiatorClock.RequestTimes;
+import com.rivanne.fix.OrderSubmitter.ResultCallback;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -12,23 +15,30 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Gives each request its trading day, for which FIX has no field, and says whether it may repeat a
  * request of an earlier day. Owned by the event loop.
  *
  * <p>A shard reports its expiries before the gateway announces the next day. Requests that follow
- * such a report wait for the announcement, or after a timeout take the day of their own shard.
+ * such a report wait for the announcement, or after a timeout take the day of their own shard. A
+ * request also waits for a {@link ShardBarriers barrier} after a stall of this process, and before
+ * it counts as older than a recent open.
  */
 final class DayStamper {
   private static final long ANNOUNCEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   // TransactTime is rounded down, which must not put an order before the expiry that caused it.
   private static final long TIMESTAMP_RESOLUTION_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  // Well above the interval of a session's ticks.
+  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
   private final ClientSession client;
   private final Venue venue;
-  private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
+  private final InitiatorClock clock;
+  private final ShardBarriers barriers;
+  private final Queue<WaitingRequest> waitingRequests = new ArrayDeque<>();
   private final int[] openDaysByShard;
   private final long[] lastExpiredOrderIds;
   private final String[] lastExpiryTimes;
@@ -38,9 +48,22 @@ final class DayStamper {
   private long dayStartNs;
 
   private long lastExpiryNs;
+  private long checkedAtNs;
+  private long stallEndNs;
 
-  DayStamper(Venue venue, ClientSession client) {
+  private record WaitingRequest(
+      FixRequest request,
+      RequestTimes times,
+      OrderRequest order,
+      int shard,
+      Consumer<UnaryOperator<ResultCallback>> continuation) {}
+
+  DayStamper(Venue venue, ClientSession client, InitiatorClock clock) {
     loop = venue.loop();
+    this.clock = clock;
+    barriers = new ShardBarriers(venue, client);
+    checkedAtNs = loop.getTimeNs();
+    stallEndNs = checkedAtNs - ANNOUNCEMENT_TIMEOUT_NS;
     this.client = client;
     this.venue = venue;
     openDaysByShard = new int[client.getLogon().referenceData().getShardCount()];
@@ -50,31 +73,20 @@ final class DayStamper {
   }
 
   /**
-   * Stamps {@code order} and then passes its possible days to {@code continuation}, in the order of
-   * the calls.
-   *
-   * @param creationTimeUs see {@link InitiatorClock#computeCreationTimeUs}
+   * Stamps {@code order} and then runs {@code continuation}, in the order of the calls. That must
+   * wrap the callback of each submission with the operator that it gets.
    */
   void stampRequest(
       FixRequest request,
-      long creationTimeUs,
+      RequestTimes times,
       OrderRequest order,
-      Consumer<DayRange> continuation) {
-    waitingRequests.add(
-        () -> {
-          int shard = client.getLogon().referenceData().findShard(order);
-          int openDay = Math.max(client.getLogon().tradingDay(), openDaysByShard[shard]);
-          boolean precedesOpen = openDay > 1 && creationTimeUs < findOpenTimeUs(shard, openDay);
-          // An earlier connection can have received it on an earlier day only if it existed then.
-          DayRange range =
-              request.resent() && precedesOpen
-                  ? findClosedDays(shard, creationTimeUs, request.tradingDay(), openDay)
-                  : DayRange.ofDay(Math.max(request.tradingDay(), openDay));
-          int day = range.earliestDay();
-          boolean undated = (precedesOpen && day == openDay) || request.isUndatedResend();
-          order.setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
-          continuation.accept(range);
-        });
+      Consumer<UnaryOperator<ResultCallback>> continuation) {
+    detectStall();
+    int shard = client.getLogon().referenceData().findShard(order);
+    var waiting = new WaitingRequest(request, times, order, shard, continuation);
+    waitingRequests.add(waiting);
+    // Starts the barriers of all shards at once.
+    awaitShard(waiting);
     checkDay();
   }
 
@@ -97,14 +109,130 @@ final class DayStamper {
 
   /** Reads the announced day, and releases the waiting requests if that is current. */
   void checkDay() {
+    detectStall();
     int announcedDay = client.getLogon().tradingDay();
     recordOpenDay(announcedDay, loop.getTimeNs());
     boolean current = queriedShards.isEmpty() && announcedDay >= latestOpenDay;
     if (current || loop.getTimeNs() - lastExpiryNs >= ANNOUNCEMENT_TIMEOUT_NS) {
-      while (!waitingRequests.isEmpty()) {
-        waitingRequests.remove().run();
+      while (!waitingRequests.isEmpty() && isReady(waitingRequests.element())) {
+        releaseRequest(waitingRequests.remove());
       }
     }
+  }
+
+  private void detectStall() {
+    long nowNs = loop.getTimeNs();
+    if (nowNs - checkedAtNs >= MIN_STALL_NS) {
+      stallEndNs = nowNs;
+    }
+    checkedAtNs = nowNs;
+  }
+
+  private boolean isReady(WaitingRequest waiting) {
+    return loop.getTimeNs() - waiting.times().arrivalTimeNs() >= ANNOUNCEMENT_TIMEOUT_NS
+        || (awaitShard(waiting) && awaitClock(waiting));
+  }
+
+  /** Returns false while the gateway may have missed an open, or put it too late. */
+  private boolean awaitShard(WaitingRequest waiting) {
+    long arrivalTimeNs = waiting.times().arrivalTimeNs();
+    return (arrivalTimeNs - stallEndNs >= ANNOUNCEMENT_TIMEOUT_NS
+            || awaitBarrier(waiting.shard(), stallEndNs))
+        && (arrivalTimeNs - dayStartNs >= ANNOUNCEMENT_TIMEOUT_NS
+            || !precedesOpen(waiting.shard(), computeCreationTimeUs(waiting))
+            || awaitBarrier(waiting.shard(), dayStartNs));
+  }
+
+  /**
+   * Returns false while a request precedes the open only if it was delayed, which is unverified.
+   */
+  private boolean awaitClock(WaitingRequest waiting) {
+    return !precedesOpen(waiting.shard(), computeCreationTimeUs(waiting))
+        || precedesOpen(waiting.shard(), waiting.times().computeLatestCreationTimeUs())
+        || clock.verifyOffset(waiting.times().arrivalTimeNs(), loop.getTimeNs());
+  }
+
+  private boolean awaitBarrier(int shard, long sinceNs) {
+    if (!barriers.hasFinishedSince(shard, sinceNs)) {
+      if (!barriers.isRunning(shard)) {
+        barriers.runAfterBarrier(shard, sinceNs, () -> loop.defer(this::checkDay));
+      }
+      return false;
+    }
+    // The gateway may know the shard's day before it announces the venue's.
+    while (venue.dayStarts().findDayStartNs(shard, getOpenDay(shard) + 1).isPresent()) {
+      openDaysByShard[shard] = getOpenDay(shard) + 1;
+    }
+    return true;
+  }
+
+  private void releaseRequest(WaitingRequest waiting) {
+    FixRequest request = waiting.request();
+    int shard = waiting.shard();
+    int openDay = getOpenDay(shard);
+    long creationTimeUs = computeCreationTimeUs(waiting);
+    boolean precedesOpen = precedesOpen(shard, creationTimeUs);
+    // An earlier connection can have received it on an earlier day only if it existed then.
+    DayRange range =
+        request.resent() && precedesOpen
+            ? findClosedDays(shard, creationTimeUs, request.tradingDay(), openDay)
+            : DayRange.ofDay(Math.max(request.tradingDay(), openDay));
+    int day = range.earliestDay();
+    boolean undated = (precedesOpen && day == openDay) || request.isUndatedResend();
+    waiting.order().setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
+    RequestTimes times = waiting.times();
+    waiting
+        .continuation()
+        .accept(
+            undated || precedesOpen
+                ? range::maskAmbiguousResult
+                : callback -> maskClosedDaysResult(shard, day, times, callback));
+  }
+
+  /**
+   * Wraps the callback of a request that carries {@code day}. If that had closed before the request
+   * was created, without the gateway's knowledge, a result of it is that of another request.
+   */
+  private ResultCallback maskClosedDaysResult(
+      int shard, int day, RequestTimes times, ResultCallback callback) {
+    return (reason, orderId, resultDay) -> {
+      if (resultDay != day || venue.dayStarts().findDayStartNs(shard, day + 1).isEmpty()) {
+        callback.onResult(reason, orderId, resultDay);
+        return;
+      }
+      long nowNs = loop.getTimeNs();
+      // A TransactTime may lie in the future.
+      long creationTimeUs =
+          Math.min(clock.computeCreationTimeUs(times, nowNs), times.computeLatestCreationTimeUs());
+      barriers.runAfterBarrier(
+          shard,
+          nowNs,
+          () -> {
+            if (hasOpenedBy(shard, day + 1, creationTimeUs)) {
+              callback.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
+            } else {
+              callback.onResult(reason, orderId, resultDay);
+            }
+          });
+    };
+  }
+
+  private boolean hasOpenedBy(int shard, int day, long timeUs) {
+    OptionalLong startNs = venue.dayStarts().findDayStartNs(shard, day);
+    return startNs.isPresent() && timeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong());
+  }
+
+  private long computeCreationTimeUs(WaitingRequest waiting) {
+    return clock.computeCreationTimeUs(waiting.times(), loop.getTimeNs());
+  }
+
+  private int getOpenDay(int shard) {
+    return Math.max(client.getLogon().tradingDay(), openDaysByShard[shard]);
+  }
+
+  private boolean precedesOpen(int shard, long timeUs) {
+    int openDay = getOpenDay(shard);
+    return openDay > 1 && timeUs < findOpenTimeUs(shard, openDay);
   }
 
   private void queryClosedDay(int shard) {
@@ -135,7 +263,8 @@ final class DayStamper {
    */
   private long findOpenTimeUs(int shard, int day) {
     long startNs = venue.dayStarts().findDayStartNs(shard, day).orElse(dayStartNs);
-    return TimeUnit.NANOSECONDS.toMicros(Math.min(startNs, dayStartNs));
+    return TimeUnit.NANOSECONDS.toMicros(
+        day > latestOpenDay ? startNs : Math.min(startNs, dayStartNs));
   }
 
   /**
@@ -145,11 +274,10 @@ final class DayStamper {
   private DayRange findClosedDays(int shard, long creationTimeUs, int storedDay, int openDay) {
     int latestDay = Math.max(storedDay, openDay - 1);
     for (int day = latestDay; day > storedDay; day--) {
-      OptionalLong startNs = venue.dayStarts().findDayStartNs(shard, day);
-      if (startNs.isPresent()) {
-        if (creationTimeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong())) {
-          return new DayRange(day, latestDay);
-        }
+      if (hasOpenedBy(shard, day, creationTimeUs)) {
+        return new DayRange(day, latestDay);
+      }
+      if (venue.dayStarts().findDayStartNs(shard, day).isPresent()) {
         latestDay = day - 1;
       }
     }

@@ -4,6 +4,7 @@ import com.rivanne.client.ClientSession;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.MassCancelResult;
 import com.rivanne.fix.DirectAnswers.OpenRequest;
+import com.rivanne.fix.InitiatorClock.RequestTimes;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -86,7 +88,7 @@ final class OrderEntry implements ReportRelay.Gate {
     sequencer = new AnswerSequencer(relay, shardCount);
     answers = new DirectAnswers(delivery, refusals, relay, sequencer, lookup, failedRequests);
     massStatus = new MassStatus(venue, token, answers, sequencer, lookup);
-    days = new DayStamper(venue.getVenue(), client);
+    days = new DayStamper(venue.getVenue(), client, clock);
     submissions = new ShardQueues(shardCount);
     relay.setGate(this);
   }
@@ -134,7 +136,7 @@ final class OrderEntry implements ReportRelay.Gate {
         case MsgType.ORDER_MASS_CANCEL_REQUEST ->
             cancelOrders(
                 request,
-                clock.computeCreationTimeUs(message, loop.getTimeNs()),
+                clock.addRequest(message, loop.getTimeNs()),
                 parser.parseMassCancel(message));
         case MsgType.ORDER_STATUS_REQUEST -> {
           OpenRequest open = answers.openRequest(request, parser.parseReference(message));
@@ -265,7 +267,7 @@ final class OrderEntry implements ReportRelay.Gate {
       }
       throw e;
     }
-    long creationTimeUs = clock.computeCreationTimeUs(message, loop.getTimeNs());
+    RequestTimes times = clock.addRequest(message, loop.getTimeNs());
     UnreportedRequest tracked = new UnreportedRequest(answers.openRequest(request, named));
     tracked.predecessor = unfinishedRequests.get(named.key());
     unfinishedRequests.put(tracked.key, tracked);
@@ -277,10 +279,10 @@ final class OrderEntry implements ReportRelay.Gate {
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
     days.stampRequest(
         request,
-        creationTimeUs,
+        times,
         order,
-        range -> {
-          tracked.days = range;
+        resultMask -> {
+          tracked.resultMask = resultMask;
           checkAndSubmit(tracked, order, submission);
         });
   }
@@ -421,7 +423,7 @@ final class OrderEntry implements ReportRelay.Gate {
   private void rejectFinally(UnreportedRequest tracked, OrderRequest order, Runnable rejection) {
     submitter.useUpId(
         order,
-        tracked.days.maskAmbiguousResult(
+        tracked.resultMask.apply(
             (reason, _, _) -> {
               switch (reason) {
                 case DUPLICATE_CLIENT_ORDER_ID -> submitOrder(tracked, order);
@@ -438,7 +440,7 @@ final class OrderEntry implements ReportRelay.Gate {
         resolves && !tracked.open.isNewOrder() && tracked.open.order().orderId() != OrderIds.NONE;
     ObjLongConsumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : (_, _) -> {};
     OrderSubmitter.ResultCallback callback =
-        tracked.days.maskAmbiguousResult(
+        tracked.resultMask.apply(
             (reason, orderId, _) -> {
               if (hasUncheckedOrderId && reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
                 rejectUsedUpReplace(tracked, order);
@@ -504,7 +506,7 @@ final class OrderEntry implements ReportRelay.Gate {
     tracked.resultActions.clear();
   }
 
-  private void cancelOrders(FixRequest request, long creationTimeUs, MassCancel massCancel) {
+  private void cancelOrders(FixRequest request, RequestTimes times, MassCancel massCancel) {
     ReferenceData referenceData = client.getLogon().referenceData();
     List<OrderRequest> shardRequests = massCancel.toShardRequests(referenceData);
     answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
@@ -514,7 +516,9 @@ final class OrderEntry implements ReportRelay.Gate {
           results.add(new MassCancelResult(massCancel, reason, cancelledCount, day));
           if (results.size() == shardRequests.size()) {
             finishMassCancel(
-                request, results.stream().reduce(MassCancelResult::mergeWith).orElseThrow());
+                request,
+                shardRequests,
+                results.stream().reduce(MassCancelResult::mergeWith).orElseThrow());
           }
         };
     for (OrderRequest shardRequest : shardRequests) {
@@ -529,17 +533,21 @@ final class OrderEntry implements ReportRelay.Gate {
           };
       days.stampRequest(
           request,
-          creationTimeUs,
+          times,
           shardRequest,
-          range ->
+          resultMask ->
               submission.runInOrder(
-                  () ->
-                      submitter.attemptRequest(
-                          shardRequest, range.maskAmbiguousResult(shardCallback))));
+                  () -> submitter.attemptRequest(shardRequest, resultMask.apply(shardCallback))));
     }
   }
 
-  private void finishMassCancel(FixRequest request, MassCancelResult result) {
+  private void finishMassCancel(
+      FixRequest request, List<OrderRequest> shardRequests, MassCancelResult result) {
+    // A request can carry a day that the gateway has not announced yet.
+    int currentDay =
+        shardRequests.stream()
+            .mapToInt(OrderRequest::getTradingDay)
+            .reduce(client.getLogon().tradingDay(), Math::max);
     Reason reason = result.reason();
     answers.recordIfProvisional(request, reason);
     answers.sendNow(
@@ -548,7 +556,7 @@ final class OrderEntry implements ReportRelay.Gate {
           case ACCEPTED ->
               DayNotes.appendNote(
                   Answers.createMassCancelReport(request, reason, result.cancelledOrderCount()),
-                  DayNotes.describeResultDay(result.tradingDay(), client.getLogon().tradingDay()));
+                  DayNotes.describeResultDay(result.tradingDay(), currentDay));
           case REJECTED -> Answers.createRejection(request, reason, reason.getLabel(), null);
           default -> Answers.createBusinessRefusal(request, reason);
         });
@@ -561,7 +569,7 @@ final class OrderEntry implements ReportRelay.Gate {
     private final List<Runnable> resultActions = new ArrayList<>(0);
     // The unfinished request whose ClOrdID this one named when it arrived.
     private @Nullable UnreportedRequest predecessor;
-    private DayRange days = DayRange.ofDay(0);
+    private UnaryOperator<OrderSubmitter.ResultCallback> resultMask = UnaryOperator.identity();
     private boolean finished;
     private long orderId = OrderIds.NONE;
     private long acceptedAtNs;

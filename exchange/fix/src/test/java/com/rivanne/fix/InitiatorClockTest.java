@@ -2,22 +2,28 @@ package com.rivanne.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.SendingTime;
+import quickfix.field.TestReqID;
 import quickfix.field.TransactTime;
 
 class InitiatorClockTest {
-  private final InitiatorClock clock = new InitiatorClock();
+  private final List<String> testRequestIds = new ArrayList<>();
+  private final InitiatorClock clock = new InitiatorClock(testRequestIds::add);
 
   @Test
   void shouldNotTakeDelayedRequestForNewer() throws FieldNotFound {
     clock.addMessage(createRequest("10:00:00.000", "10:00:00.000"), TimeUnit.SECONDS.toNanos(100));
 
     long timeUs =
-        clock.computeCreationTimeUs(
+        computeCreationTimeUs(
             createRequest("10:00:01.000", "10:00:02.000"), TimeUnit.SECONDS.toNanos(130));
 
     assertThat(timeUs).isBetween(101_000_000L, 101_010_000L);
@@ -26,10 +32,32 @@ class InitiatorClockTest {
   @Test
   void shouldTakeEarliestTimeThatWholeSecondsAllow() throws FieldNotFound {
     long timeUs =
-        clock.computeCreationTimeUs(
-            createRequest("10:00:01", "10:00:02"), TimeUnit.SECONDS.toNanos(100));
+        computeCreationTimeUs(createRequest("10:00:01", "10:00:02"), TimeUnit.SECONDS.toNanos(100));
 
     assertThat(timeUs).isEqualTo(98_000_000L);
+  }
+
+  /** The request arrives 30 s late: by a delay, or because the clock has stepped back. */
+  @ParameterizedTest
+  @CsvSource({"10:00:32.000, 101", "10:00:02.000, 131"})
+  void shouldTellDelayFromClockStep(String heartbeatTime, long expectedSeconds)
+      throws FieldNotFound {
+    long nowNs = TimeUnit.SECONDS.toNanos(132);
+    clock.addMessage(createRequest("10:00:00.000", "10:00:00.000"), TimeUnit.SECONDS.toNanos(100));
+    var times = clock.addRequest(createRequest("10:00:01.000", "10:00:02.000"), nowNs);
+    assertThat(clock.verifyOffset(nowNs, nowNs)).isFalse();
+    Message heartbeat = createRequest(heartbeatTime, heartbeatTime);
+    heartbeat.setString(TestReqID.FIELD, testRequestIds.getFirst());
+
+    clock.applyHeartbeat(heartbeat, nowNs);
+
+    assertThat(clock.verifyOffset(nowNs, nowNs)).isTrue();
+    assertThat(TimeUnit.MICROSECONDS.toSeconds(clock.computeCreationTimeUs(times, nowNs)))
+        .isEqualTo(expectedSeconds);
+  }
+
+  private long computeCreationTimeUs(Message request, long nowNs) throws FieldNotFound {
+    return clock.computeCreationTimeUs(clock.addRequest(request, nowNs), nowNs);
   }
 
   private static Message createRequest(String transactTime, String sendingTime) {

@@ -15,6 +15,7 @@ import com.rivanne.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,9 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   SharedLimits limits;
   // Unless null, TransactTime has whole seconds, and is this long before SendingTime.
   Duration requestAge;
+  // Unless null, the timestamps follow the simulated time, and are this far ahead of it.
+  Duration clockError;
+  private final LocalDateTime clockOrigin;
   private final RunContext run;
   private final SimulatedCluster cluster;
   private final Choices choices;
@@ -78,6 +82,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       String... enabledSettings) {
     this.run = run;
     this.cluster = cluster;
+    clockOrigin = LocalDateTime.now(ZoneOffset.UTC).minusNanos(run.simulator().getTimeNs());
     choices = run.createChoices();
     SessionSettings settings = new SessionSettings();
     settings.setString("ConnectionType", "initiator");
@@ -186,6 +191,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   @Override
   public void toAdmin(Message message, SessionID id) {
+    applySimulatedClock(message);
     int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
     if (getField(message, MsgType.FIELD).equals(MsgType.LOGON)) {
       logonSequence = sequence;
@@ -209,6 +215,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   /** The engine's clock is the real one, so this derives earlier timestamps from simulated time. */
   @Override
   public void toApp(Message message, SessionID id) {
+    applySimulatedClock(message);
     Message.Header header = message.getHeader();
     int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
     LocalDateTime now = assertDoesNotThrow(() -> header.getUtcTimeStamp(SendingTime.FIELD));
@@ -253,6 +260,16 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   SimulatedNode getGateway() {
     return cluster.getNodes().get(link.gatewayId);
+  }
+
+  private void applySimulatedClock(Message message) {
+    if (clockError != null) {
+      LocalDateTime now = clockOrigin.plusNanos(run.simulator().getTimeNs()).plus(clockError);
+      message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now, true);
+      if (message.isSetField(TransactTime.FIELD)) {
+        message.setUtcTimeStamp(TransactTime.FIELD, now, true);
+      }
+    }
   }
 
   private void runTick() {

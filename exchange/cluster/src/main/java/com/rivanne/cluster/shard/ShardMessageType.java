@@ -42,7 +42,9 @@ public enum ShardMessageType {
   /** To every matching loop: {@link PresenceUpdate}. */
   PRESENCE,
   /** Either direction: {@link FenceMessage}. */
-  FENCE;
+  FENCE,
+  /** To the leader: {@link DayRequest}. */
+  DAY_REQUEST;
 
   private static final ShardMessageType[] BY_CODE = values();
 

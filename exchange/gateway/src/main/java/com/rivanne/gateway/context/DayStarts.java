@@ -13,34 +13,44 @@ public final class DayStarts {
   private static final int ALL_SHARDS = -1;
 
   private static final int RETAINED_DAY_COUNT = 32;
+  // Later notices come from clocks that may have drifted, or from those of other leaders.
+  private static final long CORRECTION_PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
 
   private record ShardDay(int shard, int day) {}
 
-  private final Map<ShardDay, Long> startTimesNs = new ConcurrentHashMap<>();
+  private record Start(long timeNs, long firstNoticeTimeNs) {}
 
-  /** The notice's transit time makes each start later, never earlier. */
-  public void addNotice(DayNotice notice, long nowNs) {
-    addStart(
-        notice.shard(),
-        notice.shardDay(),
-        nowNs - TimeUnit.MICROSECONDS.toNanos(notice.shardAgeUs()));
-    addStart(
-        ALL_SHARDS, notice.tradingDay(), nowNs - TimeUnit.MICROSECONDS.toNanos(notice.ageUs()));
+  private final Map<ShardDay, Start> starts = new ConcurrentHashMap<>();
+
+  /**
+   * Returns whether {@code notice} is the first of its shard's day. Its transit time makes each
+   * start later, never earlier, so a faster one corrects it. Call from one thread.
+   */
+  public boolean addNotice(DayNotice notice, long nowNs) {
+    addStart(new ShardDay(ALL_SHARDS, notice.tradingDay()), notice.ageUs(), nowNs);
+    return addStart(new ShardDay(notice.shard(), notice.shardDay()), notice.shardAgeUs(), nowNs);
   }
 
   /** Returns the known times, at most two, at which {@code shard} had opened {@code day}. */
   public LongStream listStartsNs(int shard, int day) {
     return Stream.of(new ShardDay(shard, day), new ShardDay(ALL_SHARDS, day))
-        .map(startTimesNs::get)
+        .map(starts::get)
         .filter(Objects::nonNull)
-        .mapToLong(Long::longValue);
+        .mapToLong(Start::timeNs);
   }
 
-  private void addStart(int shard, int day, long timeNs) {
-    if (startTimesNs.putIfAbsent(new ShardDay(shard, day), timeNs) == null) {
-      startTimesNs
+  private boolean addStart(ShardDay key, long ageUs, long nowNs) {
+    long timeNs = nowNs - TimeUnit.MICROSECONDS.toNanos(ageUs);
+    Start known = starts.putIfAbsent(key, new Start(timeNs, nowNs));
+    if (known == null) {
+      starts
           .keySet()
-          .removeIf(key -> key.shard() == shard && key.day() <= day - RETAINED_DAY_COUNT);
+          .removeIf(
+              old -> old.shard() == key.shard() && old.day() <= key.day() - RETAINED_DAY_COUNT);
+    } else if (timeNs < known.timeNs()
+        && nowNs - known.firstNoticeTimeNs() < CORRECTION_PERIOD_NS) {
+      starts.put(key, new Start(timeNs, known.firstNoticeTimeNs()));
     }
+    return known == null;
   }
 }

@@ -9,6 +9,7 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
+import com.rivanne.cluster.shard.DayRequest;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -198,12 +199,7 @@ public final class ShardRouter implements MatchingLink.Listener {
         MarketMessage message = MarketMessage.readFrom(frame);
         getMarketFeed(message.shard()).onMessage(source, message);
       }
-      case DAY -> {
-        DayNotice notice = DayNotice.readFrom(frame);
-        getShard(notice.shard()).feed().setArchivedSequence(notice.archivedSequence());
-        listing.getDayStarts().addNotice(notice, loop.getTimeNs());
-        listing.advanceTradingDay(notice.tradingDay());
-      }
+      case DAY -> applyDay(source, DayNotice.readFrom(frame));
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
 
       case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
@@ -252,6 +248,16 @@ public final class ShardRouter implements MatchingLink.Listener {
       applyNotice(source, notice);
       links.values().forEach(MatchingLink::resumeIfReady);
     }
+  }
+
+  private void applyDay(MatchingLink source, DayNotice notice) {
+    getShard(notice.shard()).feed().setArchivedSequence(notice.archivedSequence());
+    Connection connection = source.getConnection();
+    if (listing.getDayStarts().addNotice(notice, loop.getTimeNs()) && connection != null) {
+      // A pause or a partition may have delayed this notice, which would make the open later.
+      new DayRequest(notice.shard()).send(connection);
+    }
+    listing.advanceTradingDay(notice.tradingDay());
   }
 
   private void applyFence(MatchingLink source, FenceMessage message) {

@@ -29,8 +29,12 @@ final class DayPublisher {
     connections.add(connection);
     // A gateway starts on the first day.
     if (notice.shardDay() > 1) {
-      createNotice().send(connection);
+      sendNotice(connection);
     }
+  }
+
+  void sendNotice(Connection connection) {
+    createNotice().send(connection);
   }
 
   void removeConnection(Connection connection) {

@@ -116,6 +116,10 @@ final class ShardLeader {
     return commands;
   }
 
+  DayPublisher getDayPublisher() {
+    return dayPublisher;
+  }
+
   CheckpointProposer getCheckpoints() {
     return checkpoints;
   }

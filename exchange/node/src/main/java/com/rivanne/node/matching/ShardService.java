@@ -4,6 +4,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.DayRequest;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
@@ -130,6 +131,7 @@ final class ShardService implements Acceptor {
         case PING -> onPing(frame);
         case FENCE -> onFenceMessage(FenceMessage.readFrom(frame));
         case CHECKPOINT_REQUEST -> onCheckpointRequest(CheckpointRequest.readFrom(frame));
+        case DAY_REQUEST -> onDayRequest(DayRequest.readFrom(frame));
         case MARKET -> onMarketMessage(MarketMessage.readFrom(frame));
         case PRESENCE -> presence.applyUpdate(PresenceUpdate.readFrom(frame));
         case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
@@ -195,6 +197,13 @@ final class ShardService implements Acceptor {
       GatewayChannel channel = findChannel(request.shard());
       if (channel != null) {
         channel.getLeader().getCheckpoints().proposeSwap(connection, request);
+      }
+    }
+
+    private void onDayRequest(DayRequest request) {
+      GatewayChannel channel = findChannel(request.shard());
+      if (channel != null) {
+        channel.getLeader().getDayPublisher().sendNotice(connection);
       }
     }
 
