@@ -310,7 +310,7 @@ final class ActiveSession implements FixEngine.Listener {
       range = ResendRange.parseRequest(request, messages.getNextSenderMsgSeqNum() - 1);
     } catch (FieldNotFound | FieldException _) {
       // The engine makes the same check, and sends the Reject.
-      engine.processMessage(request);
+      quarantine.processResendRequest(request);
       return;
     }
     switch (delivery.applyResendRequest(range)) {
@@ -325,7 +325,7 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   private void answerResendRequest(Message request) {
-    engine.processMessage(request);
+    quarantine.processResendRequest(request);
     // The gap fill may have replaced the previous probe.
     delivery.sendProbe();
   }

@@ -162,16 +162,37 @@ final class DirectAnswers {
           DayNotes.appendNote(result.reason().getLabel(), result.dayNote()),
           result);
     } else {
-      sequencer.sendAfterReports(
-          open.position(),
-          result.found(),
-          order ->
-              sendNow(
-                  open.request(),
-                  DayNotes.appendNote(
-                      ExecutionReports.describeStatus(open.request(), order), result.dayNote())),
-          () -> refuseAsBusy(open.request()));
+      sendOrderStatus(open, result.found(), result.dayNote(), () -> refuseAsBusy(open.request()));
     }
+  }
+
+  /** As {@link #sendStatus} for a request that was executed, which no answer may deny. */
+  void sendAcceptedStatus(OpenRequest open, OrderLookup.Result result) {
+    Runnable failure =
+        () ->
+            sendNow(
+                open.request(),
+                Answers.createUnknownOutcome(
+                    open.request(), "accepted, but the order's status is not available"));
+    if (result.found() == null) {
+      failure.run();
+      sequencer.releaseAnswer(open.position());
+    } else {
+      sendOrderStatus(open, result.found(), result.dayNote(), failure);
+    }
+  }
+
+  private void sendOrderStatus(
+      OpenRequest open, OrderLookup.FoundOrder found, String dayNote, Runnable refuser) {
+    sequencer.sendAfterReports(
+        open.position(),
+        found,
+        order ->
+            sendNow(
+                open.request(),
+                DayNotes.appendNote(
+                    ExecutionReports.describeStatus(open.request(), order), dayNote)),
+        refuser);
   }
 
   /** Refuses a request that has changed nothing, without stating an order. */

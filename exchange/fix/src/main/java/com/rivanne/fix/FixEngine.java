@@ -125,6 +125,17 @@ final class FixEngine {
     }
   }
 
+  /** As {@link #processMessage}, but ignores its MsgSeqNum, and expects the same one afterwards. */
+  void processUncountedMessage(Message message) {
+    message.getHeader().setInt(MsgSeqNum.FIELD, store.getNextTargetMsgSeqNum());
+    store.setInboundCounted(false);
+    try {
+      processMessage(message);
+    } finally {
+      store.setInboundCounted(true);
+    }
+  }
+
   void sendMessage(Message message) {
     session.send(message);
   }

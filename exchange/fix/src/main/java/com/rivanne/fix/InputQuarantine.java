@@ -45,6 +45,18 @@ final class InputQuarantine {
     return Fields.getMessageType(message).equals(MsgType.RESEND_REQUEST);
   }
 
+  /**
+   * Has the engine answer an admitted ResendRequest, whose MsgSeqNum may be that of another
+   * message.
+   */
+  void processResendRequest(Message request) {
+    if (testRequestId == null) {
+      engine.processMessage(request);
+    } else {
+      engine.processUncountedMessage(request);
+    }
+  }
+
   /** Repeats the TestRequest, whose answer may be garbled too, or which a gap fill may replace. */
   void onTick() {
     if (testRequestId != null && loop.getTimeNs() - sentAtNs >= RETRY_INTERVAL_NS) {

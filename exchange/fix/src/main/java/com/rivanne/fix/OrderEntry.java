@@ -42,8 +42,6 @@ final class OrderEntry implements ReportRelay.Gate {
   // Input that stays paused would hide a Logout or a silence, and the requests for other shards.
   private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int RESERVED_REQUESTS_PER_SHARD = 64;
-  // The result of a duplicate equals that of its original, but no report follows it.
-  private static final long REPORT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final ClientSession client;
@@ -199,17 +197,14 @@ final class OrderEntry implements ReportRelay.Gate {
     long nowNs = loop.getTimeNs();
     List<UnreportedRequest> duplicates =
         unreportedRequests.values().stream()
-            .filter(
-                accepted ->
-                    accepted.orderId != OrderIds.NONE
-                        && nowNs - accepted.acceptedAtNs >= REPORT_TIMEOUT_NS
-                        && relay.hasCaughtUpWith(accepted.orderId))
+            .filter(request -> request.acceptance != null && request.acceptance.isDuplicate(nowNs))
             .toList();
     for (UnreportedRequest duplicate : duplicates) {
       removeUnreported(duplicate.key);
       OpenRequest open = answers.openRequest(duplicate.open.request(), duplicate.open.order());
+      long orderId = Objects.requireNonNull(duplicate.acceptance).getOrderId();
       lookup.findOrderById(
-          open.order(), duplicate.orderId, result -> answers.sendStatus(open, result));
+          open.order(), orderId, result -> answers.sendAcceptedStatus(open, result));
     }
   }
 
@@ -494,8 +489,9 @@ final class OrderEntry implements ReportRelay.Gate {
 
   private void recordResult(UnreportedRequest tracked, long orderId) {
     tracked.finished = true;
-    tracked.orderId = orderId;
-    tracked.acceptedAtNs = loop.getTimeNs();
+    if (orderId != OrderIds.NONE) {
+      tracked.acceptance = new Acceptance(relay, lookup, tracked.open, orderId, loop.getTimeNs());
+    }
     tracked.predecessor = null;
     unfinishedRequests.remove(tracked.key, tracked);
     if (orderId == OrderIds.NONE && unreportedRequests.remove(tracked.key, tracked)) {
@@ -571,8 +567,7 @@ final class OrderEntry implements ReportRelay.Gate {
     private @Nullable UnreportedRequest predecessor;
     private UnaryOperator<OrderSubmitter.ResultCallback> resultMask = UnaryOperator.identity();
     private boolean finished;
-    private long orderId = OrderIds.NONE;
-    private long acceptedAtNs;
+    private @Nullable Acceptance acceptance;
 
     UnreportedRequest(OpenRequest open) {
       this.open = open;

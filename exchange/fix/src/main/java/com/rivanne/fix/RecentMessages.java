@@ -20,6 +20,7 @@ final class RecentMessages implements MessageStore {
   private int nextInboundSequence;
   private int lastEvictedSequence = -1;
   private int totalBytes;
+  private boolean inboundCounted = true;
 
   RecentMessages(SessionState state) {
 
@@ -30,6 +31,10 @@ final class RecentMessages implements MessageStore {
   /** Returns whether a message of this connection from {@code sequence} on is no longer held. */
   boolean hasEvictedFrom(int sequence) {
     return sequence <= lastEvictedSequence;
+  }
+
+  void setInboundCounted(boolean value) {
+    inboundCounted = value;
   }
 
   @Override
@@ -79,7 +84,7 @@ final class RecentMessages implements MessageStore {
 
   @Override
   public void incrNextTargetMsgSeqNum() {
-    nextInboundSequence++;
+    nextInboundSequence += inboundCounted ? 1 : 0;
   }
 
   @Override

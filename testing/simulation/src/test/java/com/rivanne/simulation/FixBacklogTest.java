@@ -3,7 +3,9 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.Role;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,35 @@ class FixBacklogTest extends FixScenario {
     buyer.received.removeIf(message -> getField(message, 54).equals("2"));
     assertMessages(
         buyer.received, "35=j|58=busy: gateway_queue_full", "150=4|11=d", "150=0|11=late");
+  }
+
+  @Test
+  void shouldNotRefuseAcceptedRequestsWhoseReportsAreDelayed() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    assertAnswers(buyer, "35=D|11=b" + TERMS, "150=0");
+    disconnectBuyer();
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    for (int index = 1; index <= 2000; index++) {
+      int expectedCount = 2 * index;
+      other.sendMessage("35=D|59=3|11=i" + index + TERMS);
+      waitUntil(() -> other.received.size() == expectedCount);
+    }
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    buyer.pauseAfterNextReport();
+    buyer.sendMessage("35=G|11=a2|41=a" + TERMS);
+    buyer.sendMessage("35=F|11=b2|41=b" + BUY);
+    waitUntil(() -> other.received.size() == 4002);
+
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().pauseProcess());
+    buyer.setWritable(true);
+    runFor(5);
+    assertThat(buyer.received).noneMatch(message -> getField(message, 150).equals("5"));
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().resumeProcess());
+    runFor(15);
+
+    buyer.received.removeIf(message -> getField(message, 11).startsWith("i"));
+    assertMessages(buyer.received, "150=0", "150=0", "150=5|11=a2", "150=4|11=b2");
   }
 
   /** Enters sell orders of the buyer's firm, slowly enough for the gateway's small queues. */

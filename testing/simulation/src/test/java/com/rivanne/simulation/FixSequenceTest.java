@@ -1,6 +1,7 @@
 package com.rivanne.simulation;
 
 import static com.rivanne.simulation.FixScenario.assertMessages;
+import static com.rivanne.simulation.FixScenario.selectFields;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,16 @@ class FixSequenceTest {
 
     assertMessages(
         buyer.exchangeMessage("35=F|11=embedded|41=a|55=SIM0|54=1"), "35=2|7=" + sequence);
+  }
+
+  @Test
+  void shouldNotCountResendRequestWithinGarbledMessage() {
+    int sequence = buyer.nextSequence;
+    buyer.sendText("");
+
+    assertThat(requestResend(1, 1))
+        .map(message -> selectFields(message, "35=|7="))
+        .contains("35=2|7=" + sequence);
   }
 
   @Test
