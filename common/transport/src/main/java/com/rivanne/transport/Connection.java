@@ -13,6 +13,9 @@ public interface Connection {
   /** Part of the close reason if the peer's release has another transport version. */
   String INCOMPATIBLE_RELEASE = "the two processes are of releases that cannot run together";
 
+  /** The close reason after {@link #close}. */
+  String CLOSED_LOCALLY = "closed locally";
+
   /** Returns the authenticated node ID of the peer, or {@link #NO_NODE}. */
   int getPeerNodeId();
 

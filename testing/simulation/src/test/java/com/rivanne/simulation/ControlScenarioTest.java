@@ -155,6 +155,52 @@ class ControlScenarioTest {
     assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldKeepTheLatestGracePeriodWhenNewLinksRepeatAnEarlierLogon(int earlierGateway) {
+    RivanneClient earlier = connectToGateway(earlierGateway, 1);
+    RivanneClient later = connectToGateway(1 - earlierGateway, 20);
+    restartMatchingNodes(earlierGateway);
+
+    earlier.close();
+    scenario.runFor(Duration.ofSeconds(3));
+    later.close();
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Gateways repeat only the logons of open connections to a restarted node",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart() {
+    RivanneClient earlier = connectToGateway(0, 1);
+    connectToGateway(1, 20).close();
+    scenario.runFor(Duration.ofSeconds(1));
+    restartMatchingNodes(0);
+
+    earlier.close();
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  void shouldCountTheLinkThatAControlCommandClosesAsSilent() {
+    var shortPeriod = new CancelOnDisconnect(Duration.ofMillis(100), "desk");
+    submitOrder(
+        connectClient(
+            ports.subList(0, 1), ClientOptions.DEFAULT.withCancelOnDisconnect(shortPeriod)),
+        "monitored");
+
+    gateways.getFirst().getHost().pauseProcess();
+    setMaxRate(5);
+    scenario.runFor(Duration.ofMillis(300));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
+  }
+
   @Test
   void shouldRememberSessionsAndAdditionsWhenEveryNodeRestarts() {
     RivanneClient client = connectClient(ports, MONITORED);
@@ -352,6 +398,33 @@ class ControlScenarioTest {
   private static ClientOptions createMonitoredOptions(int gracePeriodS) {
     return ClientOptions.DEFAULT.withCancelOnDisconnect(
         new CancelOnDisconnect(Duration.ofSeconds(gracePeriodS), "desk"));
+  }
+
+  private RivanneClient connectToGateway(int gatewayIndex, int gracePeriodS) {
+    RivanneClient client =
+        connectClient(List.of(ports.get(gatewayIndex)), createMonitoredOptions(gracePeriodS));
+    submitOrder(client, "monitored");
+    scenario.runFor(Duration.ofSeconds(1));
+    return client;
+  }
+
+  /** The gateway at {@code delayedGateway} opens its new links last. */
+  private void restartMatchingNodes(int delayedGateway) {
+    for (SimulatedNode node : scenario.cluster.getNodes(Role.MATCHING)) {
+      node.killProcess();
+      network.blockTraffic(gateways.get(delayedGateway).getId(), node.getId());
+      node.restartProcess();
+      scenario.runFor(Duration.ofSeconds(2));
+      network.healPartitions();
+      scenario.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private void assertCancelledAfter20Seconds() {
+    scenario.runFor(Duration.ofSeconds(18));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+    scenario.runFor(Duration.ofSeconds(4));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
   }
 
   private void setMaxRate(long rate) {

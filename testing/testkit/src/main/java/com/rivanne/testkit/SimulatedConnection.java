@@ -118,7 +118,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void close() {
-    closeWithReason("closed locally");
+    closeWithReason(CLOSED_LOCALLY);
   }
 
   @Override

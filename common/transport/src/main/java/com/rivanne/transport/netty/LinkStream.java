@@ -93,7 +93,7 @@ final class LinkStream implements Connection {
 
   @Override
   public void close() {
-    closeLocally("closed locally");
+    closeLocally(CLOSED_LOCALLY);
   }
 
   void setHandler(ConnectionHandler newHandler) {

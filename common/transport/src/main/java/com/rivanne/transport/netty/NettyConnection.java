@@ -129,7 +129,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   @Override
   public void close() {
     flushFrames();
-    closeWithReason("closed locally");
+    closeWithReason(CLOSED_LOCALLY);
   }
 
   @Override

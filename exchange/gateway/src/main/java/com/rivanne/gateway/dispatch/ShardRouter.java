@@ -58,7 +58,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   private final EventLoop loop;
   private final ClusterView view;
   private final Map<Endpoint.Service, MatchingLink> links = new LinkedHashMap<>();
-  private final PresencePublisher presence = new PresencePublisher(links.values());
+  private final PresencePublisher presence;
   private final QueryRouter queries;
   private final CheckpointRouter checkpoints;
   private final SubscriptionManager subscriptions;
@@ -75,6 +75,7 @@ public final class ShardRouter implements MatchingLink.Listener {
     this.registry = registry;
     authenticator = context.authenticator();
     this.loop = context.loop();
+    presence = new PresencePublisher(loop, links.values());
     this.view = view;
     listing = context.listing();
     throttle = context.throttle();

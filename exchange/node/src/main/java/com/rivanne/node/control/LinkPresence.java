@@ -2,7 +2,9 @@ package com.rivanne.node.control;
 
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.PresenceUpdate;
-import org.agrona.collections.Long2LongHashMap;
+import com.rivanne.node.control.SessionPresence.SessionLogon;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The cancel-on-disconnect sessions that are connected through one gateway loop. They count only
@@ -12,7 +14,7 @@ public final class LinkPresence {
   // 3 s, or 15 ping intervals.
   static final int MAX_SILENT_TICKS = 30;
 
-  private final Long2LongHashMap gracePeriodsMs = new Long2LongHashMap(0);
+  private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
   private final SessionPresence allLinks;
   private int silentTicks;
   private boolean closed;
@@ -23,12 +25,14 @@ public final class LinkPresence {
 
   public void applyUpdate(PresenceUpdate update) {
     onPing();
-    for (GracePeriod session : update.sessions()) {
+    for (int index = 0; index < update.sessions().size(); index++) {
+      GracePeriod session = update.sessions().get(index);
       if (session.periodMs() != PresenceUpdate.DISCONNECTED) {
-        gracePeriodsMs.put(session.sessionId(), session.periodMs());
-        allLinks.onLogon(session);
-      } else if (gracePeriodsMs.containsKey(session.sessionId())) {
-        allLinks.onDisconnect(session.sessionId(), gracePeriodsMs.remove(session.sessionId()));
+        SessionLogon logon = allLinks.createLogon(session.periodMs(), update.getLogonAgeMs(index));
+        logons.put(session.sessionId(), logon);
+        allLinks.onConnect(session.sessionId(), logon);
+      } else if (logons.remove(session.sessionId()) != null) {
+        allLinks.onDisconnect(session.sessionId());
       }
     }
   }
@@ -37,17 +41,16 @@ public final class LinkPresence {
     boolean wasResponsive = isResponsive();
     silentTicks = 0;
     if (!wasResponsive) {
-      gracePeriodsMs.forEachLong((sessionId, _) -> allLinks.onConnect(sessionId));
+      logons.forEach(allLinks::onConnect);
     }
   }
 
-  public void onClose() {
+  public void onClose(boolean closedLocally) {
     closed = true;
-    // A gateway replaces the link of a node that does not answer, which says nothing of its
-    // clients.
-    if (isResponsive() && !allLinks.wasPausedRecently()) {
+    // Either end closes a link whose peer does not answer, which says nothing of the clients.
+    if (isResponsive() && !closedLocally && !allLinks.wasPausedRecently()) {
       silentTicks = MAX_SILENT_TICKS;
-      gracePeriodsMs.forEachLong(allLinks::onDisconnect);
+      logons.keySet().forEach(allLinks::onDisconnect);
     }
   }
 
@@ -55,18 +58,18 @@ public final class LinkPresence {
     return closed && !isResponsive();
   }
 
-  /** Returns the grace period of a session, or 0 if it is not connected through this link. */
-  long getGracePeriodMs(long sessionId) {
-    return isResponsive() ? gracePeriodsMs.get(sessionId) : 0;
+  boolean isConnected(long sessionId) {
+    return isResponsive() && logons.containsKey(sessionId);
   }
 
-  void replaceGracePeriod(GracePeriod session) {
-    gracePeriodsMs.replace(session.sessionId(), session.periodMs());
+  /** Keeps a session's latest logon while this link is silent, in case it resumes. */
+  void replaceLogon(long sessionId, SessionLogon logon) {
+    logons.replace(sessionId, logon);
   }
 
   void onTick() {
     if (isResponsive() && ++silentTicks == MAX_SILENT_TICKS) {
-      gracePeriodsMs.forEachLong(allLinks::onDisconnect);
+      logons.keySet().forEach(allLinks::onDisconnect);
     }
   }
 

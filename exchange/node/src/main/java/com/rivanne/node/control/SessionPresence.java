@@ -1,10 +1,13 @@
 package com.rivanne.node.control;
 
-import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -22,10 +25,15 @@ public final class SessionPresence {
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
   // Of the sessions that have lost a connection within their grace periods.
   private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
+  // Of the sessions that are connected or have a deadline.
+  private final Map<Long, SessionLogon> latestLogons = new HashMap<>();
   private final EventLoop loop;
   private long tick;
   private long tickTimeNs;
   private long pauseExpiryTick;
+
+  /** A logon at {@code timeNs} of this loop's clock. */
+  record SessionLogon(long periodMs, long timeNs) {}
 
   public SessionPresence(EventLoop loop) {
     this.loop = loop;
@@ -49,6 +57,12 @@ public final class SessionPresence {
     links.removeIf(LinkPresence::hasEnded);
     tick++;
     if (!deadlineTicks.isEmpty()) {
+      deadlineTicks.forEachLong(
+          (sessionId, deadlineTick) -> {
+            if (deadlineTick <= tick && !isConnected(sessionId)) {
+              latestLogons.remove(sessionId);
+            }
+          });
       deadlineTicks.values().removeIf(deadlineTick -> deadlineTick <= tick);
     }
     watchers.forEach(DisconnectWatcher::onTick);
@@ -70,13 +84,7 @@ public final class SessionPresence {
 
   /** Returns the grace period of a session's latest logon, or 0 if it is not connected. */
   long getConnectedPeriodMs(long sessionId) {
-    for (LinkPresence link : links) {
-      long periodMs = link.getGracePeriodMs(sessionId);
-      if (periodMs != 0) {
-        return periodMs;
-      }
-    }
-    return 0;
+    return isConnected(sessionId) ? getLatestPeriodMs(sessionId) : 0;
   }
 
   void addWatcher(DisconnectWatcher watcher) {
@@ -92,20 +100,38 @@ public final class SessionPresence {
     return tick < pauseExpiryTick || loop.getTimeNs() - tickTimeNs > MIN_PAUSE_NS;
   }
 
-  void onLogon(GracePeriod session) {
-    // An earlier connection can outlast this one.
-    links.forEach(link -> link.replaceGracePeriod(session));
-    onConnect(session.sessionId());
+  SessionLogon createLogon(long periodMs, long ageMs) {
+    return new SessionLogon(periodMs, loop.getTimeNs() - TimeUnit.MILLISECONDS.toNanos(ageMs));
   }
 
-  void onConnect(long sessionId) {
+  void onConnect(long sessionId, SessionLogon logon) {
+    // An earlier connection can outlast a later one, and a new link repeats its logon.
+    SessionLogon latest =
+        latestLogons.merge(
+            sessionId,
+            logon,
+            (known, added) -> known.timeNs() - added.timeNs() > 0 ? known : added);
+    links.forEach(link -> link.replaceLogon(sessionId, latest));
     deadlineTicks.remove(sessionId);
     watchers.forEach(watcher -> watcher.watchSession(sessionId));
   }
 
-  void onDisconnect(long sessionId, long periodMs) {
-    long deadlineTick = computeDeadlineTick(periodMs);
+  void onDisconnect(long sessionId) {
+    long deadlineTick = computeDeadlineTick(getLatestPeriodMs(sessionId));
     deadlineTicks.put(sessionId, deadlineTick);
     watchers.forEach(watcher -> watcher.setDeadline(sessionId, deadlineTick));
+  }
+
+  private boolean isConnected(long sessionId) {
+    for (LinkPresence link : links) {
+      if (link.isConnected(sessionId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getLatestPeriodMs(long sessionId) {
+    return Objects.requireNonNull(latestLogons.get(sessionId)).periodMs();
   }
 }

@@ -147,7 +147,7 @@ final class ShardService implements Acceptor {
         leaders.forEach(this::closeChannel);
         reportRouter.removeLink(linkIndex);
       }
-      presence.onClose();
+      presence.onClose(reason.equals(Connection.CLOSED_LOCALLY));
     }
 
     void openChannel(ShardLeader leader) {
