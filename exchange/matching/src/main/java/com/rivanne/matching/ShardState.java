@@ -404,7 +404,7 @@ public final class ShardState {
     }
     if (referenceError != Reason.NONE) {
       if ((flags & ShardEntries.REFUSE_UNOPENED) != 0
-          && mustAwaitAddition(request, referenceError)) {
+          && mustAwaitAddition(request, referenceError, inOrder)) {
         // Not final, because another attempt may arrive after the addition has finished.
         results.onResult(Reason.NO_LEADER, OrderIds.NONE, 0);
         return true;
@@ -490,9 +490,10 @@ public final class ShardState {
   }
 
   /** A gateway forwards a request only for an instrument that some shard has listed. */
-  private boolean mustAwaitAddition(OrderRequest request, Reason referenceError) {
-    // That cancel changes no order, and a FIX session's reports wait for its result.
-    if (isSelfNamingCancel(request)) {
+  private boolean mustAwaitAddition(OrderRequest request, Reason referenceError, boolean inOrder) {
+    // A FIX session's reports wait for a cancel's result. Only a refused predecessor can be its
+    // order.
+    if (request.getAction() == Action.CANCEL && inOrder) {
       return false;
     }
     return referenceError == Reason.UNKNOWN_INSTRUMENT

@@ -273,15 +273,29 @@ class ControlsTest {
     shard.applyCommand(new ExtendListing(listing, false));
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NO_LEADER);
     assertThat(getReason(firmOrder)).isEqualTo(Reason.NO_LEADER);
-    OrderRequest cancel = Requests.createCancel("cancel", "instrument").setInstrumentId(3);
-    assertThat(getReason(cancel)).isEqualTo(Reason.NO_LEADER);
-    assertThat(getReason(Requests.createCancel("resent", "resent").setInstrumentId(3)))
+    assertThat(getReason(Requests.createCancel("cancel", "resent").setInstrumentId(3)))
         .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     shard.applyCommand(new ExtendListing(listing, true));
 
     assertThat(getReason(instrumentOrder)).isEqualTo(Reason.NONE);
     assertThat(getReason(firmOrder)).isEqualTo(Reason.NONE);
-    assertThat(getReason(cancel)).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldNotDecideACancelBeforeItsRefusedOrderDuringAnAddition() {
+    var listing = new Listing(5, List.of(new InstrumentConfig(3, "NEW", 10, TestShard.SHARD)));
+    var order = TestShard.createRecord(createBuy("order", 1, 100).setInstrumentId(3), 77, 1, false);
+    var cancel =
+        TestShard.createRecord(
+            Requests.createCancel("cancel", "order").setInstrumentId(3), 77, 2, true);
+    shard.applyCommand(new ExtendListing(listing, false));
+
+    assertThat(shard.submitRecord(order).reason()).isEqualTo(Reason.NO_LEADER);
+    assertThat(shard.submitRecord(cancel).reason()).isEqualTo(Reason.NO_LEADER);
+    shard.applyCommand(new ExtendListing(listing, true));
+
+    assertThat(shard.submitRecord(order).reason()).isEqualTo(Reason.NONE);
+    assertThat(shard.submitRecord(cancel).reason()).isEqualTo(Reason.NONE);
   }
 
   @Test
