@@ -199,11 +199,12 @@ public final class RaftReplica {
    * Only for one replica of a group whose majority is damaged, after {@link #fenceTerms} on all.
    *
    * @param keptIndex the last entry to keep, from the commit index to the last index
+   * @param voterIds the fenced replicas that vote from now on, in addition to this one
    */
-  public void forceLeadership(long keptIndex) {
+  public void forceLeadership(long keptIndex, List<Integer> voterIds) {
     Invariants.checkRange("keptIndex", keptIndex, getCommitIndex(), getLastIndex());
     skipHandshake();
-    roles.forceLeadership(getTerm() + 1, keptIndex);
+    roles.forceLeadership(getTerm() + 1, keptIndex, voterIds);
   }
 
   /**

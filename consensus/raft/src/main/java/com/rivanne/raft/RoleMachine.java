@@ -98,16 +98,16 @@ final class RoleMachine {
     }
   }
 
-  void forceLeadership(long term, long keptIndex) {
+  void forceLeadership(long term, long keptIndex, List<Integer> voterIds) {
     observeTerm(term);
     context.writes().truncateLog(keptIndex);
     elector.voteForSelf();
-    reissueMembershipAsVoter(becomeLeader());
+    reissueMembershipAsVoter(becomeLeader(), voterIds);
   }
 
   /** The best surviving log may be a learner's. */
-  private void reissueMembershipAsVoter(Leader newLeader) {
-    Set<Integer> voterIds = new LinkedHashSet<>(local.getMembership().voterIds());
+  private void reissueMembershipAsVoter(Leader newLeader, List<Integer> otherVoterIds) {
+    Set<Integer> voterIds = new LinkedHashSet<>(otherVoterIds);
     voterIds.add(config.localId());
     newLeader.reissueMembership(List.copyOf(voterIds));
   }
@@ -353,7 +353,7 @@ final class RoleMachine {
     if (elector.hasWonElection()) {
       Leader newLeader = becomeLeader();
       if (!local.isVoter()) {
-        reissueMembershipAsVoter(newLeader);
+        reissueMembershipAsVoter(newLeader, local.getMembership().voterIds());
       }
     } else if (elector.hasWonPreVote()) {
       startElection();

@@ -127,7 +127,7 @@ class RecoveryTest {
     assertThat(group.getReplica(1).fenceTerms(100)).isTrue();
     assertThat(group.getLeaderIds()).isEmpty();
 
-    group.getReplica(0).forceLeadership(group.getReplica(0).getLastIndex());
+    group.getReplica(0).forceLeadership(group.getReplica(0).getLastIndex(), List.of(0, 1, 2));
     group.runUntilStable();
     group.assertConverged("a");
   }

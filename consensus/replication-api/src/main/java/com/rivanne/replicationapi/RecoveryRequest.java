@@ -3,6 +3,8 @@ package com.rivanne.replicationapi;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.codec.ListCodec;
+import java.util.List;
 
 /**
  * One step of the recovery from a lost majority, answered with a {@link RecoveryResponse}.
@@ -14,6 +16,7 @@ import com.rivanne.codec.FormatVersions;
  * @param keptIndex for {@link Step#FORCE_LEADERSHIP}, an index through which the log is kept
  * @param keptOutputCount for {@link Step#FORCE_LEADERSHIP}, how many outputs must be kept too,
  *     which are a shard's settled fills
+ * @param voterIds for {@link Step#FORCE_LEADERSHIP}, the fenced replicas that become the voters
  */
 public record RecoveryRequest(
     Step step,
@@ -23,8 +26,9 @@ public record RecoveryRequest(
     long lastLogIndex,
     byte[] encodedTarget,
     long keptIndex,
-    long keptOutputCount) {
-  private static final int VERSION = 4;
+    long keptOutputCount,
+    List<Integer> voterIds) {
+  private static final int VERSION = 5;
   // More elections than the lost replicas can have held without the others noticing.
   private static final long TERMS_PER_ROUND = 1_000_000;
 
@@ -54,7 +58,7 @@ public record RecoveryRequest(
 
   /** Creates the request for any step but {@link Step#FORCE_LEADERSHIP}. */
   public RecoveryRequest(Step step, int groupId, long round) {
-    this(step, groupId, round, 0, 0, new byte[0], 0, 0);
+    this(step, groupId, round, 0, 0, new byte[0], 0, 0, List.of());
   }
 
   /** Returns the last round of recovery, or 0, of a group that is in {@code term}. */
@@ -80,7 +84,8 @@ public record RecoveryRequest(
         reader.readVarLong(),
         reader.readByteArray(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        ListCodec.readList(reader, ByteReader::readVarInt));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -93,5 +98,6 @@ public record RecoveryRequest(
     writer.writeByteArray(encodedTarget);
     writer.writeVarLong(keptIndex);
     writer.writeVarLong(keptOutputCount);
+    ListCodec.writeList(writer, voterIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }
 }

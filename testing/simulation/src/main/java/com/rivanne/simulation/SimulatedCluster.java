@@ -67,6 +67,13 @@ final class SimulatedCluster {
     config = config.withTopology(config.revision() + 1, config.nodes(), shardReplicas);
   }
 
+  /** Changes only the operator's configuration. The node's peers refuse it once they have that. */
+  void removeNode(int nodeId) {
+    List<NodeConfig> remaining =
+        config.nodes().stream().filter(node -> node.id() != nodeId).toList();
+    config = config.withTopology(config.revision() + 1, remaining, config.shardReplicas());
+  }
+
   /** Extends {@link #getConfig}. Nodes keep their configuration, and must learn from the logs. */
   void addListing(Listing listing) {
     config = listing.extendConfig(config);

@@ -2,6 +2,7 @@ package com.rivanne.replication.host;
 
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
+import com.rivanne.raft.Membership;
 import com.rivanne.raft.Message;
 import com.rivanne.raft.Placement;
 import com.rivanne.raft.RaftConfig;
@@ -155,7 +156,10 @@ final class HostedReplica implements ApplyScheduler.Applier {
 
   /** Returns whether the group no longer needs this replica, and {@link #stop} is possible now. */
   boolean isRemovable() {
-    return raft.getMembership().excludesNode(binding.getContext().nodeId())
+    Membership membership = raft.getMembership();
+    // A replica that has lost its log adopts any membership, even one from before it joined.
+    return membership.excludesNode(binding.getContext().nodeId())
+        && membership.target().revision() >= binding.getContext().getCluster().revision()
         && lifecycle.canStopReplica();
   }
 

@@ -139,7 +139,7 @@ final class RecoveryService implements ConnectionHandler {
         "The operator restarts {} from this replica; entries after index {} are lost",
         cluster.getGroupName(request.groupId()),
         keptIndex);
-    raft.forceLeadership(keptIndex);
+    raft.forceLeadership(keptIndex, request.voterIds());
     // These precede the first heartbeat, so no follower becomes trusted without them.
     machine
         .createDataLossEntries(request.encodedTarget(), request.round())

@@ -11,7 +11,6 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.recovery.RecoveryPlan.Survivor;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
-import com.rivanne.operator.status.NodeReport;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.replicationapi.RecoveryRequest.Step;
 import com.rivanne.replicationapi.RecoveryResponse;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Restarts the groups in which a majority has lost its data, each from its most complete replica,
@@ -92,7 +90,8 @@ public final class MajorityRecovery {
               new RecoveryTarget(position.sealedEpoch(), plan.settledEpoch(), survivor.calendar())
                   .encode(),
               survivor.keptIndex(),
-              position.getTotals(groupId, plan.settledEpoch()).fillCount()));
+              position.getTotals(groupId, plan.settledEpoch()).fillCount(),
+              survivor.voters().stream().map(NodeConfig::id).toList()));
     }
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
@@ -132,7 +131,7 @@ public final class MajorityRecovery {
         client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
     SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
     List<Survivor> survivors =
-        lostShards.stream().map(shard -> selectSurvivor(shard, ledger.calendar())).toList();
+        lostShards.stream().map(shard -> selectSurvivor(status, shard, ledger.calendar())).toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
   }
@@ -181,7 +180,7 @@ public final class MajorityRecovery {
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
-    Survivor survivor = selectSurvivor(status.getLedger(), TradingCalendar.INITIAL);
+    Survivor survivor = selectSurvivor(status, status.getLedger(), TradingCalendar.INITIAL);
     SettlementPosition ledger = survivor.decodePosition();
     SettlementPosition furthest =
         Collections.max(
@@ -212,7 +211,7 @@ public final class MajorityRecovery {
   }
 
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
-  private Survivor selectSurvivor(GroupView group, TradingCalendar calendar) {
+  private Survivor selectSurvivor(ClusterStatus status, GroupView group, TradingCalendar calendar) {
     int groupId = group.groupId();
     List<NodeConfig> replicas = group.listReplicas();
     List<RecoveryResponse> logs =
@@ -230,6 +229,7 @@ public final class MajorityRecovery {
         groupId,
         best,
         replicas,
+        selectVoters(status, group),
         state,
         keptIndex,
         RecoveryRequest.computeNextRound(highestTerm),
@@ -239,24 +239,24 @@ public final class MajorityRecovery {
   private static List<String> findUnresponsiveReplicas(
       ClusterStatus status, List<GroupView> groups) {
     return groups.stream()
-        .flatMap(
-            group ->
-                Stream.concat(
-                    group.findUnresponsiveMembers().stream(), findDownLearners(status, group)))
+        .flatMap(group -> status.findUnresponsiveReplicas(group).stream())
         .distinct()
         .map(node -> node.name() + " is down and may hold newer data; start or replace it")
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** A running node may have no replica yet, so only a node without any status counts. */
-  private static Stream<NodeConfig> findDownLearners(ClusterStatus status, GroupView group) {
-    return status.getNodes().stream()
-        .filter(report -> report.status() == null)
-        .map(NodeReport::node)
-        .filter(
-            node ->
-                group.answers().values().stream()
-                    .anyMatch(replica -> replica.learnerIds().contains(node.id())));
+  /**
+   * A voter without a replica cannot be fenced, so the configured nodes take its place. Otherwise
+   * the forced leader could lack a majority, or commit without a second copy.
+   */
+  private static List<NodeConfig> selectVoters(ClusterStatus status, GroupView group) {
+    if (group.absentVoterIds().isEmpty()) {
+      return group.members();
+    }
+    List<Integer> configuredIds = status.getConfig().getReplicaNodeIds(group.groupId());
+    return group.listReplicas().stream()
+        .filter(node -> group.members().contains(node) || configuredIds.contains(node.id()))
+        .toList();
   }
 
   private static RecoveryPlan createEmptyPlan(List<String> refusals) {

@@ -16,6 +16,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
   /**
    * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
    *
+   * @param voters the {@code replicas} that vote after the recovery
    * @param keptIndex entries after it are kept only as far as settled fills need them
    * @param calendar the ledger's, if {@code groupId} is a shard
    */
@@ -23,6 +24,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
       int groupId,
       NodeConfig node,
       List<NodeConfig> replicas,
+      List<NodeConfig> voters,
       RecoveryResponse state,
       long keptIndex,
       long round,

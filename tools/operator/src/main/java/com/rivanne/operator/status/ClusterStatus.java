@@ -2,12 +2,14 @@ package com.rivanne.operator.status;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.protocol.Limits;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +135,28 @@ public final class ClusterStatus {
             .filter(voterIds::contains)
             .flatMap(nodeId -> config.findNode(nodeId).stream())
             .toList(),
+        voterIds.stream().filter(nodeId -> lacksReplica(nodeId, groupId)).toList(),
         Map.copyOf(answers));
+  }
+
+  /**
+   * Returns the nodes that may store a replica of {@code group}, but did not answer for it. A
+   * configured node counts even if no replica knows of it, and any matching node counts if the
+   * group has left a voter, since nothing then shows where it has been.
+   */
+  public List<NodeConfig> findUnresponsiveReplicas(GroupView group) {
+    Set<Integer> nodeIds = new HashSet<>(config.getReplicaNodeIds(group.groupId()));
+    group.answers().values().forEach(replica -> nodeIds.addAll(replica.learnerIds()));
+    if (!nodeIds.containsAll(group.absentVoterIds())) {
+      config.getNodes(Role.MATCHING).forEach(node -> nodeIds.add(node.id()));
+    }
+    return Stream.concat(
+            group.findUnresponsiveMembers().stream(),
+            config.nodes().stream()
+                .filter(node -> nodeIds.contains(node.id()) && !group.answers().containsKey(node))
+                .filter(node -> findStartedStatus(node).isEmpty()))
+        .distinct()
+        .toList();
   }
 
   /** Returns the voters that the replicas report, or the configured nodes if none answered. */
@@ -179,6 +202,19 @@ public final class ClusterStatus {
             .boxed()
             .toList();
     return new NodeReport(node, report.status(), report.failure(), shards);
+  }
+
+  private boolean lacksReplica(int nodeId, int groupId) {
+    NodeConfig node = config.findNode(nodeId).orElse(null);
+    return node == null
+        || (!answersByGroupId.getOrDefault(groupId, Map.of()).containsKey(node)
+            && findStartedStatus(node)
+                .filter(status -> !status.storedGroupIds().contains(groupId))
+                .isPresent());
+  }
+
+  private Optional<NodeStatus> findStartedStatus(NodeConfig node) {
+    return Optional.ofNullable(statusesByNode.get(node)).filter(NodeStatus::started);
   }
 
   private boolean isLagAbove(long limitEpochs) {

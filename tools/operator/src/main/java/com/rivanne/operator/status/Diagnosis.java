@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 final class Diagnosis {
   // Nodes that are launched together open their ports at different times.
   private static final long STARTUP_GRACE_MS = 15_000;
+  private static final String NO_MAJORITY_PREFIX =
+      "no majority of replicas is running with its data; start ";
 
   private final ClusterStatus status;
   private final List<GroupView> shards;
@@ -160,9 +162,8 @@ final class Diagnosis {
   private String explainMissingLeader(GroupView group) {
     int majority = group.members().size() / 2 + 1;
     String unresponsiveNames = formatNodes(group.findUnresponsiveMembers());
-    if (!group.findMembers(replica -> replica.phase() == Phase.MAJORITY_DAMAGED).isEmpty()) {
-      return "a majority has lost its data (%s); reattach the original disks, or run 'rivanne recover'"
-          .formatted(formatNodes(group.findMembers(GroupStatus::damaged)));
+    if (group.isMajorityLost()) {
+      return explainLostMajority(group);
     }
     List<NodeConfig> haltedMembers =
         group.findMembers(replica -> replica.compatibility().isHalted());
@@ -181,7 +182,7 @@ final class Diagnosis {
           + (missingNodes.isEmpty() ? "" : ", and start " + formatNodes(missingNodes));
     }
     if (group.findMembers(replica -> !replica.damaged()).size() < majority) {
-      return "no majority of replicas is running with its data; start " + unresponsiveNames;
+      return NO_MAJORITY_PREFIX + unresponsiveNames;
     }
     List<NodeConfig> restartedNodes =
         group.findMembers(replica -> !replica.current() && !replica.damaged());
@@ -193,6 +194,28 @@ final class Diagnosis {
     return ("the disk of %s may be an old copy after a restart; start %s, or run"
             + " 'rivanne trust %s' if that is impossible and no disk was replaced or restored")
         .formatted(restartedNames, unresponsiveNames, restartedNames.replace(",", ""));
+  }
+
+  private String explainLostMajority(GroupView group) {
+    List<NodeConfig> unresponsiveNodes = status.findUnresponsiveReplicas(group);
+    if (!unresponsiveNodes.isEmpty()
+        && group.findMembers(replica -> replica.phase() == Phase.MAJORITY_DAMAGED).isEmpty()) {
+      return NO_MAJORITY_PREFIX + formatNodes(unresponsiveNodes);
+    }
+    // The members may be the nodes that the group has left.
+    List<Integer> configuredIds = status.getConfig().getReplicaNodeIds(group.groupId());
+    List<NodeConfig> damagedNodes =
+        group.absentVoterIds().isEmpty()
+            ? group.findMembers(GroupStatus::damaged)
+            : configuredIds.stream()
+                .map(status.getConfig()::getNode)
+                .filter(node -> !unresponsiveNodes.contains(node))
+                .filter(
+                    node ->
+                        !group.answers().containsKey(node) || group.answers().get(node).damaged())
+                .toList();
+    return "a majority has lost its data (%s); reattach the original disks, or run 'rivanne recover'"
+        .formatted(formatNodes(damagedNodes));
   }
 
   private void checkMoves() {

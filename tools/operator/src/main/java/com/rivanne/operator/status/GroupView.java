@@ -4,9 +4,11 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.replicationapi.DiskCondition;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * One Raft group, as the replicas that answered see it.
  *
  * @param members the voters, the preferred leader first
+ * @param absentVoterIds the voters whose node has been removed, or runs without a replica. If the
+ *     replicas that answered have missed a move, these include the nodes that the group has left.
  */
 public record GroupView(
-    int groupId, List<NodeConfig> members, Map<NodeConfig, GroupStatus> answers) {
+    int groupId,
+    List<NodeConfig> members,
+    List<Integer> absentVoterIds,
+    Map<NodeConfig, GroupStatus> answers) {
 
   /** Returns the replica that leads in the highest term that any replica reports. */
   public Optional<NodeConfig> findLeader() {
@@ -84,19 +91,34 @@ public record GroupView(
     return findLeader().isEmpty()
         && (2 * findMembers(GroupStatus::damaged).size() > members.size()
             || !findMembers(status -> status.phase() == GroupStatus.Phase.MAJORITY_DAMAGED)
-                .isEmpty());
+                .isEmpty()
+            || isMajorityDamagedOrAbsent());
   }
 
-  /** Returns the members, and then any joining or leaving replicas that answered. */
+  /** An intact replica with other voters shows that the membership may be superseded. */
+  private boolean isMajorityDamagedOrAbsent() {
+    int lostCount = findMembers(GroupStatus::damaged).size() + absentVoterIds.size();
+    Set<Integer> voterIds = new HashSet<>(absentVoterIds);
+    members.forEach(member -> voterIds.add(member.id()));
+    return 2 * lostCount > voterIds.size()
+        && !answers.isEmpty()
+        && answers.values().stream()
+            .allMatch(status -> status.damaged() || voterIds.equals(Set.copyOf(status.voterIds())));
+  }
+
+  /** Returns the replicas that answered, the members first. */
   public List<NodeConfig> listReplicas() {
     return Stream.concat(
-            members.stream(),
+            members.stream().filter(answers::containsKey),
             answers.keySet().stream().sorted(Comparator.comparingInt(NodeConfig::id)))
         .distinct()
         .toList();
   }
 
-  public List<NodeConfig> findUnresponsiveMembers() {
-    return members.stream().filter(member -> !answers.containsKey(member)).toList();
+  /** Returns the members that did not answer, but may have a replica. */
+  List<NodeConfig> findUnresponsiveMembers() {
+    return members.stream()
+        .filter(member -> !answers.containsKey(member) && !absentVoterIds.contains(member.id()))
+        .toList();
   }
 }
