@@ -6,9 +6,13 @@ would have given other results for the same entries. An independent test of upgr
 order on real processes: the older followers took any flag for a full disk.
 
 **Fix.** The node protocol has version 6 and the file `identity` version 4, so the two builds refuse each other, and the
-upgrade is a full stop like any other.
+upgrade is a full stop like any other. A backup's manifest has version 3. Before that, `backup` replaced a backup of
+`b517ea05`, whose `restore` then reported success for nodes that could not start. Such a backup now counts as another
+release's: `restore` reads it, and `backup` leaves it alone. Archives keep their version, because their formats and the
+code that reads them have not changed.
 
-**Tests.** `DataDirectoryVersionTest` with version 3. `stored-clusters/cluster-version-4` was written by `b517ea05`, and
+**Tests.** `DataDirectoryVersionTest` with version 3, and `BackupTest` with a manifest of version 2.
+`stored-clusters/cluster-version-4` was written by `b517ea05`, and
 `StoredClusterTest` requires its recorded answers. The script that writes it had stopped at the first `unknown` row.
 
 **Cost.** None beyond the full stop.

@@ -1,7 +1,12 @@
 package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.storage.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +28,7 @@ class BackupTest extends UpFixture {
     commands.runInProcess("up --shards 2 --gateways 1 --firms 10").assertSuccess();
     return List.of(
         DynamicTest.dynamicTest("another cluster", this::checkOtherClusterIsKept),
+        DynamicTest.dynamicTest("manifest of version 2", this::checkManifestVersion2),
         DynamicTest.dynamicTest("instruments", () -> checkRepair("cluster", "cluster-instruments")),
         DynamicTest.dynamicTest("key", () -> checkRepair("cluster/credentials", "ledger-1.key")),
         DynamicTest.dynamicTest("snapshot", () -> checkRepair("shard-0", "snapshot-")),
@@ -41,6 +47,26 @@ class BackupTest extends UpFixture {
     assertThat(commands.runInProcess("backup", site).assertExitCode(2).stderr())
         .contains("neither empty nor a backup");
     assertThat(keyFile).hasBinaryContent(key);
+  }
+
+  /** Version 2 has the same layout and cluster version, but its build cannot run new snapshots. */
+  private void checkManifestVersion2() throws IOException {
+    Path backup = takeBackup("version-2");
+    Directory root = LocalDirectory.open(backup);
+    var format = new FileFormat("RVBM", 2);
+    for (String fileName : List.of("manifest", "manifest.copy")) {
+      assertThatThrownBy(() -> format.readFile(root, fileName))
+          .hasMessageContaining("supports version 2");
+      try (StorageFile file = root.openFile(fileName)) {
+        format.writeHeader(file);
+      }
+    }
+    byte[] manifest = Files.readAllBytes(backup.resolve("manifest"));
+
+    assertThat(commands.runInProcess("backup", backup).assertExitCode(1).stderr())
+        .contains("another release", "use a new directory");
+    assertThat(backup.resolve("manifest")).hasBinaryContent(manifest);
+    restoreBackup(backup).assertSuccess();
   }
 
   private void checkRepair(String subdirectory, String filePrefix) throws IOException {

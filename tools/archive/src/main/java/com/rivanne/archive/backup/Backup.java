@@ -40,8 +40,8 @@ public record Backup(
   private static final String MANIFEST_NAME = "manifest";
   // Identifies the history if the manifest is damaged, so that the next backup can repair it.
   private static final String MANIFEST_COPY_NAME = "manifest.copy";
-  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 2);
-  private static final FileFormat MANIFEST_FORMAT_V1 = new FileFormat("RVBM", 1);
+  // Version 3 has the layout of 2, whose builds cannot run the snapshots that are written now.
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 3);
   private static final FileFormat SNAPSHOT_FORMAT = new FileFormat("RVBS", 1);
 
   /** Returns the last backup that was completed in {@code root}, or null. */
@@ -70,15 +70,19 @@ public record Backup(
   }
 
   private static Backup readManifest(Directory root, String fileName) {
-    boolean isV1;
+    int version;
     try (StorageFile file = root.openFile(fileName)) {
-      isV1 = MANIFEST_FORMAT.readVersion(file) == MANIFEST_FORMAT_V1.version();
+      version = Math.min(MANIFEST_FORMAT.readVersion(file), MANIFEST_FORMAT.version());
     }
-    ByteReader manifest = (isV1 ? MANIFEST_FORMAT_V1 : MANIFEST_FORMAT).readFile(root, fileName);
+    ByteReader manifest = new FileFormat(MANIFEST_FORMAT.magic(), version).readFile(root, fileName);
+    boolean isV1 = version == 1;
     BackupOrigin origin =
         isV1
             ? new BackupOrigin(UUID.fromString(manifest.readString()), 0, 0, ClientAccess.INITIAL)
             : BackupOrigin.readFrom(manifest);
+    if (version < MANIFEST_FORMAT.version()) {
+      origin = new BackupOrigin(origin.clusterId(), 0, origin.restoreId(), origin.access());
+    }
     long backupId = manifest.readLong();
     long settledEpoch = manifest.readVarLong();
     Map<Integer, Long> rounds = new TreeMap<>();

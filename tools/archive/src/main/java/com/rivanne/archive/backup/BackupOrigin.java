@@ -9,7 +9,8 @@ import java.util.UUID;
 /**
  * The history and the release of which a backup is a copy.
  *
- * @param clusterVersion the latest cluster version of the release, or 0 before release 0.3.0
+ * @param clusterVersion the latest cluster version of the release, or 0 if its manifest has an
+ *     earlier format
  * @param restoreId the ID of the restore that created the cluster, or 0
  * @param access has the history ID, which is final unless the venue is closed
  */
