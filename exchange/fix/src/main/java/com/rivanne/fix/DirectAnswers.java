@@ -19,6 +19,10 @@ final class DirectAnswers {
       return request.getType().equals(MsgType.ORDER_SINGLE);
     }
 
+    OpenRequest withTradingDay(int day) {
+      return new OpenRequest(request, order.withTradingDay(day), position);
+    }
+
     RequestKey getOwnKey() {
       return order.key().withClientOrderId(Fields.getText(request.message(), ClOrdID.FIELD, ""));
     }

@@ -69,8 +69,8 @@ final class FixFrameDecoder extends ByteToMessageDecoder {
     if (!hasDecodedMessage) {
       throw new CorruptedFrameException(requirement);
     }
-    hasSkippedInput = true;
-    input.skipBytes(1);
+    // Spaces and control characters alone, such as a line feed, cannot start an enclosing message.
+    hasSkippedInput |= input.readUnsignedByte() > ' ';
   }
 
   private static boolean matchesAvailableBytes(ByteBuf input, int offset, String pattern) {

@@ -278,6 +278,7 @@ final class OrderEntry implements ReportRelay.Gate {
         order,
         resultMask -> {
           tracked.resultMask = resultMask;
+          tracked.open = tracked.open.withTradingDay(order.getTradingDay());
           checkAndSubmit(tracked, order, submission);
         });
   }
@@ -560,9 +561,9 @@ final class OrderEntry implements ReportRelay.Gate {
 
   /** A valid order, cancel or replace whose ExecutionReport has not been sent. */
   private static final class UnreportedRequest {
-    private final OpenRequest open;
     private final RequestKey key;
     private final List<Runnable> resultActions = new ArrayList<>(0);
+    private OpenRequest open;
     // The unfinished request whose ClOrdID this one named when it arrived.
     private @Nullable UnreportedRequest predecessor;
     private UnaryOperator<OrderSubmitter.ResultCallback> resultMask = UnaryOperator.identity();

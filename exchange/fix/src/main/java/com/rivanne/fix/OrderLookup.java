@@ -46,7 +46,8 @@ final class OrderLookup {
 
   /** Finds the order that has had the client order ID of {@code reference}. */
   void findOrder(OrderReference reference, Consumer<Result> callback) {
-    client.submitQuery(
+    submitQuery(
+        reference,
         createQuery(reference, reference.key()),
         result ->
             callback.accept(
@@ -96,7 +97,8 @@ final class OrderLookup {
       callback.accept(fallback);
       return;
     }
-    client.submitQuery(
+    submitQuery(
+        reference,
         queries.remove(),
         queryResult -> {
           Result result = selectOrder(reference, queryResult);
@@ -111,6 +113,53 @@ final class OrderLookup {
                 callback);
           } else {
             callback.accept(result);
+          }
+        });
+  }
+
+  /**
+   * Replaces an order that is later than the day of {@code reference} with its namesake of then.
+   */
+  private void submitQuery(OrderReference reference, Query query, Consumer<QueryResult> callback) {
+    client.submitQuery(
+        query,
+        result -> {
+          QueryResult.Match match = result.matches().isEmpty() ? null : result.matches().getFirst();
+          if (match == null
+              || match.orderId() == OrderIds.NONE
+              || match.orderId() == reference.orderId()
+              || match.tradingDay() <= reference.tradingDay()) {
+            callback.accept(result);
+          } else {
+            findEarlierNamesake(
+                reference, query.clientOrderId(), match.orderId(), result, callback);
+          }
+        });
+  }
+
+  /** Passes {@code fallback} on if no order through the day of {@code reference} had the ID. */
+  private void findEarlierNamesake(
+      OrderReference reference,
+      ClientOrderId id,
+      long laterOrderId,
+      QueryResult fallback,
+      Consumer<QueryResult> callback) {
+    long sequence = OrderIds.getReportSequence(laterOrderId);
+    client.submitQuery(
+        new Query(
+            0, reference.key().firm(), reference.instrumentId(), OrderIds.NONE, id, sequence, null),
+        result -> {
+          QueryResult.Match match = result.matches().isEmpty() ? null : result.matches().getFirst();
+          if (result.reason() != Reason.NONE) {
+            callback.accept(result);
+          } else if (match == null
+              || match.orderId() == OrderIds.NONE
+              || match.orderId() >= laterOrderId) {
+            callback.accept(fallback);
+          } else if (match.tradingDay() > reference.tradingDay()) {
+            findEarlierNamesake(reference, id, match.orderId(), fallback, callback);
+          } else {
+            client.submitQuery(createQuery(reference, match.orderId()), callback);
           }
         });
   }

@@ -10,11 +10,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param side the Side that the request states, or null if that is neither buy nor sell
  * @param orderId the OrderID that the request states, {@link OrderIds#NONE} or {@link #INVALID_ID}
+ * @param tradingDay that of the request, whose ID a later day can give to another order
  */
 record OrderReference(
-    RequestKey key, int instrumentId, int shard, @Nullable Side side, long orderId) {
+    RequestKey key,
+    int instrumentId,
+    int shard,
+    @Nullable Side side,
+    long orderId,
+    int tradingDay) {
   /** Stands for an OrderID that the venue cannot have assigned. */
   static final long INVALID_ID = -1;
+
+  /** Names the latest order with the ID. */
+  OrderReference(RequestKey key, int instrumentId, int shard, @Nullable Side side, long orderId) {
+    this(key, instrumentId, shard, side, orderId, Integer.MAX_VALUE);
+  }
+
+  OrderReference withTradingDay(int day) {
+    return new OrderReference(key, instrumentId, shard, side, orderId, day);
+  }
 
   /** Returns how this reference contradicts {@code order}, or null if it does not. */
   @Nullable InvalidFieldException findMismatch(TrackedOrder order) {

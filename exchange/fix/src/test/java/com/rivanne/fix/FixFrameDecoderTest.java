@@ -64,6 +64,14 @@ class FixFrameDecoderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", " ", "\0"})
+  void shouldIgnorePaddingBetweenMessages(String padding) {
+    writeText(MESSAGE + padding + MESSAGE);
+
+    assertThat(channel.inboundMessages()).containsExactly(MESSAGE, MESSAGE);
+  }
+
   private void writeText(String text) {
     channel.writeInbound(Unpooled.copiedBuffer(text, StandardCharsets.ISO_8859_1));
   }

@@ -61,6 +61,7 @@ final class HistoryReader {
       int firm,
       int instrumentId,
       ClientOrderId id,
+      int day,
       DayEnds dayEnds,
       Consumer<@Nullable DecidedRequest> callback) {
     searchRequest(
@@ -68,7 +69,7 @@ final class HistoryReader {
         instrumentId,
         id,
         dayEnds,
-        /* latest= */ true,
+        new DayScope(day, /* named= */ true),
         use ->
             callback.accept(
                 use == null
@@ -89,7 +90,8 @@ final class HistoryReader {
         instrumentId,
         id,
         dayEnds,
-        /* latest= */ false,
+        // A cancel that used the ID up yields to an earlier day's use.
+        new DayScope(dayEnds.getOpenDay(), /* named= */ false),
         use -> {
           if (use == null || !use.isRejectedChange()) {
             callback.accept(use == null ? OrderIds.NONE : use.getOrderId(shard));
@@ -108,21 +110,14 @@ final class HistoryReader {
         });
   }
 
-  /** Unless {@code latest} is set, a cancel that used the ID up yields to an earlier day's use. */
   private void searchRequest(
       int firm,
       int instrumentId,
       ClientOrderId id,
       DayEnds dayEnds,
-      boolean latest,
+      DayScope scope,
       Consumer<@Nullable FirstUse> callback) {
-    RequestSearch search =
-        new RequestSearch(
-            firm,
-            instrumentId,
-            id,
-            new DayScope(dayEnds.getOpenDay(), /* named= */ latest),
-            dayEnds);
+    RequestSearch search = new RequestSearch(firm, instrumentId, id, scope, dayEnds);
     CandidateBlocks candidates =
         CandidateBlocks.findBlocks(
             log, index, hasher -> hasher.hashRequestKey(firm, instrumentId, id), 0);

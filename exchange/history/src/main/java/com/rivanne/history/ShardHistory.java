@@ -500,16 +500,17 @@ public final class ShardHistory {
     workers.runOnLoop(task);
   }
 
-  /** Finds the latest result under a client order ID, or null if no unarchived day has one. */
+  /** Finds an ID's first result from {@code day} on, else its latest unarchived one, or null. */
   public void queryRequest(
-      int firm, int instrumentId, ClientOrderId id, Consumer<@Nullable DecidedRequest> callback) {
-    reader.queryRequest(firm, instrumentId, id, days.getDayEnds(), callback);
+      int firm,
+      int instrumentId,
+      ClientOrderId id,
+      int day,
+      Consumer<@Nullable DecidedRequest> callback) {
+    reader.queryRequest(firm, instrumentId, id, day, days.getDayEnds(), callback);
   }
 
-  /**
-   * Finds the ID of the order that the request {@code id} concerned, or {@code OrderIds.NONE}. From
-   * a rejected cancel or replace it follows the original ID, for up to {@code maxLookups} IDs.
-   */
+  /** Finds the order behind {@code id}, through up to {@code maxLookups} rejections, or 0. */
   public void queryNamedOrder(
       int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
     reader.queryNamedOrder(

@@ -67,7 +67,7 @@ class HistoryReaderTest {
     acceptOrders(1, 1);
     List<DecidedRequest> answers = new ArrayList<>();
 
-    history.queryRequest(1, 0, ClientOrderId.of(1), answers::add);
+    history.queryRequest(1, 0, ClientOrderId.of(1), 1, answers::add);
 
     assertThat(answers).isEmpty();
     replica.runAllTasks();
@@ -81,7 +81,7 @@ class HistoryReaderTest {
     List<Integer> totalCounts = new ArrayList<>();
 
     history.queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
-    history.queryRequest(1, 0, ClientOrderId.of(50), _ -> totalCounts.add(totals.size()));
+    history.queryRequest(1, 0, ClientOrderId.of(50), 1, _ -> totalCounts.add(totals.size()));
     replica.runAllTasks();
 
     assertThat(totalCounts).as("totals that were found before the other query").containsExactly(0);

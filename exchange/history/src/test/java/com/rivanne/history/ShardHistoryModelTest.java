@@ -163,7 +163,11 @@ class ShardHistoryModelTest {
     return replica.awaitCallback(
         callback ->
             replica.history.queryRequest(
-                key.firm(), key.instrumentId(), ClientOrderId.of(key.id()), callback));
+                key.firm(),
+                key.instrumentId(),
+                ClientOrderId.of(key.id()),
+                replica.history.getDays().getOpenDay(),
+                callback));
   }
 
   private static String formatFill(Fill fill) {

@@ -128,17 +128,32 @@ public final class OrderQueries {
 
     private void lookUpRequest(int instrumentId) {
       int order = orders.findOrder(query.firm(), instrumentId, query.clientOrderId());
-      if (order != OrderStore.NONE) {
+      if (order != OrderStore.NONE && !followsDetailSequence(orders.getOrderId(order))) {
         finishWithLiveOrder(order);
-        return;
+      } else {
+        lookUpUse(instrumentId, history.getDays().getOpenDay());
       }
+    }
+
+    private boolean followsDetailSequence(long orderId) {
+      return query.detailSequence() != Query.NO_DETAILS
+          && OrderIds.getReportSequence(orderId) >= query.detailSequence();
+    }
+
+    /** An order that follows the query's detailSequence yields to the use of an earlier day. */
+    private void lookUpUse(int instrumentId, int day) {
       history.queryRequest(
           query.firm(),
           instrumentId,
           query.clientOrderId(),
+          day,
           decided -> {
             if (decided == null) {
               finishLookup();
+            } else if (followsDetailSequence(decided.orderId())
+                && day > history.getDays().getArchivedDay() + 1) {
+              // Deferred, because the searches of many days could overflow the stack.
+              history.runOnLoop(() -> lookUpUse(instrumentId, day - 1));
             } else if (decided.orderId() != OrderIds.NONE) {
               lookUpOrder(decided.orderId());
             } else {
