@@ -11,7 +11,7 @@ cancel of all instruments. Both were accepted, and the order stayed live.
 **Fix.** `HeldRequests` keeps such a mass cancel behind the held requests, and every later request behind the mass cancel, which would
 otherwise cancel it. With `strictOrder`, an undecided held request blocks its instrument and every mass cancel of all instruments.
 HTTP and the command line use the library. A request that waits in a gateway has a sequence, so a shard refuses it once it is
-overtaken. FIX holds no request for an unlisted symbol out of order.
+overtaken. FIX pauses all input at an unlisted symbol.
 
 Refusing the held order instead would not delay the mass cancel, but `replay` would then answer a misspelled symbol with
 `out_of_order` or `unknown_instrument` by chance.

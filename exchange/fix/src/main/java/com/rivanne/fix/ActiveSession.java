@@ -51,6 +51,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final OrderEntry orderEntry;
   private final GapBudget gapBudget;
   private final InputQuarantine quarantine;
+  private final ListingBarrier listingBarrier;
   private final FixCounters counters;
   private final InitiatorClock clock;
   private final InboundGap inboundGap = new InboundGap();
@@ -90,6 +91,7 @@ final class ActiveSession implements FixEngine.Listener {
         new OrderEntry(venue, Fields.getText(logon, Password.FIELD, ""), delivery, refusals, clock);
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     quarantine = new InputQuarantine(loop, engine);
+    listingBarrier = venue.getListingBarrier();
     client = venue.getClient();
     counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
@@ -127,7 +129,10 @@ final class ActiveSession implements FixEngine.Listener {
    * Returns false while the last message is not yet processed, or too many requests are pending.
    */
   boolean canAcceptMessage() {
-    return deferredResendRequest == null && requestedReset == null && !orderEntry.isFull();
+    return deferredResendRequest == null
+        && requestedReset == null
+        && !orderEntry.isFull()
+        && !listingBarrier.isPausingInput();
   }
 
   /** Returns the requested reset once every earlier request has been answered, or null. */
@@ -248,6 +253,9 @@ final class ActiveSession implements FixEngine.Listener {
     } else if (refusals.mayHaveBeenRefused(request)) {
       String cause = "not repeated, because it may have been refused before; send it again";
       delivery.sendAnswer(Answers.createUnknownOutcome(request, cause), request);
+    } else if (listingBarrier.mustRefuse(request)) {
+      refusals.recordRefusal(request);
+      delivery.sendAnswer(listingBarrier.createRefusal(request), request);
     } else {
       orderEntry.handleRequest(request, message);
     }

@@ -102,10 +102,14 @@ public final class FixSession {
    */
   private void processHeldMessages() {
     while (active != null
+        && venueSession != null
         && !closed
         && active.canAcceptMessage()
         && !heldMessages.isEmpty()
-        && link.isWritable()) {
+        && link.isWritable()
+        && venueSession
+            .getListingBarrier()
+            .tryAdmitMessage(heldMessages.element(), heldMessages.size())) {
       String text = heldMessages.remove();
       heldBytes -= text.length();
       active.onMessage(text);

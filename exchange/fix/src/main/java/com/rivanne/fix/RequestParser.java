@@ -39,7 +39,7 @@ import quickfix.field.TransactTime;
 /** Translates a session's FIX requests. It refuses instructions that the venue would not honor. */
 final class RequestParser {
   // What engines put into a field that they must send although they have no value for it.
-  private static final Set<String> PLACEHOLDERS = Set.of("", "[N/A]", "N/A", "NA", "NONE");
+  static final Set<String> PLACEHOLDERS = Set.of("", "[N/A]", "N/A", "NA", "NONE");
   private static final int DATE_LENGTH = "YYYYMMDD".length();
 
   private final ClientSession client;

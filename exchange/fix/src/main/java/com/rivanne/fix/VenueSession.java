@@ -12,6 +12,7 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.EventLoop;
 import java.util.Objects;
@@ -44,6 +45,7 @@ final class VenueSession implements StateStore.Listener {
   private final ClientSession reports;
   private final OrderSubmitter submitter;
   private final StateStore store;
+  private final ListingBarrier listingBarrier;
   private SessionOptions options;
   private FirmSet firms = FirmSet.EMPTY;
   private SessionState loadedState = SessionState.INITIAL;
@@ -62,6 +64,7 @@ final class VenueSession implements StateStore.Listener {
     requests = venue.openSession(token, ClientOptions.DEFAULT, events);
     reports = venue.openSession(token, ClientOptions.DEFAULT, events);
     submitter = new OrderSubmitter(venue, requests);
+    listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
     store = new StateStore(venue.loop(), requests, options.name(), this);
   }
 
@@ -87,6 +90,10 @@ final class VenueSession implements StateStore.Listener {
 
   OrderSubmitter getSubmitter() {
     return submitter;
+  }
+
+  ListingBarrier getListingBarrier() {
+    return listingBarrier;
   }
 
   StateStore getStore() {
@@ -241,11 +248,35 @@ final class VenueSession implements StateStore.Listener {
           options.firm() == SessionOptions.ALL_FIRMS
               ? logon.permittedFirms()
               : FirmSet.of(options.firm());
-      if (!firms.isEmpty() && logon.permittedFirms().containsAll(firms)) {
-        store.loadState();
-      } else {
-        listener.onFailure("the credential may act only for firms " + logon.permittedFirms());
+      checkFirms(requests, () -> checkFirms(reports, store::loadState));
+    }
+
+    /** Runs {@code next} if {@code session}, whose listing may lag, can act for the firms. */
+    private void checkFirms(ClientSession session, Runnable next) {
+      if (canActForFirms(session)) {
+        next.run();
+        return;
       }
+      session.submitQuery(
+          Query.forListingBarrier(0),
+          result -> {
+            if (closed) {
+              return;
+            }
+            if (canActForFirms(session)) {
+              next.run();
+            } else {
+              listener.onFailure(
+                  result.reason() == Reason.NONE
+                      ? "the credential may act only for firms "
+                          + session.getLogon().permittedFirms()
+                      : "shard 0 has not confirmed the list of firms; try again");
+            }
+          });
+    }
+
+    private boolean canActForFirms(ClientSession session) {
+      return !firms.isEmpty() && session.getLogon().permittedFirms().containsAll(firms);
     }
 
     @Override

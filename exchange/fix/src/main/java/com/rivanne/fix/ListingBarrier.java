@@ -1,0 +1,90 @@
+package com.rivanne.fix;
+
+import com.rivanne.client.ClientSession;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.Query;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import quickfix.Message;
+import quickfix.field.MsgType;
+import quickfix.field.Symbol;
+
+/**
+ * Pauses a session's input at an unlisted symbol until a {@link Query#forListingBarrier} ends,
+ * because this gateway may have missed the symbol's addition. Loop-owned.
+ */
+final class ListingBarrier {
+  private static final char DELIMITER = '\u0001';
+  private static final String SYMBOL_PREFIX = DELIMITER + "55=";
+  // Input that stays paused would hide a Logout, and the requests for other shards.
+  private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final EventLoop loop;
+  private final ClientSession client;
+  private final Runnable resumeHandler;
+  // The unprocessed messages that had arrived when the latest query started.
+  private int coveredMessageCount;
+  private long queryStartNs;
+  private boolean queryPending;
+  private Reason queryReason = Reason.NONE;
+
+  ListingBarrier(EventLoop loop, ClientSession client, Runnable resumeHandler) {
+    this.loop = loop;
+    this.client = client;
+    this.resumeHandler = resumeHandler;
+  }
+
+  boolean isPausingInput() {
+    return queryPending && loop.getTimeNs() - queryStartNs < MAX_PAUSE_NS;
+  }
+
+  /**
+   * Returns whether the caller must process {@code text} now, the oldest of {@code
+   * heldMessageCount} messages. Call only while input is not paused.
+   */
+  boolean tryAdmitMessage(String text, int heldMessageCount) {
+    if (coveredMessageCount > 0) {
+      coveredMessageCount--;
+      return true;
+    }
+    if (queryPending || !isUnlisted(findSymbol(text))) {
+      return true;
+    }
+    coveredMessageCount = heldMessageCount;
+    queryStartNs = loop.getTimeNs();
+    queryPending = true;
+    queryReason = Reason.NO_LEADER;
+    client.submitQuery(
+        Query.forListingBarrier(0),
+        result -> {
+          queryPending = false;
+          queryReason = Query.getBarrierReason(result.reason());
+          resumeHandler.run();
+        });
+    return false;
+  }
+
+  /** Returns whether the symbol of {@code request} is neither listed nor known not to exist. */
+  boolean mustRefuse(FixRequest request) {
+    return queryReason != Reason.NONE
+        && isUnlisted(Fields.getText(request.message(), Symbol.FIELD, ""));
+  }
+
+  Message createRefusal(FixRequest request) {
+    return request.getType().equals(MsgType.ORDER_SINGLE) && !request.isPossibleDuplicate()
+        ? Answers.createOrderRefusal(request, queryReason)
+        : Answers.createBusinessRefusal(request, queryReason);
+  }
+
+  private boolean isUnlisted(String symbol) {
+    return client.getLogon().referenceData().findInstrument(symbol) == null
+        && !RequestParser.PLACEHOLDERS.contains(symbol);
+  }
+
+  /** Returns an empty string if the unparsed message has no Symbol. */
+  private static String findSymbol(String text) {
+    int prefixIndex = text.indexOf(SYMBOL_PREFIX);
+    int endIndex = prefixIndex < 0 ? -1 : text.indexOf(DELIMITER, prefixIndex + 1);
+    return endIndex < 0 ? "" : text.substring(prefixIndex + SYMBOL_PREFIX.length(), endIndex);
+  }
+}

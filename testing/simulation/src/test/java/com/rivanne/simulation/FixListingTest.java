@@ -1,0 +1,77 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.VenueControls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** FIX sessions on a gateway that has missed the addition of an instrument and a firm. */
+class FixListingTest extends FixScenario {
+  private static final String ORDER = "35=D|54=1|40=2|44=10|38=1|";
+
+  private final int addedFirm = cluster.getConfig().firmCount() + 1;
+
+  @Test
+  void shouldExecuteRequestsInOrderOnceTheListingArrives() {
+    missAddition();
+
+    buyer.sendMessage(ORDER + "11=a|55=NEW");
+    buyer.sendMessage("35=q|11=m|530=7");
+    run.simulator().runFor(Duration.ofMillis(100));
+    run.simulator().getNetwork().healPartitions();
+    runFor(3);
+
+    assertThat(buyer.received.stream().filter(message -> message.isSetField(150)).toList())
+        .map(message -> selectFields(message, "11=|150="))
+        .containsExactly("11=a|150=0", "11=a|150=4");
+  }
+
+  @Test
+  void shouldNotDenyASymbolWhileNoShardConfirmsTheListing() {
+    missAddition();
+
+    buyer.sendMessage("35=H|11=a|54=1|55=NEW");
+    buyer.sendMessage(ORDER + "11=b|55=NEW");
+    waitUntil(() -> buyer.received.size() == 2);
+
+    assertMessages(buyer.received, "380=4", "11=b|150=8");
+    assertThat(buyer.received)
+        .allSatisfy(message -> assertThat(message.getString(58)).startsWith("unavailable"));
+  }
+
+  @Test
+  void shouldAcceptTheLogonOfAnAddedFirm() {
+    missAddition();
+
+    SimulatedInitiator added =
+        createInitiator("ADDED", "RIVANNE", Map.of(7001, Integer.toString(addedFirm)));
+    run.simulator().runFor(Duration.ofMillis(1_500));
+    run.simulator().getNetwork().healPartitions();
+    waitUntil(added.session::isLoggedOn);
+
+    assertThat(added.logoutTexts).isEmpty();
+  }
+
+  private void missAddition() {
+    for (SimulatedNode node : cluster.getNodes(Role.MATCHING)) {
+      for (SimulatedNode gateway : cluster.getNodes(Role.GATEWAY)) {
+        run.simulator().getNetwork().blockTraffic(node.getId(), gateway.getId());
+      }
+    }
+    var added = new InstrumentConfig(cluster.getConfig().instruments().size(), "NEW", 100, 0);
+    var operator =
+        new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
+    var addition =
+        new VenueControls(operator, Duration.ofSeconds(10))
+            .extendListing(_ -> new Listing(addedFirm, List.of(added)));
+    waitUntil(addition::isDone);
+    addition.join();
+  }
+}
