@@ -2,14 +2,18 @@ package com.rivanne.client;
 
 import static com.rivanne.client.ClientFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReportTopic;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +207,23 @@ class ListingChangeTest implements SessionListener {
 
     assertThat(venue.marketInstrumentIdsByShard.values().stream().flatMapToInt(BitSet::stream))
         .containsExactly(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "NO_LEADER"})
+  void shouldDenyASubscriptionsFirmOnlyAfterAShardConfirmsTheListing(Reason queryReason) {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.queryReason = queryReason;
+    FirmSet firms = FirmSet.of(FakeVenue.FIRMS.getFirmCount() + 1);
+
+    var cursor =
+        client.subscribe(
+            firms, Set.of(ReportTopic.FILLS), ReportCursor.NOW, new ReportListener() {});
+    fixture.runUntil(cursor::isDone);
+
+    assertThatThrownBy(cursor::join)
+        .hasCauseInstanceOf(
+            queryReason == Reason.NONE ? IllegalArgumentException.class : ClientException.class);
   }
 
   @Override
