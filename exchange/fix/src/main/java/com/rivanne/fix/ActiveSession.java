@@ -251,7 +251,7 @@ final class ActiveSession implements FixEngine.Listener {
           Answers.createBusinessRejection(request, BusinessRejectReason.NOT_AUTHORIZED, text),
           request);
     } else if (refusals.mayHaveBeenRefused(request)) {
-      String cause = "not repeated, because it may have been refused before; send it again";
+      String cause = "not repeated, because it may have been answered before; send it again";
       delivery.sendAnswer(Answers.createUnknownOutcome(request, cause), request);
     } else if (listingBarrier.mustRefuse(request)) {
       refusals.recordRefusal(request);

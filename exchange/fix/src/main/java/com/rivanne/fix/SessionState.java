@@ -178,14 +178,18 @@ record SessionState(
   }
 
   SessionState withNextOutboundSequence(int sequence) {
+    return withSequences(sequence, refusals);
+  }
+
+  SessionState withSequences(int outboundSequence, Refusals newRefusals) {
     return new SessionState(
         nextInboundSequence,
         inboundDay,
-        sequence,
+        outboundSequence,
         highestFillEpoch,
         historyId,
         firm,
-        refusals,
+        newRefusals,
         failedReplaces,
         resumePoints,
         unconfirmedReports);

@@ -152,8 +152,10 @@ final class VenueSession implements StateStore.Listener {
           Math.min(state.nextOutboundSequence(), ActiveSession.MAX_SEQUENCE)
               + SEQUENCES_SKIPPED_AFTER_RESTORE;
       loadedState =
-          loadedState.withNextOutboundSequence(
-              Math.max(raisedSequence, options.nextExpectedSequence()));
+          loadedState.withSequences(
+              Math.max(raisedSequence, options.nextExpectedSequence()),
+              // It may also have answered any request before this Logon.
+              new Refusals(options.logonSequence() - 1, Refusals.NO_MARKER));
     }
     String problem = options.findSequenceProblem(loadedState);
     if (problem == null) {
