@@ -8,6 +8,9 @@ callbacks, cancel-on-disconnect fired.
 **Fix.** The count is taken before each call: for results, also those of a timeout, retries, reports, nets, epochs, progress,
 queries, checkpoints and market events.
 
+**A later find.** Another independent test (a model) used 1,000 orders for a misspelled symbol, whose results the client gives by itself. Those, and
+every call that the client's thread takes from its queue, now count too.
+
 **Test.** `SlowListenerTest.shouldSendHeartbeatsBetweenSlowQueryCallbacks`.
 
 **Cost.** None beyond the first fix.

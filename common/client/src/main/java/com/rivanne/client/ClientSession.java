@@ -275,6 +275,10 @@ public final class ClientSession {
     }
   }
 
+  void recordEvent() {
+    resources.recordEvent();
+  }
+
   UnlistedRequests getUnlistedRequests() {
     return unlistedRequests;
   }

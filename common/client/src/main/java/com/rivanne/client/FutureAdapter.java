@@ -69,6 +69,13 @@ final class FutureAdapter implements SessionListener {
     group.getLoop().schedule(options.requestTimeout().toNanos(), () -> connectTimedOut = true);
   }
 
+  /** Call before an operation that may complete its future at once. */
+  void recordEvent() {
+    if (session != null) {
+      session.recordEvent();
+    }
+  }
+
   void submitRequest(Request request, int tradingDay, CompletableFuture<Result> future) {
     Instrument instrument = getReferenceData().findInstrument(request.instrument());
     sendRequest(

@@ -119,6 +119,7 @@ final class HeldRequests {
       }
     }
     if (result != null) {
+      session.recordEvent();
       listener.onResult(held.correlationId, result, OrderIds.NONE, 0);
     }
   }

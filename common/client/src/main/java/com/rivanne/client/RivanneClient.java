@@ -238,6 +238,7 @@ public final class RivanneClient implements AutoCloseable {
     loop.execute(
         () -> {
           queuePermits.release();
+          adapter.recordEvent();
           try {
             operation.accept(future);
           } catch (RuntimeException e) {

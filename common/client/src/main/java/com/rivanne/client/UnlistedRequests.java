@@ -85,6 +85,7 @@ final class UnlistedRequests {
     for (WaitingRequest request : requests.stream().filter(filter).toList()) {
       // A callback may have closed the session, which completes the others.
       if (requests.remove(request)) {
+        session.recordEvent();
         request.callback().accept(reason);
       }
     }

@@ -10,8 +10,11 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowListenerTest {
   private static final int EVENT_COUNT = 400;
@@ -52,6 +55,22 @@ class SlowListenerTest {
           client
               .searchOrders(OrderQuery.ofClientOrderId(1, "id-" + index))
               .whenComplete((_, _) -> listenerTimeMs += CALLBACK_MS);
+    }
+
+    assertHeartbeatsDuringCallbacks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldSendHeartbeatsBetweenSlowCallbacksForAnUnlistedSymbol(boolean isOrder) {
+    RivanneClient client = connectClient();
+
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      CompletableFuture<?> future =
+          isOrder
+              ? client.submitRequest(ClientFixture.createOrder("id-" + index, "TYPO"))
+              : client.searchOrders(OrderQuery.ofClientOrderId(1, "id").withInstrument("TYPO"));
+      var _ = future.whenComplete((_, _) -> listenerTimeMs += CALLBACK_MS);
     }
 
     assertHeartbeatsDuringCallbacks();

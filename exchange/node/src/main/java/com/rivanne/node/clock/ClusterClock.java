@@ -106,11 +106,13 @@ public final class ClusterClock {
     // Between these bounds, this node's clock is the lower median of all. Unreachable peers count,
     // or a minority of reachable ones could outvote it.
     long[] offsetsUs = sortOffsets(samples);
-    long lowerOffsetUs = offsetsUs[Math.max(0, offsetsUs.length / 2 - 1)];
+    // A peer that has never answered supports no later time.
+    int lowerIndex = Math.max(0, peerCount / 2 - 1) - (peerCount - offsetsUs.length);
+    long lowerOffsetUs = offsetsUs[Math.max(0, lowerIndex)];
     long lowerBoundEndNs = nowNs;
     List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
     // Two recent samples must support a time that is later than this node's.
-    if (recentSamples.size() >= 2) {
+    if (lowerIndex >= 0 && recentSamples.size() >= 2) {
       lowerOffsetUs = Math.min(lowerOffsetUs, sortOffsets(recentSamples)[recentSamples.size() - 2]);
       lowerBoundEndNs = findOldestTimeNs(recentSamples, nowNs) + MAX_SAMPLE_AGE_NS;
     }

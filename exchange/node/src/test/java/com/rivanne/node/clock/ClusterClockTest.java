@@ -30,6 +30,7 @@ class ClusterClockTest {
     "0, -60 -60 0 0 0, 0, true",
     "60, 60 0 0, 0, false",
     "0, 60, 0, false",
+    "0, 60 60, 0, false",
     "-60, 0, -60, false"
   })
   void shouldFollowTheMedianAndConfirmOnlyTheTimeOfAMajority(
