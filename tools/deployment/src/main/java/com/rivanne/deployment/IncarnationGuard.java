@@ -26,7 +26,7 @@ public final class IncarnationGuard {
       if (Files.readString(file).equals(expected)) {
         return;
       }
-      if (!addresses.nodePort().advertised().isLocal()) {
+      if (!addresses.isAdvertisedLocally()) {
         throw new InputException(
             "%s has been replaced by incarnation %d at %s, which is not an address of this machine; if this machine is the successor, delete %s"
                 .formatted(

@@ -68,8 +68,16 @@ public record NodeAddresses(
         .toList();
   }
 
+  /**
+   * Returns whether peers dial this machine for the node. A listen address shows less, since other
+   * machines can have it too, such as one on loopback behind a proxy.
+   */
+  public boolean isAdvertisedLocally() {
+    return nodePort.advertised().isLocal();
+  }
+
   /** Returns whether the node runs on this machine. */
   public boolean isLocal() {
-    return nodePort.listen().isLocal() || nodePort.advertised().isLocal();
+    return nodePort.listen().isLocal() || isAdvertisedLocally();
   }
 }

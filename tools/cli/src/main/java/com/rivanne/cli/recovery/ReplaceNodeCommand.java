@@ -74,7 +74,7 @@ public final class ReplaceNodeCommand extends ClusterCommand {
           .printf(
               "%s is now incarnation %d at %s%n",
               nodeName, replacement.incarnation(), replacement.port().advertised());
-      if (connection.getDeployment().getAddresses(node).isLocal()) {
+      if (connection.getDeployment().getAddresses(node).isAdvertisedLocally()) {
         DurableFiles.deleteFile(directory.getIncarnationFile(nodeName));
         ClusterStarter.createDetached(directory, connection, List.of(node), getErr())
             .startUntilListening(START_TIMEOUT);

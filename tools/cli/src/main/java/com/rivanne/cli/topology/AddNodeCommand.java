@@ -81,7 +81,8 @@ public final class AddNodeCommand extends TopologyCommand {
     Deployment deployment = change.getDeployment();
     CertificateAuthority.issueMissingCertificates(directory, deployment);
     NodeConfig node = deployment.getNode(nodeName);
-    if (deployment.getAddresses(node).isLocal() && !directory.listNodeNames().isEmpty()) {
+    if (deployment.getAddresses(node).isAdvertisedLocally()
+        && !directory.listNodeNames().isEmpty()) {
       ClusterStarter.createDetached(directory, connection, List.of(node), getErr())
           .startUntilListening(timeout);
       getErr().println("Listening: " + nodeName + "; run 'rivanne rebalance' to give it replicas");

@@ -104,6 +104,27 @@ class ReplacementTest {
     checkIncarnation(name);
   }
 
+  @Test
+  void shouldNotStartASuccessorHereBecauseItListensOnLoopback() throws IOException {
+    String name = ClusterFileReader.readDeployment(directory).config().getNodeName(1);
+    checkIncarnation(name);
+    StringWriter errors = new StringWriter();
+    PrintWriter output = new PrintWriter(errors);
+
+    // An address that is reserved for documentation, which the command only records.
+    Main.runCommand(
+        output,
+        output,
+        "replace",
+        name,
+        "--address=192.0.2.1:9",
+        "--listen-address=" + readPort(1).listen(),
+        "--cluster=" + directory.root());
+
+    assertThat(errors.toString()).contains("Install the output of 'rivanne bundle " + name);
+    assertThatThrownBy(() -> checkIncarnation(name)).hasMessageContaining("has been replaced");
+  }
+
   private void checkIncarnation(String name) throws IOException {
     IncarnationGuard.checkIncarnation(
         directory, name, ClusterFileReader.readDeployment(directory).addresses().get(1));
