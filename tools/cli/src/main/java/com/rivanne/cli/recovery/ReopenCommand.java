@@ -6,6 +6,7 @@ import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.operator.recovery.AccessClient;
 import com.rivanne.orchestration.OperatorConnection;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "reopen",
     description = {
       "Admit clients again after 'restore' or 'recover'.",
-      "Without --confirm, only lists the valid credentials and what to check."
+      "Without --confirm, lists the valid credentials and what to check, and stays closed."
     })
 public final class ReopenCommand extends ClusterCommand {
   @Option(
@@ -39,6 +40,10 @@ public final class ReopenCommand extends ClusterCommand {
       if (access.closed()) {
         if (!confirmed) {
           printChecklist(credentials.readCredentials().join().getValidCredentials());
+        }
+        // An instrument must be open before the operator can repeat its halt or band.
+        new VenueControls(connection.getSession(), options.getTimeout()).completeListing().join();
+        if (!confirmed) {
           throw new CommandException("the venue stays closed; add --confirm to reopen it");
         }
         long historyId = client.reopenVenue(access).join().historyId();
@@ -64,7 +69,7 @@ public final class ReopenCommand extends ClusterCommand {
         .forEach(name -> getOut().println("  " + name));
     getOut()
         .println(
-            "Then run 'rivanne controls', and repeat each missing block, limit, halt and band.");
+            "Then run 'rivanne controls', and repeat each missing addition, block, limit, halt and band.");
     getOut().flush();
   }
 }

@@ -15,6 +15,7 @@ import com.rivanne.operator.OperatorSession;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,10 +105,38 @@ public final class VenueControls {
     return readStates()
         .thenApply(
             answers -> extension.apply(findCurrentListing(answers.requireAll("nothing was added"))))
-        // The log of shard 0 decides between concurrent calls, which would assign the same IDs.
-        .thenCompose(listing -> submitListing(IntStream.of(0), listing, false))
-        .thenCompose(listing -> submitListing(streamShards().skip(1), listing, false))
-        .thenCompose(listing -> submitListing(streamShards(), listing, true));
+        .thenCompose(this::distributeListing);
+  }
+
+  /**
+   * Opens on every shard the firms and instruments that any shard lists, since a recovery or a
+   * restore can leave an addition on only some. Needs every shard.
+   */
+  public CompletableFuture<Void> completeListing() {
+    return readStates()
+        .thenCompose(
+            answers -> {
+              Collection<Outcome> shards = answers.requireAll(REPEAT_ADVICE);
+              Listing latest = findLatestListing(shards.stream().map(Outcome::controls).toList());
+              return shards.stream().allMatch(shard -> hasOpened(shard.listing(), latest))
+                  ? CompletableFuture.completedFuture(null)
+                  : distributeListing(latest).thenAccept(_ -> {});
+            });
+  }
+
+  private static boolean hasOpened(ShardListing shard, Listing listing) {
+    return shard.additions().equals(listing)
+        && shard.firmCount() >= listing.firmCount()
+        && listing.instruments().stream()
+            .filter(instrument -> instrument.shard() == shard.shard())
+            .allMatch(new HashSet<>(shard.openInstruments())::contains);
+  }
+
+  private CompletableFuture<Listing> distributeListing(Listing listing) {
+    // The log of shard 0 decides between concurrent calls, which would assign the same IDs.
+    return submitListing(IntStream.of(0), listing, false)
+        .thenCompose(_ -> submitListing(streamShards().skip(1), listing, false))
+        .thenCompose(_ -> submitListing(streamShards(), listing, true));
   }
 
   private static Listing findLatestListing(Collection<ShardControls> shards) {
