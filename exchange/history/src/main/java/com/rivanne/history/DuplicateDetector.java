@@ -138,9 +138,14 @@ final class DuplicateDetector {
           : OriginalUse.CLOSED_DAY;
     }
     // The scope of a named day leaves the earlier ones out.
-    if (lookup == Lookup.ABSENT && dayEnds.getFirstBlock(request) > log.getFirstBlockNumber()) {
+    if (dayEnds.getFirstBlock(request) > log.getFirstBlockNumber()) {
       undatedRequest.copyFrom(request).setTradingDay(request.getTradingDay(), DaySource.SESSION);
-      lookup = findId(undatedRequest, id, caller);
+      if (lookup == Lookup.ABSENT) {
+        lookup = findId(undatedRequest, id, caller);
+      } else if (caller == Caller.PREFETCH) {
+        searches.queueFallbackSearch(
+            hashId(request, id), request, id, dayEnds.getScope(undatedRequest));
+      }
     }
     return switch (lookup) {
       case FOUND -> OriginalUse.EARLIER_DAY;
@@ -170,6 +175,10 @@ final class DuplicateDetector {
   /** Frees the searches for the IDs with {@code hash}. */
   void releaseSearches(long hash) {
     searches.releaseHash(hash);
+  }
+
+  long getSearchDiscardCount() {
+    return searches.getDiscardCount();
   }
 
   void discardSearches() {

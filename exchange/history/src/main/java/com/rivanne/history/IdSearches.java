@@ -42,6 +42,7 @@ final class IdSearches {
   private DayEnds dayEnds = DayEnds.NONE;
   private Runnable listener = () -> {};
   private int workerTaskCount;
+  private long discardCount;
 
   /** One search, and the next with the same hash. */
   static final class Search {
@@ -50,6 +51,8 @@ final class IdSearches {
     private final @Nullable Search next;
     private boolean started;
     private boolean complete;
+    // The scope of the search that must follow if this one finds no use.
+    private @Nullable DayScope fallbackScope;
 
     private Search(long hash, RequestSearch request, @Nullable Search next) {
       this.hash = hash;
@@ -116,7 +119,13 @@ final class IdSearches {
     }
   }
 
+  /** Returns the number of calls of {@link #releaseAll}. */
+  long getDiscardCount() {
+    return discardCount;
+  }
+
   void releaseAll() {
+    discardCount++;
     searchesByHash.clear();
     Arrays.fill(searchCounts, 0);
     queuedSearches.clear();
@@ -133,10 +142,41 @@ final class IdSearches {
 
   /** Queues the search for {@code id}, one of the IDs in {@code request}, unless it exists. */
   void queueSearch(long hash, OrderRequest request, ClientOrderId id) {
+    queueUnlessStarted(getSearch(hash, request, id));
+  }
+
+  /** Follows a queued search for {@code id} with one in {@code scope} if it finds no use. */
+  void queueFallbackSearch(long hash, OrderRequest request, ClientOrderId id, DayScope scope) {
     Search search = getSearch(hash, request, id);
+    search.fallbackScope = scope;
+    if (search.complete) {
+      queueFallbackIfAbsent(search);
+    }
+  }
+
+  private void queueFallbackIfAbsent(Search search) {
+    DayScope scope = search.fallbackScope;
+    // Nothing would release the fallback of a released search.
+    if (scope != null && search.getUse() == null && !isReleased(search)) {
+      RequestSearch request = search.request;
+      queueUnlessStarted(
+          getSearch(
+              search.hash, request.getFirm(), request.getInstrumentId(), request.getId(), scope));
+    }
+  }
+
+  private void queueUnlessStarted(Search search) {
     if (!search.started) {
       queuedSearches.addLast(search);
     }
+  }
+
+  private boolean isReleased(Search search) {
+    Search held = searchesByHash.get(search.hash);
+    while (held != null && !held.equals(search)) {
+      held = held.next;
+    }
+    return held == null;
   }
 
   /**
@@ -158,15 +198,20 @@ final class IdSearches {
   }
 
   private Search getSearch(long hash, OrderRequest request, ClientOrderId id) {
-    DayScope scope = dayEnds.getScope(request);
+    return getSearch(
+        hash, request.getFirm(), request.getInstrumentId(), id, dayEnds.getScope(request));
+  }
+
+  private Search getSearch(
+      long hash, int firm, int instrumentId, ClientOrderId id, DayScope scope) {
     Search first = searchesByHash.get(hash);
     for (Search search = first; search != null; search = search.next) {
-      if (search.request.matchesKey(request, id) && search.request.getScope().equals(scope)) {
+      if (search.request.matchesKey(firm, instrumentId, id)
+          && search.request.getScope().equals(scope)) {
         return search;
       }
     }
-    RequestSearch requestSearch =
-        new RequestSearch(request.getFirm(), request.getInstrumentId(), id, scope, dayEnds);
+    RequestSearch requestSearch = new RequestSearch(firm, instrumentId, id, scope, dayEnds);
     Search search = new Search(hash, requestSearch, first);
     searchesByHash.put(hash, search);
     searchCounts[getBucket(hash)]++;
@@ -221,6 +266,7 @@ final class IdSearches {
 
   private void completeSearch(Search search, boolean onLoop) {
     search.complete = true;
+    queueFallbackIfAbsent(search);
     long blockNumber = search.request.getBlockNumber();
     FirstUse use = search.getUse();
     if (use == null || !search.request.getScope().isDecidedBy(use)) {

@@ -1,7 +1,6 @@
 package com.rivanne.history;
 
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.OrderRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,8 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     sharedUses = uses;
   }
 
-  /** Returns whether this is the search for {@code requestId}, an ID in {@code request}. */
-  boolean matchesKey(OrderRequest request, ClientOrderId requestId) {
-    return request.getFirm() == firm
-        && request.getInstrumentId() == instrumentId
-        && requestId.equals(id);
+  boolean matchesKey(int otherFirm, int otherInstrumentId, ClientOrderId otherId) {
+    return otherFirm == firm && otherInstrumentId == instrumentId && otherId.equals(id);
   }
 
   int getFirm() {

@@ -190,6 +190,11 @@ public final class VerdictWriter {
     duplicates.discardSearches();
   }
 
+  /** Returns a count that rises whenever all searches are forgotten, as at the close of a day. */
+  public long getSearchDiscardCount() {
+    return duplicates.getSearchDiscardCount();
+  }
+
   /** Returns the size of the open entry's verdicts. */
   public int getLength() {
     return verdicts.getLength();

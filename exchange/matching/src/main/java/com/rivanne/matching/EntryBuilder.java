@@ -124,6 +124,11 @@ public final class EntryBuilder {
     verdicts.startPrefetches();
   }
 
+  /** Returns a count that rises whenever all prefetched records have lost their searches. */
+  public long getSearchDiscardCount() {
+    return verdicts.getSearchDiscardCount();
+  }
+
   /** Call after dropping records that have been offered or prefetched, but not added. */
   public void discardSearches() {
     verdicts.discardPrefetches();

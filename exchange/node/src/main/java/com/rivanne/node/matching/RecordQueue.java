@@ -29,6 +29,7 @@ final class RecordQueue {
   private int readOffset;
   // After the last of the prefetched records, unless that is before readOffset.
   private int prefetchOffset;
+  private long searchDiscardCount;
   private long addedCount;
   private long removedCount;
   private long confirmedCount;
@@ -127,6 +128,12 @@ final class RecordQueue {
 
   /** Starts the searches of the records behind one that waits. */
   void prefetchRecords(EntryBuilder builder) {
+    // Otherwise each prefetched record would start its search only when it is the first.
+    if (searchDiscardCount != builder.getSearchDiscardCount()) {
+      searchDiscardCount = builder.getSearchDiscardCount();
+      prefetched.clear();
+      prefetchOffset = readOffset;
+    }
     int offset = Math.max(readOffset, prefetchOffset);
     reader.wrap(buffer.getArray(), offset, buffer.getLength() - offset);
     builder.prefetchRecords(reader, prefetched, MAX_PREFETCHED_COUNT);
