@@ -82,6 +82,18 @@ class WallClockScenarioTest {
   }
 
   @Test
+  void shouldCorrectAJumpForwardThatFollowsAJumpBack() {
+    Duration remainingError = Duration.ofMinutes(-1);
+    setAllClockErrors(remainingError);
+    setAllClockErrors(Duration.ofDays(1));
+    submitOrder("during");
+
+    setAllClockErrors(remainingError);
+
+    submitOrderAtRealTime("corrected");
+  }
+
+  @Test
   void shouldNotSetARightTimeBack() {
     Instant rightTime = submitOrderAtRealTime("before");
     setAllClockErrors(Duration.ofDays(-1));

@@ -75,13 +75,12 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns whether {@code timeUs} is not behind the first confirmed time plus the monotonic time
-   * since. After a jump forward and its correction it is not; after only a jump back it is.
+   * Returns the later of {@code timeUs} and the first confirmed time plus the monotonic time since.
+   * That is the latter after a jump back that no jump forward explains.
    */
-  public boolean continuesInitialTime(long timeUs) {
-    OptionalLong initial = initialOffsetUs;
-    return initial.isEmpty()
-        || getOffsetUs(timeUs) >= initial.getAsLong() - MAX_AGREEING_DIFFERENCE_US;
+  public long compensateJumpsBack(long timeUs) {
+    long offsetUs = getOffsetUs(timeUs);
+    return timeUs + Math.max(0, initialOffsetUs.orElse(offsetUs) - offsetUs);
   }
 
   /** Replaces the samples with the latest one of each peer that has ever answered. */

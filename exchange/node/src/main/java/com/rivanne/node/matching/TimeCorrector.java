@@ -32,11 +32,11 @@ final class TimeCorrector {
   }
 
   void checkTime() {
-    long timeUs = clock.getTimeUs(loop);
+    long clockTimeUs = clock.getTimeUs(loop);
+    long timeUs = clock.compensateJumpsBack(clockTimeUs);
     if (state.isFarAheadOf(timeUs)
         && loop.getTimeNs() - nextProposalTimeNs >= 0
-        && clock.isConfirmed(timeUs, loop)
-        && clock.continuesInitialTime(timeUs)
+        && clock.isConfirmed(clockTimeUs, loop)
         && replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
       nextProposalTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
       LOGGER.warn(
