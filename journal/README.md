@@ -242,6 +242,20 @@ Start with the [baseline](baseline.md).
 - [Slow callbacks for epochs and queries still starved the heartbeats](slow-callbacks-of-other-events.md)
 - [A follower that saved space refused entries that its leader needed](space-saving-by-the-leaders-view.md)
 - [A node's start overlapped a topology change](start-during-a-topology-change.md)
+- [A recovered shard silently lacked added firms and instruments](additions-after-a-recovery.md)
+- [A block of another index file passed every extent check](extent-checksums.md)
+- [A control command shortened the silence before a grace period](fence-closes-link.md)
+- [An executed FIX replace that was answered as `unavailable`](fix-accepted-request-refused.md)
+- [A confirmed FIX mass cancel that executed again after a restore](fix-cancel-after-restore.md)
+- [A garbled FIX cancel that was never requested again](fix-embedded-resend-request.md)
+- [New FIX requests taken for repeats after a pause or a clock step](fix-late-open.md)
+- [The rejection of a late FIX cancel stated the next day's order](fix-late-rejection-order.md)
+- [Line feeds between FIX messages blocked a session](fix-line-feeds.md)
+- [HTTP reads, commands and FIX denied an instrument or firm that existed](reads-on-an-outdated-gateway.md)
+- [`recover` did not help a survivor that had missed a move](recovery-after-a-missed-move.md)
+- [A new link restored the grace period of an earlier logon](repeated-logons.md)
+- [Around a day's close, a backlogged shard ran its searches one at a time](serial-searches-after-a-close.md)
+- [`replace` started a remote successor on the operator's machine](successor-behind-a-proxy.md)
 
 ## Past runs
 
