@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.raft.Trust;
+import com.rivanne.storage.Directory;
 import com.rivanne.storage.SnapshotStore;
+import com.rivanne.storage.wal.WalAppender;
+import com.rivanne.storage.wal.WriteAheadLog;
 import com.rivanne.testkit.disk.FileDamage;
+import com.rivanne.testkit.disk.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +79,38 @@ class DataDirectoryOwnerTest {
     cluster.startNode(2);
 
     cluster.assertReplicasConverge();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldRefuseAnIntactLogWithoutAnOwnerUntilTheIdentityFileIsBack(FileDamage damage) {
+    writeLogWithoutOwner();
+    MemoryDisk.Image intactImage = cluster.disks[2].captureImage();
+    damage.applyTo(cluster.disks[2], "identity");
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThatThrownBy(() -> cluster.startNode(2))
+          .hasMessageContaining("the write-ahead log names no owner");
+      cluster.cutPower(2);
+    }
+
+    assertThat(cluster.disks[2].listPaths()).contains("shard-0/snapshot");
+    cluster.disks[2].restoreImage(intactImage);
+    cluster.startNode(2);
+    cluster.assertReplicasConverge();
+  }
+
+  /** Earlier releases wrote no owner record. */
+  private void writeLogWithoutOwner() {
+    Directory directory = cluster.disks[2].getRoot().openSubdirectory("wal");
+    directory.listFiles().forEach(directory::deleteFile);
+    try (WriteAheadLog log =
+        WriteAheadLog.open(directory, ListCluster.CONFIG.wal(), Runnable::run, Runnable::run)
+            .log()) {
+      WalAppender appender = log.createAppender(Runnable::run);
+      appender.appendCommitIndex(0, 0);
+      appender.submitRecords(() -> {});
+    }
   }
 
   private void damageOwnerRecords(FileDamage damage) {

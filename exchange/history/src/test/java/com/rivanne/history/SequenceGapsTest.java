@@ -48,6 +48,21 @@ class SequenceGapsTest {
   }
 
   @Test
+  @ExpectedToFail("The backup has used the offset, so a recovery skips only 6 days of the clock")
+  void shouldNotRestoreABackupOfARecoveredRestoreIntoAnEarlierRestoreThatWasRecovered() {
+    ShardHistory first = restoreShard(FIRST_RESTORE, 1);
+    ShardHistory later = restoreShard(FIRST_RESTORE, 1);
+    Instant firstTime = FIRST_RESTORE.plusSeconds(3600);
+    applyRestore(first, 3, firstTime);
+    first.skipSequences(RestoreRounds.markAsRecovery(4));
+
+    applyRestore(later, 3, firstTime.plusSeconds(GAP_DURATION_S));
+
+    assertThat(Math.abs(first.getLastSequence() - later.getLastSequence()))
+        .isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
+  @Test
   void shouldFollowTheClockWhenABackupOfARecoveredRestoreIsRestored() {
     ShardHistory first = restoreShard(FIRST_RESTORE, 1);
     ShardHistory later = restoreShard(FIRST_RESTORE, 1);
