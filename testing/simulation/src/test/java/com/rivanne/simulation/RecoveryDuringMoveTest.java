@@ -15,8 +15,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two or three disks are lost at some step of the move of a replica of shard 0. */
 class RecoveryDuringMoveTest {
+  // Simulated time. Below any election timeout, so only a handover can end within it.
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(20);
+
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Integer.getInteger("recovery.seedCount", 12));
+    // With seed 61 the forced leader is the leaving replica, and hands over as the recovery ends.
+    return LongStream.concat(
+            LongStream.rangeClosed(1, Integer.getInteger("recovery.seedCount", 12)),
+            LongStream.of(61))
+        .distinct();
   }
 
   @ParameterizedTest
@@ -47,12 +54,10 @@ class RecoveryDuringMoveTest {
     if (!plan.survivors().isEmpty()) {
       assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("rivanne recover"));
       scenario.createRecovery().executePlan(plan);
-      assertThat(scenario.collectStatus().getShards())
-          .allMatch(shard -> shard.findLeader().isPresent(), "has a leader");
+      assertShardsHaveLeaders(scenario);
       scenario.reopenAfterRecovery(/* historyChanged= */ true);
     }
-    assertThat(scenario.collectStatus().getShards())
-        .allMatch(shard -> shard.findLeader().isPresent(), "has a leader");
+    assertShardsHaveLeaders(scenario);
     scenario.waitUntil(() -> scenario.collectStatus().getMovingShards().isEmpty());
     scenario.finishRun();
   }
@@ -72,6 +77,14 @@ class RecoveryDuringMoveTest {
     assertThat(hasLearner(scenario)).isTrue();
     assertThat(scenario.createRecovery().createPlan().refusals())
         .contains(joining.getName() + " is down and may hold newer data; start or replace it");
+  }
+
+  private static void assertShardsHaveLeaders(Scenario scenario) {
+    long deadlineNs = scenario.run.getTimeNs() + HANDOVER_TIMEOUT.toNanos();
+    while (!scenario.collectStatus().getShards().stream()
+        .allMatch(shard -> shard.findLeader().isPresent())) {
+      assertThat(scenario.run.getTimeNs()).as("each shard has a leader").isLessThan(deadlineNs);
+    }
   }
 
   private static boolean hasLearner(Scenario scenario) {
