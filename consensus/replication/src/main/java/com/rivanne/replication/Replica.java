@@ -47,6 +47,9 @@ public interface Replica {
   /** Calls back once the state machine reflects every entry committed before this call. */
   void confirmRead(ReadCallback callback);
 
+  /** Makes a leader below {@code minTerm} resign, so that the next is elected in a later term. */
+  void advanceTerm(long minTerm);
+
   /** Offers the suspended entry again; see {@link StateMachine#applyEntry}. */
   void resumeApply();
 

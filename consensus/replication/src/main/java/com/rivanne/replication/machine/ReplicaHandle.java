@@ -153,6 +153,18 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public void advanceTerm(long minTerm) {
+    // Not at once, because the caller may be a callback of the Raft replica.
+    binding.execute(
+        () -> {
+          if (isLeader()) {
+            raft.fenceTerms(minTerm);
+            requestFlush.run();
+          }
+        });
+  }
+
+  @Override
   public void resumeApply() {
     suspended = false;
     requestFlush.run();

@@ -98,6 +98,20 @@ final class LedgerLeader implements SettlementLink.Listener {
     advanceTask.requestRun();
   }
 
+  /**
+   * A leader that still has a quorum is not the lost one that the fence was meant for: the recovery
+   * stopped, and the original disks have returned.
+   */
+  @Override
+  public void onCutRefusal(long minLedgerTerm) {
+    replica.confirmRead(
+        confirmed -> {
+          if (confirmed && !stopped) {
+            replica.advanceTerm(minLedgerTerm);
+          }
+        });
+  }
+
   @Override
   public void onDeltaRows(int shard, long epoch, byte[] rows) {
     collector.addRows(shard, epoch, rows);

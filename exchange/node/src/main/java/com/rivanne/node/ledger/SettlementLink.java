@@ -4,6 +4,7 @@ import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.node.sealing.SettlementMessage;
+import com.rivanne.node.sealing.SettlementMessage.CutRefusal;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
@@ -50,6 +51,8 @@ final class SettlementLink implements ConnectionHandler {
 
     /** The seals or the voters that a replica of {@code shard} reports have changed. */
     void onSealReport(int shard);
+
+    void onCutRefusal(long minLedgerTerm);
 
     void onDeltaRows(int shard, long epoch, byte[] rows);
   }
@@ -164,6 +167,7 @@ final class SettlementLink implements ConnectionHandler {
         recordReport(report);
         listener.onSealReport(report.shard());
       }
+      case CutRefusal refusal -> listener.onCutRefusal(refusal.minLedgerTerm());
       case ShardDeparture departure -> historiesByShard.remove(departure.shard());
       case DeltaPart part -> {
         deltaOverdue = false;

@@ -6,6 +6,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
+import com.rivanne.node.sealing.SettlementMessage.CutRefusal;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
@@ -159,6 +160,13 @@ public final class Sealer {
       if (!subscribers.contains(this)) {
         subscribers.add(this);
         shards.values().forEach(hosted -> reportSeals(hosted.shard()));
+      }
+      for (HostedShard hosted : shards.values()) {
+        long minLedgerTerm = hosted.shard().getMinLedgerTerm();
+        if (cut.ledgerTerm() < minLedgerTerm) {
+          new CutRefusal(minLedgerTerm).send(connection);
+          break;
+        }
       }
       relay.onDirectCut(cut);
     }

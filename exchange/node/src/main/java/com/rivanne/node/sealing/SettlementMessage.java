@@ -44,6 +44,7 @@ public sealed interface SettlementMessage {
               DaySchedule.readFrom(frame),
               frame.readVarLong());
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
+      case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
       case SealReport.TYPE ->
           new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
@@ -119,6 +120,17 @@ public sealed interface SettlementMessage {
       writer.writeVarInt(shard);
       writer.writeVarLong(sealedEpoch);
       ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
+    }
+  }
+
+  /** The answer to a cut that a shard ignores, because its term is below {@code minLedgerTerm}. */
+  record CutRefusal(long minLedgerTerm) implements SettlementMessage {
+    private static final int TYPE = 8;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(minLedgerTerm);
     }
   }
 

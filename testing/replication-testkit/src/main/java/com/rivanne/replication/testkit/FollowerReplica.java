@@ -57,6 +57,9 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
+  public void advanceTerm(long minTerm) {}
+
+  @Override
   public void resumeApply() {}
 
   @Override
