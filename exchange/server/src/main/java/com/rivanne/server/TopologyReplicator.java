@@ -107,12 +107,16 @@ public final class TopologyReplicator {
   }
 
   /**
-   * Stores the latest revision and replacements of all nodes that answer within {@code timeout}.
+   * Stores the latest revision and replacements of all nodes that answer within {@code timeout},
+   * and returns whether any did.
    */
-  public void fetchFromAllNodes(Duration timeout) throws IOException {
-    for (Deployment deployment : readDeployments(resolver.getConfig().nodes(), timeout).values()) {
+  public boolean fetchFromAllNodes(Duration timeout) throws IOException {
+    Map<NodeConfig, Deployment> deployments =
+        readDeployments(resolver.getConfig().nodes(), timeout);
+    for (Deployment deployment : deployments.values()) {
       storeChanges(deployment, /* includesLocalNodes= */ true);
     }
+    return !deployments.isEmpty();
   }
 
   /**

@@ -69,6 +69,22 @@ class TopologyPublicationTest extends UpFixture {
         .contains("gateway-2", "matching-4", "incarnation = 1");
   }
 
+  @Test
+  void shouldBundleAReplacementThatTheDirectoryHasMissed() throws Exception {
+    commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
+    ClusterDirectory outdated = copyClusterDirectory("outdated");
+    new NodeProcesses(new ClusterDirectory(commands.clusterDirectory()))
+        .stopNodes(List.of("matching-2"));
+    var address = new PortAllocator().allocatePort().listen();
+    commands.runInProcess("replace matching-2 --address", address).assertSuccess();
+
+    new Commands(outdated.root()).runInProcess("bundle matching-2").assertSuccess();
+
+    assertThat(outdated.root().resolve("bundles/matching-2/cluster.toml"))
+        .content()
+        .contains(address.toString(), "incarnation = 1");
+  }
+
   private ClusterDirectory copyClusterDirectory(String name) throws IOException {
     Path copy = directory.resolve(name);
     FileUtils.copyDirectory(

@@ -7,7 +7,9 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.console.ExitCode;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.orchestration.ClusterSetup;
+import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "bundle",
     description = "Write the nodes' bundles from the current configuration and credentials.")
 public final class BundleCommand extends ClusterCommand {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+
   @Parameters(paramLabel = "NODE", description = "The nodes (default: all).")
   List<String> nodeNames = new ArrayList<>();
 
@@ -32,8 +36,10 @@ public final class BundleCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException {
-    Deployment deployment =
-        new ClusterSetup(getClusterDirectory().requireCluster()).initializeFiles(new PlanOptions());
+    Deployment deployment = initializeFiles();
+    if (!isNewCluster) {
+      deployment = fetchDeployment();
+    }
     List<NodeConfig> nodes = deployment.selectNodes(nodeNames);
     BundleWriter writer = new BundleWriter(getClusterDirectory(), deployment);
     try (var _ = getClusterDirectory().lockFiles()) {
@@ -41,5 +47,25 @@ public final class BundleCommand extends ClusterCommand {
     }
     writer.printBundles(nodes, format.getFormat(), getOut());
     return ExitCode.SUCCESS;
+  }
+
+  /** Stores the revisions and replacements that this directory has missed. */
+  private Deployment fetchDeployment() throws IOException {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      if (!connection.getTopology().fetchFromAllNodes(FETCH_TIMEOUT)) {
+        getErr()
+            .println(
+                "warning: no node answers, so the bundles lack any change that "
+                    + getClusterDirectory().getConfigFile()
+                    + " has missed");
+      }
+    }
+    // A fetched node needs a certificate.
+    return initializeFiles();
+  }
+
+  private Deployment initializeFiles() throws IOException {
+    return new ClusterSetup(getClusterDirectory().requireCluster())
+        .initializeFiles(new PlanOptions());
   }
 }
