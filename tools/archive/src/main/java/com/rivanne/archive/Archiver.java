@@ -34,11 +34,15 @@ public final class Archiver {
   public CompletableFuture<AuditReport> archiveNextDay(TradingCalendar calendar, Directory root) {
     ClosedDay previousDay = calendar.getLastArchivedDay();
     ClosedDay day = calendar.getClosedDay(previousDay.day() + 1);
-    Directory directory = root.openSubdirectory(DayArchive.getDirectoryName(day.day()));
     return cluster
         .confirmAllInstruments()
-        .thenComposeAsync(_ -> writeUnlessComplete(previousDay, day, directory), executor)
-        .thenComposeAsync(isNew -> verifyArchive(day, directory, isNew), executor)
+        .thenComposeAsync(
+            _ -> {
+              Directory directory = root.openSubdirectory(DayArchive.getDirectoryName(day.day()));
+              return writeUnlessComplete(previousDay, day, directory)
+                  .thenComposeAsync(isNew -> verifyArchive(day, directory, isNew), executor);
+            },
+            executor)
         .thenCompose(
             report -> new DayCommands(cluster).releaseDay(day.day()).thenApply(_ -> report));
   }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +23,7 @@ public final class SpaceRetry {
   // More than the largest single write and its metadata.
   private static final long MIN_USABLE_BYTES = 8 << 20;
 
-  private static final ScopedValue<Long> TIMEOUT_NS = ScopedValue.newInstance();
+  private static final ScopedValue<AtomicLong> TIMEOUT_NS = ScopedValue.newInstance();
 
   /** An idempotent operation that may allocate disk blocks. */
   @FunctionalInterface
@@ -36,7 +38,16 @@ public final class SpaceRetry {
    * timeout}.
    */
   public static void runWithTimeout(Duration timeout, Runnable task) {
-    ScopedValue.where(TIMEOUT_NS, timeout.toNanos()).run(task);
+    applyTimeout(timeout, Runnable::run).execute(task);
+  }
+
+  /**
+   * Returns an executor that runs each task on {@code executor} as {@link #runWithTimeout} does.
+   * Once one task has timed out, no other waits.
+   */
+  public static Executor applyTimeout(Duration timeout, Executor executor) {
+    var limit = new AtomicLong(timeout.toNanos());
+    return task -> executor.execute(() -> ScopedValue.where(TIMEOUT_NS, limit).run(task));
   }
 
   /** Runs {@code operation} on {@code file}, and blocks for as long as it lacks space. */
@@ -51,7 +62,7 @@ public final class SpaceRetry {
         return operation.run();
       } catch (IOException e) {
         if (!isOutOfSpace(e, directory)
-            || waitedNs >= TIMEOUT_NS.orElse(Long.MAX_VALUE)
+            || checkTimeout(waitedNs)
             || Thread.currentThread().isInterrupted()) {
           throw e;
         }
@@ -61,6 +72,15 @@ public final class SpaceRetry {
         LockSupport.parkNanos(RETRY_DELAY_NS);
       }
     }
+  }
+
+  /** Returns whether {@code waitedNs} has reached the timeout, which then becomes 0. */
+  private static boolean checkTimeout(long waitedNs) {
+    if (!TIMEOUT_NS.isBound() || waitedNs < TIMEOUT_NS.get().get()) {
+      return false;
+    }
+    TIMEOUT_NS.get().set(0);
+    return true;
   }
 
   /** Java exposes ENOSPC only as translated text, so this measures the space instead. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,28 @@ class SpaceRetryTest {
                 .isSameAs(failure));
 
     assertThat(attemptCount).hasValue(2);
+  }
+
+  @Test
+  void shouldWaitOnlyOnceForAllTasksOfAnExecutor() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    SpaceRetry.Operation<Integer> write =
+        () -> {
+          attemptCount.incrementAndGet();
+          throw new IOException("No space left on device");
+        };
+    File directory = createDirectory(TOTAL_BYTES, 0);
+    Executor executor = SpaceRetry.applyTimeout(Duration.ofMillis(200), Runnable::run);
+
+    for (int taskCount = 0; taskCount < 3; taskCount++) {
+      executor.execute(
+          () ->
+              assertThatThrownBy(
+                      () -> SpaceRetry.runOperation(Path.of("data/file"), directory, write))
+                  .hasMessageContaining("No space"));
+    }
+
+    assertThat(attemptCount).hasValue(2 + 1 + 1);
   }
 
   private static File createDirectory(long totalBytes, long usableBytes) {

@@ -82,7 +82,7 @@ public final class BackupCommand extends ClusterCommand {
           new BackupWriter(
                   connection.getSession(),
                   LocalDirectory.open(root),
-                  task -> pool.execute(() -> SpaceRetry.runWithTimeout(timeout, task)),
+                  SpaceRetry.applyTimeout(timeout, pool),
                   timeout,
                   (long) maxMibPerSecond << 20)
               .writeBackup(

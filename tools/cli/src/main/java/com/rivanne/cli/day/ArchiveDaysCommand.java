@@ -14,10 +14,13 @@ import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.storage.local.SpaceRetry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,16 +62,19 @@ final class ArchiveDaysCommand extends ClusterCommand {
       if (lastDay <= calendar.schedule().archivedDay()) {
         getErr().println("Day " + lastDay + " was already archived.");
       } else {
-        archiveDays(cluster, calendar, new Archiver(cluster, pool, AuditRunner.getThreadCount()));
+        archiveDays(cluster, calendar, SpaceRetry.applyTimeout(timeoutOption.getTimeout(), pool));
       }
     }
     return ExitCode.SUCCESS;
   }
 
   private void archiveDays(
-      ClusterHistory cluster, TradingCalendar initialCalendar, Archiver archiver)
+      ClusterHistory cluster, TradingCalendar initialCalendar, Executor executor)
       throws IOException {
-    Directory directory = LocalDirectory.open(root);
+    var archiver = new Archiver(cluster, executor, AuditRunner.getThreadCount());
+    // Creating a directory needs space too.
+    Directory directory =
+        CompletableFuture.supplyAsync(() -> LocalDirectory.open(root), executor).join();
     // A second process would delete the unfinished files of the first.
     try (FileChannel lockFile =
         FileChannel.open(

@@ -8,6 +8,7 @@ import com.rivanne.console.ExitCode;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.storage.local.SpaceRetry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,8 +37,10 @@ final class RepairArchiveCommand extends ClusterCommand {
     try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory());
         ExecutorService fileThread = Executors.newSingleThreadExecutor()) {
       var cluster = new ClusterHistory(connection.getSession(), timeoutOption.getTimeout());
+      var archiver =
+          new Archiver(cluster, SpaceRetry.applyTimeout(timeoutOption.getTimeout(), fileThread), 1);
       for (Path dayPath : dayPaths) {
-        new Archiver(cluster, fileThread, 1).repairListing(LocalDirectory.open(dayPath)).join();
+        archiver.repairListing(LocalDirectory.open(dayPath)).join();
         getErr().println(dayPath + " lists the cluster's firms and instruments.");
       }
     }
