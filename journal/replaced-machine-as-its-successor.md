@@ -9,7 +9,8 @@ the old host's file got the successor's. The exception for a local address did n
 the same directory, or a copied file.
 
 **Fix.** `nodes/NAME/incarnation` records under which incarnation the node has run there. Under another one it starts only
-if the machine has the successor's advertised address, or `replace` has started it.
+if the machine has the successor's advertised address. See also
+[successors confirmed by their peers](successor-confirmed-by-peers.md).
 
 **Test.** `ReplacementTest.shouldNotStartAReplacedMachineAsItsSuccessor`.
 

@@ -65,5 +65,8 @@ public final class ServiceId {
   /** The requests of restored machines to join a restore, on loop 0 of the first ledger node. */
   public static final int RESTORE_JOIN = 41;
 
+  /** Which process answers at a node's address, on loop 0 of every node. */
+  public static final int PROCESS_TOKEN = 42;
+
   private ServiceId() {}
 }

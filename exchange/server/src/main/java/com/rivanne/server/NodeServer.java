@@ -36,9 +36,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The process of one node: runs its role on real sockets, threads and files. */
 public final class NodeServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
   private static final long FILE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(1);
   private static final long WARM_UP_HEAP_BYTES = 1L << 30;
@@ -81,8 +85,8 @@ public final class NodeServer {
     if (options.pinLoops() && node.role() != Role.LEDGER) {
       ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
     }
-    IncarnationGuard.checkIncarnation(
-        directory, nodeName, resolver.getDeployment().getAddresses(node));
+    NodeAddresses addresses = resolver.getDeployment().getAddresses(node);
+    boolean isAdmitted = IncarnationGuard.checkIncarnation(directory, nodeName, addresses);
     ProcessEventSink.startLog(nodeName);
     AsyncOutputStream.installAsStandardError();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
@@ -100,6 +104,16 @@ public final class NodeServer {
       supervisor.deleteDirectory();
       boolean warmsUp = shouldWarmUp(policy) && supervisor.tryCreateDirectory();
       var peers = new OperatorSession(resolver, host.getAuxiliaryLoop());
+      var successorCheck = new SuccessorCheck(resolver, node, peers);
+      successorCheck.startListening(host);
+      new RestoreJoinService(directory, resolver).startService(host, node, peers);
+      var topology = new TopologyReplicator(directory, resolver, peers);
+      topology.startListening(host);
+      topology.startPolling();
+      // A gateway has no state, and votes in no group.
+      if (!isAdmitted && node.role() != Role.GATEWAY) {
+        waitForConfirmation(successorCheck, addresses);
+      }
       startRole(host, resolver, node, peers);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
@@ -116,6 +130,23 @@ public final class NodeServer {
       }
       waitForOwnerExit();
     }
+  }
+
+  private void waitForConfirmation(SuccessorCheck check, NodeAddresses addresses)
+      throws IOException, InterruptedException {
+    Long ownerProcessId = options.ownerProcessId();
+    for (int attempt = 0; !check.isConfirmedByPeers(); attempt++) {
+      if (attempt == 0) {
+        LOGGER.warn(
+            "Waiting until another node reaches this process at {}",
+            addresses.nodePort().advertised());
+      }
+      if (ownerProcessId != null && ProcessHandle.of(ownerProcessId).isEmpty()) {
+        Runtime.getRuntime().halt(ExitCode.SUCCESS);
+      }
+      Thread.sleep(CONFIRMATION_INTERVAL);
+    }
+    IncarnationGuard.recordIncarnation(directory, nodeName, addresses);
   }
 
   private boolean shouldWarmUp(WarmUpPolicy policy) {
@@ -189,10 +220,6 @@ public final class NodeServer {
     if (gateway != null) {
       gateway.setListingConsumer(peers::addListing);
     }
-    new RestoreJoinService(directory, resolver).startService(host, node, peers);
-    var topology = new TopologyReplicator(directory, resolver, peers);
-    topology.startListening(host);
-    topology.startPolling();
     var context =
         new ListenerContext(directory, deployment, node, host::getCredential, peers, gateway);
     // First, so that a node that reports itself as started has all of its ports open.

@@ -37,6 +37,11 @@ public record Address(String host, int port) {
     }
   }
 
+  /** Returns whether {@code host} is an IP address, which every machine resolves alike. */
+  boolean isLiteral() {
+    return host.matches("\\d+(\\.\\d+){3}|\\[.*");
+  }
+
   public boolean isLoopback() {
     return host.matches("localhost|127(\\.\\d+){3}|\\[::1]");
   }

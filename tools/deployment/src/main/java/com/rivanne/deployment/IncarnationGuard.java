@@ -15,16 +15,17 @@ public final class IncarnationGuard {
   private IncarnationGuard() {}
 
   /**
-   * Records the incarnation of {@code addresses}. Throws {@link InputException} if the node has run
-   * here under another one, unless this machine has the successor's advertised address.
+   * Returns whether the node may start as the incarnation of {@code addresses}, which is then
+   * recorded. Otherwise its peers must first confirm that they reach this process. Throws {@link
+   * InputException} if the node has run here under another incarnation, unless this machine has the
+   * successor's advertised address.
    */
-  public static void checkIncarnation(
+  public static boolean checkIncarnation(
       ClusterDirectory directory, String nodeName, NodeAddresses addresses) throws IOException {
     Path file = directory.getIncarnationFile(nodeName);
-    String expected = formatIncarnation(addresses);
     if (FileStatus.exists(file)) {
-      if (Files.readString(file).equals(expected)) {
-        return;
+      if (Files.readString(file).equals(formatIncarnation(addresses))) {
+        return true;
       }
       if (!addresses.isAdvertisedLocally()) {
         throw new InputException(
@@ -33,8 +34,18 @@ public final class IncarnationGuard {
                     nodeName, addresses.incarnation(), addresses.nodePort().advertised(), file));
       }
     }
+    if (addresses.incarnation() > 0 && !addresses.bindsAdvertisedAddress()) {
+      return false;
+    }
+    recordIncarnation(directory, nodeName, addresses);
+    return true;
+  }
+
+  /** Durably records that the node in {@code directory} is the incarnation of {@code addresses}. */
+  public static void recordIncarnation(
+      ClusterDirectory directory, String nodeName, NodeAddresses addresses) throws IOException {
     DurableFiles.createDirectories(directory.getNodeDirectory(nodeName));
-    DurableFiles.writeFile(file, expected);
+    DurableFiles.writeFile(directory.getIncarnationFile(nodeName), formatIncarnation(addresses));
   }
 
   private static String formatIncarnation(NodeAddresses addresses) {

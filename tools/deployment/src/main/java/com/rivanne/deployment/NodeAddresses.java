@@ -76,6 +76,13 @@ public record NodeAddresses(
     return nodePort.advertised().isLocal();
   }
 
+  /** Returns whether the node binds the IP address and port that peers dial, so no other can. */
+  boolean bindsAdvertisedAddress() {
+    return nodePort.advertised().isLiteral()
+        && isAdvertisedLocally()
+        && nodePort.advertised().port() == nodePort.listen().port();
+  }
+
   /** Returns whether the node runs on this machine. */
   public boolean isLocal() {
     return nodePort.listen().isLocal() || isAdvertisedLocally();

@@ -13,6 +13,7 @@ import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ConfigurationCopy;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.DurableFiles;
+import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.RestoreRecord;
 import com.rivanne.deployment.planning.PortAllocator;
@@ -104,6 +105,8 @@ public final class RestoreCommand extends ClusterCommand {
                     NodeSettings.DEFAULT,
                     backup::restoreGroup));
       }
+      // The restore's first ledger node admits each node once.
+      IncarnationGuard.recordIncarnation(target, node.name(), deployment.getAddresses(node));
     }
     DurableFiles.createDirectories(target.root());
     RestoreRecord.createForNodes(backup.backupId(), deployment.config(), nodes).writeFile(target);

@@ -9,7 +9,6 @@ import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.DurableFiles;
 import com.rivanne.deployment.NodeAddresses;
 import com.rivanne.deployment.Replacement;
 import com.rivanne.operator.status.NodeReport;
@@ -75,7 +74,6 @@ public final class ReplaceNodeCommand extends ClusterCommand {
               "%s is now incarnation %d at %s%n",
               nodeName, replacement.incarnation(), replacement.port().advertised());
       if (connection.getDeployment().getAddresses(node).isAdvertisedLocally()) {
-        DurableFiles.deleteFile(directory.getIncarnationFile(nodeName));
         ClusterStarter.createDetached(directory, connection, List.of(node), getErr())
             .startUntilListening(START_TIMEOUT);
         getErr().println("Listening: " + nodeName);
