@@ -256,6 +256,12 @@ Start with the [baseline](baseline.md).
 - [A new link restored the grace period of an earlier logon](repeated-logons.md)
 - [Around a day's close, a backlogged shard ran its searches one at a time](serial-searches-after-a-close.md)
 - [`replace` started a remote successor on the operator's machine](successor-behind-a-proxy.md)
+- [`day archive` ignored `--timeout` on a full disk](archive-on-a-full-disk.md)
+- [`bundle` wrote the address of a replaced machine](bundle-after-a-missed-replacement.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [Shards ignored every cut after a stopped recovery of the ledger](fence-of-a-stopped-recovery.md)
+- [`RecoveryDuringMoveTest` read the status during a handover](status-during-a-handover.md)
+- [A local file decided which process was a node's successor](successor-confirmed-by-peers.md)
 
 ## Past runs
 

@@ -2,6 +2,7 @@
 
 The independent testers' scripts are not part of the project. Three of them stop in their set-up, because a fix has changed what they
 rely on. Each was replaced by a copy with the smallest change, which shows the bug at `0979fb3c` and passes now.
+An independent test (a model) checked that each copy is as strict.
 
 | Script | Relied on | The copy |
 |---|---|---|

@@ -13,6 +13,6 @@ that field, it stores the number that the initiator's Logout expects, and the ne
 
 **Tests.** The two tests in `ReopenTest` of the sequence that a Logon or a Logout expects. The original reproduction
 allows no such Logout at all, so it still fails, although its engine logs on at the second attempt. Its replacement
-allows one, and also requires a trade afterwards.
+allows one, and also requires a trade afterwards. Another independent test (a model) checked that.
 
 **Cost.** One failed Logon. An engine that sends neither the field nor QuickFIX's text must still reset its numbers.
