@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.Listener;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second cluster directory stands for the machine that matching-2 has left. */
 class SuccessorTest extends UpFixture {
@@ -58,6 +60,26 @@ class SuccessorTest extends UpFixture {
     } finally {
       new NodeProcesses(old).stopNodes(List.of(NODE_NAME));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recorded incarnation is not confirmed again",
+      withExceptions = AssertionError.class)
+  void shouldNotAdmitACopyOfTheSuccessorsDirectoryWithoutItsPeers() throws Exception {
+    ClusterDirectory old = replaceNode();
+    copySuccessorConfig(old);
+    var current = new ClusterDirectory(commands.clusterDirectory());
+    Files.write(
+        old.getIncarnationFile(NODE_NAME),
+        Files.readAllBytes(current.getIncarnationFile(NODE_NAME)));
+    Deployment deployment = ClusterFileReader.readDeployment(old);
+
+    boolean isAdmitted =
+        IncarnationGuard.checkIncarnation(
+            old, NODE_NAME, deployment.getAddresses(deployment.getNode(NODE_NAME)));
+
+    assertThat(isAdmitted).isFalse();
   }
 
   private static void assertStartIsRefused(ClusterDirectory directory) throws Exception {
