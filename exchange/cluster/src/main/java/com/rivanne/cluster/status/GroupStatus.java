@@ -16,6 +16,7 @@ import java.util.List;
  * @param awaitedNodeIds the peers that have not answered its handshake, campaign or heartbeats
  * @param voterIds the voters of the newest membership that it knows
  * @param learnerIds the replicas of that membership that are joining or leaving
+ * @param placementRevision the revision of the configuration that this membership follows
  */
 public record GroupStatus(
     int groupId,
@@ -30,6 +31,7 @@ public record GroupStatus(
     List<Integer> awaitedNodeIds,
     List<Integer> voterIds,
     List<Integer> learnerIds,
+    long placementRevision,
     Compatibility compatibility) {
 
   /** What a replica is doing. The ordinal is the code on the wire. */
@@ -57,6 +59,7 @@ public record GroupStatus(
         ListCodec.readList(reader, ByteReader::readVarInt),
         ListCodec.readList(reader, ByteReader::readVarInt),
         ListCodec.readList(reader, ByteReader::readVarInt),
+        reader.readVarLong(),
         Compatibility.readFrom(reader));
   }
 
@@ -73,6 +76,7 @@ public record GroupStatus(
     for (List<Integer> nodeIds : List.of(awaitedNodeIds, voterIds, learnerIds)) {
       ListCodec.writeList(writer, nodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
     }
+    writer.writeVarLong(placementRevision);
     compatibility.writeTo(writer);
   }
 }

@@ -67,6 +67,7 @@ public final class ReplicaStatusSource implements StatusSource {
         raft.awaitedIds(),
         raft.membership().voterIds(),
         raft.membership().learnerIds(),
+        raft.membership().target().revision(),
         replica.compatibility());
   }
 }

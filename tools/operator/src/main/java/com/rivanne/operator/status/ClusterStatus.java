@@ -136,6 +136,7 @@ public final class ClusterStatus {
             .flatMap(nodeId -> config.findNode(nodeId).stream())
             .toList(),
         voterIds.stream().filter(nodeId -> lacksReplica(nodeId, groupId)).toList(),
+        hasVotersOfLaterRevision(groupId),
         Map.copyOf(answers));
   }
 
@@ -154,7 +155,7 @@ public final class ClusterStatus {
             group.findUnresponsiveMembers().stream(),
             config.nodes().stream()
                 .filter(node -> nodeIds.contains(node.id()) && !group.answers().containsKey(node))
-                .filter(node -> findStartedStatus(node).isEmpty()))
+                .filter(node -> !lacksReplica(node.id(), group.groupId())))
         .distinct()
         .toList();
   }
@@ -206,11 +207,21 @@ public final class ClusterStatus {
 
   private boolean lacksReplica(int nodeId, int groupId) {
     NodeConfig node = config.findNode(nodeId).orElse(null);
-    return node == null
-        || (!answersByGroupId.getOrDefault(groupId, Map.of()).containsKey(node)
-            && findStartedStatus(node)
-                .filter(status -> !status.storedGroupIds().contains(groupId))
-                .isPresent());
+    if (node == null) {
+      return !hasVotersOfLaterRevision(groupId);
+    }
+    return !answersByGroupId.getOrDefault(groupId, Map.of()).containsKey(node)
+        && findStartedStatus(node)
+            .filter(status -> !status.storedGroupIds().contains(groupId))
+            .isPresent();
+  }
+
+  /** A voter that {@code config} lacks was removed, unless the membership is newer than it. */
+  private boolean hasVotersOfLaterRevision(int groupId) {
+    return findBestAnswer(groupId)
+        .filter(group -> group.placementRevision() > config.revision())
+        .filter(group -> group.voterIds().stream().anyMatch(id -> config.findNode(id).isEmpty()))
+        .isPresent();
   }
 
   private Optional<NodeStatus> findStartedStatus(NodeConfig node) {

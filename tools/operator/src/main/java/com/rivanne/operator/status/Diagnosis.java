@@ -160,6 +160,10 @@ final class Diagnosis {
   }
 
   private String explainMissingLeader(GroupView group) {
+    if (group.hasUnknownVoters()) {
+      return "one may run on the nodes that this cluster directory lacks;"
+          + " the directory is updated once a ledger node answers";
+    }
     int majority = group.members().size() / 2 + 1;
     String unresponsiveNames = formatNodes(group.findUnresponsiveMembers());
     if (group.isMajorityLost()) {

@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param members the voters, the preferred leader first
  * @param absentVoterIds the voters whose node has been removed, or runs without a replica. If the
  *     replicas that answered have missed a move, these include the nodes that the group has left.
+ * @param hasUnknownVoters whether voters were added after the revision of the configuration, so
+ *     that {@code members} is incomplete
  */
 public record GroupView(
     int groupId,
     List<NodeConfig> members,
     List<Integer> absentVoterIds,
+    boolean hasUnknownVoters,
     Map<NodeConfig, GroupStatus> answers) {
 
   /** Returns the replica that leads in the highest term that any replica reports. */
@@ -89,6 +92,7 @@ public record GroupView(
    */
   public boolean isMajorityLost() {
     return findLeader().isEmpty()
+        && !hasUnknownVoters
         && (2 * findMembers(GroupStatus::damaged).size() > members.size()
             || !findMembers(status -> status.phase() == GroupStatus.Phase.MAJORITY_DAMAGED)
                 .isEmpty()

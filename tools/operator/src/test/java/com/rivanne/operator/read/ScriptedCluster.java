@@ -200,6 +200,7 @@ public final class ScriptedCluster {
                           List.of(),
                           MATCHING_NODE_IDS,
                           List.of(),
+                          0,
                           new Compatibility(4, 4, 0, List.of())))
               .toList();
       new NodeStatus(

@@ -176,7 +176,42 @@ class ClusterStatusTest {
         .containsExactly("c is recovering: it votes in shard 0, but has no replica there yet");
   }
 
+  @Test
+  void shouldNotCountVotersOfALaterRevisionAsLost() {
+    setAnswer(0);
+    setAnswer(1);
+    setAnswer(2, createFollower(List.of(2, 5, 6), CONFIG.revision() + 1));
+
+    assertThat(createStatus().getGroup(0).isMajorityLost()).isFalse();
+    assertThat(createStatus().describeProblems().getFirst())
+        .contains("shard 0", "nodes that this cluster directory lacks");
+  }
+
+  @Test
+  void shouldCountRemovedVotersAsLostEvenIfTheyHadTheHighestIds() {
+    setAnswer(0);
+    setAnswer(1);
+    setAnswer(2, createFollower(List.of(2, 5, 6), CONFIG.revision()));
+
+    assertThat(createStatus().getGroup(0).isMajorityLost()).isTrue();
+  }
+
+  @Test
+  void shouldCountANonMemberThatStoresTheGroupWithoutAnsweringAsUnresponsive() {
+    setAnswer(0, List.of(0));
+    setAnswer(1);
+    setAnswer(2, createFollower(List.of(2, 5, 6), CONFIG.revision()));
+    ClusterStatus status = createStatus();
+
+    assertThat(status.findUnresponsiveReplicas(status.getGroup(0)))
+        .containsExactly(CONFIG.getNode(0));
+  }
+
   private void setAnswer(int nodeId, GroupStatus... groups) {
+    setAnswer(nodeId, List.of(), groups);
+  }
+
+  private void setAnswer(int nodeId, List<Integer> storedGroupIds, GroupStatus... groups) {
     Activity activity = new Activity(CONFIG.getShardCount());
     for (GroupStatus group : groups) {
       if (group.groupId() != ClusterConfig.LEDGER_GROUP_ID) {
@@ -185,7 +220,17 @@ class ClusterStatusTest {
     }
     ByteWriter frame = new ByteWriter();
     new NodeStatus(
-            1, 2, true, false, 0, List.of(groups), List.of(), List.of(), false, uptimeMs, activity)
+            1,
+            2,
+            true,
+            false,
+            0,
+            List.of(groups),
+            storedGroupIds,
+            List.of(),
+            false,
+            uptimeMs,
+            activity)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -225,6 +270,25 @@ class ClusterStatusTest {
         awaitedIds,
         CONFIG.getReplicaNodeIds(groupId),
         List.of(),
+        0,
+        COMPATIBLE);
+  }
+
+  private static GroupStatus createFollower(List<Integer> voterIds, long placementRevision) {
+    return new GroupStatus(
+        0,
+        false,
+        2,
+        1,
+        OPEN_EPOCH,
+        true,
+        false,
+        Phase.ELECTION,
+        DiskCondition.HEALTHY,
+        List.of(),
+        voterIds,
+        List.of(),
+        placementRevision,
         COMPATIBLE);
   }
 
@@ -242,6 +306,7 @@ class ClusterStatusTest {
         List.of(0),
         CONFIG.getReplicaNodeIds(0),
         List.of(),
+        0,
         COMPATIBLE);
   }
 }
