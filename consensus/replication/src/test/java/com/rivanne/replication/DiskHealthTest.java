@@ -1,6 +1,7 @@
 package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.StorageException;
@@ -104,6 +105,34 @@ class DiskHealthTest {
     cluster.commitValues(1);
 
     assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
+  }
+
+  @Test
+  void shouldDownloadASnapshotOnAFollowerThatLacksSpaceOnceTheLeaderNeedsIt() {
+    setFreeBytes(2, 2400);
+    cluster.commitValues(100);
+    long appliedIndex = cluster.getStatus(0).appliedIndex();
+    assertThat(cluster.getStatus(2).appliedIndex()).isLessThan(appliedIndex);
+
+    cluster.cutPower(1);
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(2).appliedIndex()).isGreaterThanOrEqualTo(appliedIndex);
+    cluster.commitValues(1);
+  }
+
+  @Test
+  void shouldNotStartADownloadThatWouldFillTheDisk() {
+    setFreeBytes(2, 2400);
+    cluster.commitValues(3000);
+    cluster.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
+
+    cluster.cutPower(1);
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(2).caughtUp()).isFalse();
+    setFreeBytes(2, Integer.MAX_VALUE);
+    cluster.commitValues(1);
   }
 
   @Test

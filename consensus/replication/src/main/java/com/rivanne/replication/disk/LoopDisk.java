@@ -35,6 +35,7 @@ public final class LoopDisk {
   // Those of unsyncedSubmissions, and then those of the next submission.
   private final Queue<Runnable> completions = new ArrayDeque<>();
   private int submittedCompletionCount;
+  private long usableBytes = Long.MAX_VALUE;
   private boolean spaceLow;
   private boolean reserveExhausted;
   private boolean memoryLow;
@@ -53,6 +54,7 @@ public final class LoopDisk {
           long freeBytes = directory.getUsableBytes();
           loop.execute(
               () -> {
+                usableBytes = freeBytes;
                 spaceLow = freeBytes < minFreeBytes;
                 reserveExhausted = freeBytes < minFreeBytes / EXHAUSTED_RESERVE_DIVISOR;
                 log.setSpaceLow(spaceLow);
@@ -172,5 +174,10 @@ public final class LoopDisk {
   /** Returns whether so little space is left that only writes which a quorum needs may use it. */
   public boolean isReserveExhausted() {
     return reserveExhausted;
+  }
+
+  /** Returns the free space at the last poll. */
+  public long getUsableBytes() {
+    return usableBytes;
   }
 }

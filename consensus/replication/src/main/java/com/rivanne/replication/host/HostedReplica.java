@@ -415,8 +415,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     return workerStalled ? DiskCondition.STALLED : shared;
   }
 
-  /** Returns whether the disk is almost exhausted and the leader can commit without it. */
-  private boolean isSavingSpace() {
+  /** Returns whether the disk is almost exhausted and the leader does not need this replica. */
+  boolean isSavingSpace() {
     if (!binding.getContext().disk().isReserveExhausted()) {
       return false;
     }

@@ -4,10 +4,10 @@ import com.rivanne.replication.disk.LoopDisk;
 import com.rivanne.replication.loop.ApplyScheduler;
 import com.rivanne.replication.snapshot.SnapshotDownload;
 import com.rivanne.storage.wal.WriteAheadLog;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -101,17 +101,21 @@ public final class SnapshotScheduler {
   }
 
   private void startDownloads() {
-    List<SnapshotDownload> downloads =
-        replicas.stream()
-            .map(replica -> replica.getLifecycle().getDownload())
-            .filter(Objects::nonNull)
-            .toList();
-    if (disk.isReserveExhausted()) {
-      downloads.forEach(SnapshotDownload::endAttempt);
-      return;
+    List<SnapshotDownload> downloads = new ArrayList<>();
+    for (HostedReplica replica : replicas) {
+      SnapshotDownload download = replica.getLifecycle().getDownload();
+      if (download == null) {
+        continue;
+      }
+      if (replica.isSavingSpace() || download.exceedsFreeSpace()) {
+        download.endAttempt();
+      } else {
+        downloads.add(download);
+      }
     }
-    if (replicas.stream().filter(replica -> replica.getLifecycle().getDriver() == null).count()
-        < MAX_CONCURRENT_DOWNLOADS) {
+    if (!disk.isReserveExhausted()
+        && replicas.stream().filter(replica -> replica.getLifecycle().getDriver() == null).count()
+            < MAX_CONCURRENT_DOWNLOADS) {
       skipExcessBacklog();
     }
     downloads.forEach(SnapshotDownload::checkTimeout);

@@ -32,6 +32,7 @@ public final class SnapshotDownload {
   private @Nullable Progress progress;
   private int nextPeerIndex;
   private int attemptsSinceProgress;
+  private long missingBytes;
   private boolean storing;
 
   private record Progress(Snapshot target, List<Extent> missingExtents) {
@@ -76,6 +77,11 @@ public final class SnapshotDownload {
     return !storing && attemptsSinceProgress > listPeerIds().size();
   }
 
+  /** Returns whether the reserve is exhausted, and the rest of the target would fill the disk. */
+  public boolean exceedsFreeSpace() {
+    return context.disk().isReserveExhausted() && missingBytes > context.disk().getUsableBytes();
+  }
+
   public void startAttempt() {
     Topology cluster = context.getCluster();
     List<Integer> peerIds =
@@ -112,6 +118,10 @@ public final class SnapshotDownload {
   }
 
   private void fetchExtents(SnapshotSource peer, Progress current) {
+    if (exceedsFreeSpace()) {
+      endAttempt();
+      return;
+    }
     peer.fetchExtents(
         current.missingExtents(),
         copies -> runDiskStep(current, () -> installer.storeExtents(copies)));
@@ -126,7 +136,14 @@ public final class SnapshotDownload {
     fileWorker.execute(
         () -> {
           List<Extent> missingExtents = diskStep.get();
-          context.loop().execute(() -> onDiskStepComplete(previous, missingExtents));
+          long byteCount = installer.countMissingBytes();
+          context
+              .loop()
+              .execute(
+                  () -> {
+                    missingBytes = byteCount;
+                    onDiskStepComplete(previous, missingExtents);
+                  });
         });
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,14 @@ public final class SnapshotInstaller {
       verifiedExtents.add(missingExtents.remove());
     }
     return findMissingExtents();
+  }
+
+  /** Returns an upper bound of the bytes that the target still needs on the disk. */
+  long countMissingBytes() {
+    return Stream.concat(missingExtents.stream(), remainingExtents.stream())
+        .filter(extent -> !verifiedExtents.contains(extent))
+        .mapToLong(Extent::length)
+        .sum();
   }
 
   private List<Extent> findMissingExtents() {
