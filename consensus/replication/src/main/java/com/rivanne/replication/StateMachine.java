@@ -61,6 +61,14 @@ public interface StateMachine {
     return 0;
   }
 
+  /**
+   * Returns whether this replica is connected to a consumer that accepts the group's output only
+   * from a majority of the voters. Polled on leaders and followers.
+   */
+  default boolean isConnectedToConsumer() {
+    return false;
+  }
+
   /** Returns the heap that grows with the retained files, including its next step. Polled. */
   default long estimateFilterBytes() {
     return 0;

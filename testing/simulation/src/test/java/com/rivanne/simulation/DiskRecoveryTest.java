@@ -111,6 +111,45 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void shouldSettleWithAFollowerThatLacksSpaceWhileTheOtherCannotReachTheLedger() {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> members = scenario.getMembers(0);
+    exhaustReserve(scenario, members.getLast());
+
+    scenario.partitionNodes(
+        List.of(members.get(1)), scenario.getMembers(ClusterConfig.LEDGER_GROUP_ID));
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.collectStatus().findLagEpochs()).isLessThan(10);
+  }
+
+  @Test
+  void shouldKeepSavingSpaceWhileTheLedgerIsDown() {
+    Scenario scenario = new Scenario(1);
+    SimulatedNode follower = scenario.getMembers(0).getLast();
+    exhaustReserve(scenario, follower);
+    long appliedIndex = getAppliedIndex(scenario, follower);
+
+    scenario.getMembers(ClusterConfig.LEDGER_GROUP_ID).forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(getAppliedIndex(scenario, follower)).isEqualTo(appliedIndex);
+  }
+
+  private static void exhaustReserve(Scenario scenario, SimulatedNode node) {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(3));
+    long freeBytes = NodeSettings.SMALL.replication().minFreeDiskBytes() / 5;
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + freeBytes);
+    scenario.runFor(Duration.ofSeconds(3));
+  }
+
+  private static long getAppliedIndex(Scenario scenario, SimulatedNode node) {
+    var config = scenario.cluster.getConfig().getNode(node.getId());
+    return scenario.collectStatus().getGroup(0).answers().get(config).appliedIndex();
+  }
+
+  @Test
   void shouldRefuseOrdersBeforeTheIdFiltersFillTheHeapOfOneReplica() {
     Scenario scenario = new Scenario(1);
     SimulatedNode follower = scenario.getMembers(0).getLast();

@@ -26,6 +26,8 @@ public final class CompatibilityMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompatibilityMonitor.class);
   private static final int CHECKS_PER_REPORT = 2;
   private static final int REPORT_EXPIRY_IN_CHECKS = 10 * CHECKS_PER_REPORT;
+  // Voters notice a failover of the consumer at different times.
+  private static final int CONSUMER_GRACE_IN_REPORTS = 10;
 
   private record PeerSupport(ReplicaReport report, long expiryCheckCount) {}
 
@@ -37,6 +39,7 @@ public final class CompatibilityMonitor {
   private final int maxClusterVersion;
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
   private long checkCount;
+  private long reportsWithoutConsumerMajority;
   private int clusterVersion;
   private long divergedIndex;
   private long proposalTerm;
@@ -152,16 +155,40 @@ public final class CompatibilityMonitor {
               .getDigests()
               .findConfirmedSample(raft.getMembership().voterIds(), context.nodeId());
     }
-    boolean needsLowSpaceVoters = raft.isLeader() && !voterDisks.hasWritableMajority();
     var report =
         new ReplicaReport(
-            clusterVersion, maxClusterVersion, latest, confirmed, needsLowSpaceVoters);
+            clusterVersion,
+            maxClusterVersion,
+            latest,
+            confirmed,
+            checkLowSpaceVotersNeeded(),
+            isConnectedToConsumer(context.nodeId()));
     for (int peerId : listPeerIds()) {
       PeerNetwork.Route route = context.network().openRoute(peerId);
       if (route != null) {
         route.control().sendReport(groupId, report);
       }
     }
+  }
+
+  /** If no voter is connected to the consumer, a further up-to-date replica would not help it. */
+  private boolean checkLowSpaceVotersNeeded() {
+    boolean consumerLacksMajority =
+        raft.isLeader()
+            && raft.getMembership().voterIds().stream().anyMatch(this::isConnectedToConsumer)
+            && !voterDisks.hasWritableMajority(this::isConnectedToConsumer);
+    reportsWithoutConsumerMajority = consumerLacksMajority ? reportsWithoutConsumerMajority + 1 : 0;
+    return reportsWithoutConsumerMajority > CONSUMER_GRACE_IN_REPORTS
+        || (raft.isLeader() && !voterDisks.hasWritableMajority());
+  }
+
+  private boolean isConnectedToConsumer(int nodeId) {
+    if (nodeId == binding.getContext().nodeId()) {
+      StateMachineDriver driver = findDriver();
+      return driver != null && driver.getMachine().isConnectedToConsumer();
+    }
+    ReplicaReport report = findReport(nodeId);
+    return report != null && report.connectedToConsumer();
   }
 
   /** Returns the highest version that {@code peerId} can run, or 0 without a recent report. */

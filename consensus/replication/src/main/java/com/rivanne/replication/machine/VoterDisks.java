@@ -5,6 +5,7 @@ import com.rivanne.raft.RaftReplica;
 import com.rivanne.replication.loop.LoopBinding;
 import com.rivanne.replicationapi.DiskCondition;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's view of the disks of its group's voters. Owned by the event loop. */
@@ -32,14 +33,21 @@ final class VoterDisks {
    * leader also leaves out the followers that do not answer or need a snapshot.
    */
   boolean hasWritableMajority() {
+    return hasWritableMajority(_ -> true);
+  }
+
+  /** Counts only the voters whose node ID satisfies {@code isEligible}. */
+  boolean hasWritableMajority(IntPredicate isEligible) {
     List<Integer> voterIds = raft.getMembership().voterIds();
     int writableCount = 0;
     for (int index = 0; index < voterIds.size(); index++) {
-      writableCount += isWritable(voterIds.get(index)) ? 1 : 0;
+      int voterId = voterIds.get(index);
+      writableCount += isEligible.test(voterId) && isWritable(voterId) ? 1 : 0;
     }
     for (FollowerStatus follower : raft.getFollowers()) {
       if ((!follower.responsive() || follower.needsSnapshot())
           && voterIds.contains(follower.nodeId())
+          && isEligible.test(follower.nodeId())
           && isWritable(follower.nodeId())) {
         writableCount--;
       }

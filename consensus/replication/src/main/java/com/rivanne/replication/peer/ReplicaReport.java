@@ -10,15 +10,17 @@ import com.rivanne.codec.ByteWriter;
  * @param maxClusterVersion the highest version that the sender's build can run
  * @param latest the sender's digest at its applied index
  * @param confirmed the latest digest that the sender knows a majority of the voters to share
- * @param needsLowSpaceVoters whether the sender leads, and cannot commit without voters that lack
- *     space
+ * @param needsLowSpaceVoters whether the sender leads, and cannot commit or deliver its output
+ *     without voters that lack space
+ * @param connectedToConsumer see {@code StateMachine.isConnectedToConsumer}
  */
 public record ReplicaReport(
     int clusterVersion,
     int maxClusterVersion,
     DigestSample latest,
     DigestSample confirmed,
-    boolean needsLowSpaceVoters) {
+    boolean needsLowSpaceVoters,
+    boolean connectedToConsumer) {
 
   static ReplicaReport readFrom(ByteReader reader) {
     return new ReplicaReport(
@@ -26,6 +28,7 @@ public record ReplicaReport(
         reader.readVarInt(),
         DigestSample.readFrom(reader),
         DigestSample.readFrom(reader),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
@@ -35,5 +38,6 @@ public record ReplicaReport(
     latest.writeTo(writer);
     confirmed.writeTo(writer);
     writer.writeBoolean(needsLowSpaceVoters);
+    writer.writeBoolean(connectedToConsumer);
   }
 }

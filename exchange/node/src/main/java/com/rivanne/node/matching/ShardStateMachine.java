@@ -132,6 +132,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  public boolean isConnectedToConsumer() {
+    return context.sealer().isConnectedToLedger();
+  }
+
+  @Override
   public long estimateFilterBytes() {
     return state.getHistory().estimateFilterBytes();
   }

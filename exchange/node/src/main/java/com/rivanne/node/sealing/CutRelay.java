@@ -61,11 +61,15 @@ final class CutRelay {
     cutConsumer.accept(cut);
   }
 
+  boolean hasRecentDirectCut() {
+    return loop.getTimeNs() - lastDirectCutAtNs < SealPacer.GRACE_PERIOD_NS;
+  }
+
   void onTimer() {
-    long nowNs = loop.getTimeNs();
-    if (nowNs - lastDirectCutAtNs < SealPacer.GRACE_PERIOD_NS) {
+    if (hasRecentDirectCut()) {
       return;
     }
+    long nowNs = loop.getTimeNs();
     // Nothing is sent on these links, so only reconnecting reveals a peer that lost power.
     if (peerLinks.isEmpty() || nowNs - lastPeerActivityAtNs > RECONNECT_TIMEOUT_NS) {
       closePeerLinks();

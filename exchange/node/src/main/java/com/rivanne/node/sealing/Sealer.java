@@ -66,6 +66,11 @@ public final class Sealer {
     return ledgerSpaceLow;
   }
 
+  /** Returns whether the ledger's leader reaches this loop, and so receives its seal reports. */
+  public boolean isConnectedToLedger() {
+    return !subscribers.isEmpty() && relay.hasRecentDirectCut();
+  }
+
   public void addShard(SealableShard shard) {
     SealPacer pacer = new SealPacer(shard, loop);
     shards.put(shard.getReplica().getGroupId(), new HostedShard(shard, pacer));
