@@ -285,7 +285,9 @@ final class ActiveSession implements FixEngine.Listener {
         engine.processMessage(message);
       }
       case MsgType.HEARTBEAT -> {
+        long probeStartNs = delivery.getProbeStartNs();
         if (delivery.applyHeartbeat(message)) {
+          clock.addRoundTrip(message, probeStartNs, loop.getTimeNs());
           onConfirmation();
         } else if (clock.applyHeartbeat(message, loop.getTimeNs())) {
           orderEntry.onTick();

@@ -15,9 +15,11 @@ record DayRange(int earliestDay, int latestDay) {
    * another request. It becomes {@link Reason#TRADING_DAY_REQUIRED}.
    */
   OrderSubmitter.ResultCallback maskAmbiguousResult(OrderSubmitter.ResultCallback callback) {
-    if (earliestDay == latestDay) {
-      return callback;
-    }
+    return earliestDay == latestDay ? callback : maskResult(callback);
+  }
+
+  /** Makes any result that one of the days recorded {@link Reason#TRADING_DAY_REQUIRED}. */
+  OrderSubmitter.ResultCallback maskResult(OrderSubmitter.ResultCallback callback) {
     return (reason, orderId, resultDay) -> {
       if (resultDay >= earliestDay && resultDay <= latestDay) {
         callback.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);

@@ -25,11 +25,16 @@ import java.util.function.UnaryOperator;
  * such a report wait for the announcement, or after a timeout take the day of their own shard. A
  * request also waits for a {@link ShardBarriers barrier} after a stall of this process, and before
  * it counts as older than a recent open.
+ *
+ * <p>The creation time is known only as an interval. If an open lies within it, an earlier day's
+ * use of the request's ID makes the result unknown.
  */
 final class DayStamper {
   private static final long ANNOUNCEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   // TransactTime is rounded down, which must not put an order before the expiry that caused it.
   private static final long TIMESTAMP_RESOLUTION_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  // The session must not pause its input, which contains the awaited Heartbeat.
+  private static final int MAX_REQUESTS_AWAITING_CLOCK = 1024;
   // Well above the interval of a session's ticks.
   private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -50,6 +55,7 @@ final class DayStamper {
   private long lastExpiryNs;
   private long checkedAtNs;
   private long stallEndNs;
+  private boolean closed;
 
   private record WaitingRequest(
       FixRequest request,
@@ -120,6 +126,12 @@ final class DayStamper {
     }
   }
 
+  /** Stops waiting for the initiator's Heartbeat. */
+  void close() {
+    closed = true;
+    checkDay();
+  }
+
   private void detectStall() {
     long nowNs = loop.getTimeNs();
     if (nowNs - checkedAtNs >= MIN_STALL_NS) {
@@ -139,16 +151,18 @@ final class DayStamper {
     return (arrivalTimeNs - stallEndNs >= ANNOUNCEMENT_TIMEOUT_NS
             || awaitBarrier(waiting.shard(), stallEndNs))
         && (arrivalTimeNs - dayStartNs >= ANNOUNCEMENT_TIMEOUT_NS
-            || !precedesOpen(waiting.shard(), computeCreationTimeUs(waiting))
+            || !precedesOpen(waiting.shard(), computeCreationTime(waiting).minUs())
             || awaitBarrier(waiting.shard(), dayStartNs));
   }
 
-  /**
-   * Returns false while a request precedes the open only if it was delayed, which is unverified.
-   */
+  /** Returns false while a round trip may still tell on which day a request was created. */
   private boolean awaitClock(WaitingRequest waiting) {
-    return !precedesOpen(waiting.shard(), computeCreationTimeUs(waiting))
-        || precedesOpen(waiting.shard(), waiting.times().computeLatestCreationTimeUs())
+    TimeInterval creationTime = computeCreationTime(waiting);
+    DayRange range = findDays(waiting, creationTime);
+    return closed
+        || waitingRequests.size() > MAX_REQUESTS_AWAITING_CLOCK
+        || (!containsOpen(waiting.shard(), creationTime)
+            && range.earliestDay() == range.latestDay())
         || clock.verifyOffset(waiting.times().arrivalTimeNs(), loop.getTimeNs());
   }
 
@@ -170,45 +184,64 @@ final class DayStamper {
     FixRequest request = waiting.request();
     int shard = waiting.shard();
     int openDay = getOpenDay(shard);
-    long creationTimeUs = computeCreationTimeUs(waiting);
-    boolean precedesOpen = precedesOpen(shard, creationTimeUs);
-    // An earlier connection can have received it on an earlier day only if it existed then.
-    DayRange range =
-        request.resent() && precedesOpen
-            ? findClosedDays(shard, creationTimeUs, request.tradingDay(), openDay)
-            : DayRange.ofDay(Math.max(request.tradingDay(), openDay));
+    TimeInterval creationTime = computeCreationTime(waiting);
+    boolean mayPrecedeOpen = precedesOpen(shard, creationTime.minUs());
+    DayRange range = findDays(waiting, creationTime);
     int day = range.earliestDay();
-    boolean undated = (precedesOpen && day == openDay) || request.isUndatedResend();
+    boolean undated = (mayPrecedeOpen && day == openDay) || request.isUndatedResend();
     waiting.order().setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
     RequestTimes times = waiting.times();
-    waiting
-        .continuation()
-        .accept(
-            undated || precedesOpen
-                ? range::maskAmbiguousResult
-                : callback -> maskClosedDaysResult(shard, day, times, callback));
+    UnaryOperator<ResultCallback> resultMask;
+    if (containsOpen(shard, creationTime) && !request.isUndatedResend()) {
+      // The shard does not execute it if an earlier day has used its ID.
+      resultMask = new DayRange(1, openDay - 1)::maskResult;
+    } else if (undated || mayPrecedeOpen) {
+      resultMask = range::maskAmbiguousResult;
+    } else {
+      resultMask = callback -> maskClosedDaysResult(shard, day, times, callback);
+    }
+    waiting.continuation().accept(resultMask);
+  }
+
+  /** Returns the days that a request can carry. */
+  private DayRange findDays(WaitingRequest waiting, TimeInterval creationTime) {
+    FixRequest request = waiting.request();
+    int shard = waiting.shard();
+    int openDay = getOpenDay(shard);
+    // An earlier connection can have received it on an earlier day only if it existed then.
+    if (!request.resent()
+        || !precedesOpen(shard, Math.max(creationTime.minUs(), creationTime.maxUs()))) {
+      return DayRange.ofDay(Math.max(request.tradingDay(), openDay));
+    }
+    return new DayRange(
+        findClosedDays(shard, creationTime.minUs(), request.tradingDay(), openDay).earliestDay(),
+        findClosedDays(shard, creationTime.maxUs(), request.tradingDay(), openDay).latestDay());
   }
 
   /**
-   * Wraps the callback of a request that carries {@code day}. If that had closed before the request
-   * was created, without the gateway's knowledge, a result of it is that of another request.
+   * Wraps the callback of a request that carries {@code day}. If that may have closed before the
+   * request was created, without the gateway's knowledge, a result of it may be that of another
+   * request, and the shard did not let the request change an order of a later day.
    */
   private ResultCallback maskClosedDaysResult(
       int shard, int day, RequestTimes times, ResultCallback callback) {
     return (reason, orderId, resultDay) -> {
-      if (resultDay != day || venue.dayStarts().findDayStartNs(shard, day + 1).isEmpty()) {
+      boolean dependsOnDay =
+          resultDay == day
+              ? venue.dayStarts().findDayStartNs(shard, day + 1).isPresent()
+              : resultDay > day && reason == Reason.ORDER_NOT_LIVE;
+      if (!dependsOnDay) {
         callback.onResult(reason, orderId, resultDay);
         return;
       }
       long nowNs = loop.getTimeNs();
-      // A TransactTime may lie in the future.
-      long creationTimeUs =
-          Math.min(clock.computeCreationTimeUs(times, nowNs), times.computeLatestCreationTimeUs());
+      long maxCreationTimeUs = clock.computeCreationTime(times, nowNs).maxUs();
       barriers.runAfterBarrier(
           shard,
           nowNs,
           () -> {
-            if (hasOpenedBy(shard, day + 1, creationTimeUs)) {
+            if (venue.dayStarts().findDayStartNs(shard, day + 1).isEmpty()
+                || hasOpenedBy(shard, day + 1, maxCreationTimeUs)) {
               callback.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
             } else {
               callback.onResult(reason, orderId, resultDay);
@@ -222,8 +255,12 @@ final class DayStamper {
     return startNs.isPresent() && timeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong());
   }
 
-  private long computeCreationTimeUs(WaitingRequest waiting) {
-    return clock.computeCreationTimeUs(waiting.times(), loop.getTimeNs());
+  private TimeInterval computeCreationTime(WaitingRequest waiting) {
+    return clock.computeCreationTime(waiting.times(), loop.getTimeNs());
+  }
+
+  private boolean containsOpen(int shard, TimeInterval time) {
+    return precedesOpen(shard, time.minUs()) && !precedesOpen(shard, time.maxUs());
   }
 
   private int getOpenDay(int shard) {

@@ -64,6 +64,7 @@ final class DeliveryTracker {
   private int firstMissedSequence = Integer.MAX_VALUE;
   private @Nullable Probe probe;
   private long probedAtNs;
+  private long probeStartNs;
 
   DeliveryTracker(
       EventLoop loop,
@@ -148,7 +149,13 @@ final class DeliveryTracker {
             getOldestUnconfirmedRequest());
     oldestRequestSequence = NO_REQUEST;
     probedAtNs = loop.getTimeNs();
+    probeStartNs = probedAtNs;
     engine.sendTestRequest(Integer.toString(sequence));
+  }
+
+  /** Returns the time at which the latest probe was first sent. */
+  long getProbeStartNs() {
+    return probeStartNs;
   }
 
   void onTick() {

@@ -79,11 +79,27 @@ public final class FixSession {
     } else {
       active.logOut(text);
     }
-    close();
+    closeSession();
   }
 
-  /** Closes the connection, or notes that it has closed. Idempotent. */
+  /**
+   * Notes that the connection has closed, after processing any input that waits for the listing.
+   * Idempotent.
+   */
   public void close() {
+    if (!closed
+        && active != null
+        && venueSession != null
+        && venueSession.getListingBarrier().isPausingInput()) {
+      venueSession.getListingBarrier().endPause();
+      while (!closed && active.canAcceptMessage() && !heldMessages.isEmpty()) {
+        processHeldMessage(active);
+      }
+    }
+    closeSession();
+  }
+
+  private void closeSession() {
     if (!closed) {
       closed = true;
       remainingTicks = FINAL_SAVE_TIMEOUT_TICKS;
@@ -110,12 +126,16 @@ public final class FixSession {
         && venueSession
             .getListingBarrier()
             .tryAdmitMessage(heldMessages.element(), heldMessages.size())) {
-      String text = heldMessages.remove();
-      heldBytes -= text.length();
-      active.onMessage(text);
+      processHeldMessage(active);
     }
     startRequestedReset();
     updateReading();
+  }
+
+  private void processHeldMessage(ActiveSession session) {
+    String text = heldMessages.remove();
+    heldBytes -= text.length();
+    session.onMessage(text);
   }
 
   /** Ends the active session. The save of the reset state starts the next, as after any Logon. */
@@ -165,7 +185,7 @@ public final class FixSession {
       String token = Fields.getText(logon, Password.FIELD, "");
       SessionOptions options = SessionOptions.parseLogon(logon);
       if (venue.limits().isStopping()) {
-        close();
+        closeSession();
       } else if (venue.limits().tryAddSession(token)) {
         venueSession = new VenueSession(venue, options, token, new VenueListener());
       } else {
@@ -229,7 +249,7 @@ public final class FixSession {
         active.onSave(state);
         processHeldMessages();
       } else {
-        active = new ActiveSession(source, link, logon, FixSession.this::close);
+        active = new ActiveSession(source, link, logon, FixSession.this::closeSession);
         active.onSave(state);
         firstMessage = null;
         recordLogon();

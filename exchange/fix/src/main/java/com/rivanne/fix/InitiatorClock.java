@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -14,37 +15,48 @@ import quickfix.field.TestReqID;
 import quickfix.field.TransactTime;
 
 /**
- * Converts an initiator's timestamps to the event loop's time, so that no clocks need to agree. The
- * offset is that of the message with the shortest transit, and so a request that was delayed does
- * not seem newer. A step back of the initiator's clock looks like a delay, until a Heartbeat seems
- * to precede its TestRequest. Owned by the event loop.
+ * Converts an initiator's timestamps to intervals of the event loop's time, so that no clocks need
+ * to agree. The offset is the loop's time minus the initiator's. A message's arrival bounds it from
+ * above, and the TestRequest that a Heartbeat answers bounds it from below. Contradictory bounds
+ * prove a step of the clock, after which a timestamp may be from either side of that step. Owned by
+ * the event loop.
  */
 final class InitiatorClock {
   private static final int TIMESTAMP_LENGTH_WITHOUT_FRACTION = "YYYYMMDD-HH:MM:SS".length();
-  // The offset may grow by 100 microseconds in a second, because the clocks drift.
-  private static final long NS_PER_DRIFT_US = 10_000_000;
-  private static final long TIMESTAMP_RESOLUTION_US = 1000;
+  // The clocks may drift by 100 microseconds in a second.
+  private static final long US_PER_DRIFT_US = 10_000;
+  // Assumed for the shortest transit until a round trip is measured, and for an unobserved step.
+  private static final long MAX_UNMEASURED_ERROR_US = TimeUnit.SECONDS.toMicros(120);
+  // A creation time this close to SendingTime is taken to be from the same side of any step.
+  private static final long MAX_SEND_DELAY_US = TimeUnit.MILLISECONDS.toMicros(10);
   private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Consumer<String> testRequestSender;
-  private long offsetUs = Long.MAX_VALUE / 2;
-  private long measuredAtNs;
+  // The bounds of the offset since the last step.
+  private @Nullable Measurement minOffset;
+  private Measurement maxOffset = new Measurement(Long.MAX_VALUE / 2, 0);
+  // The offsets before the last step, and the time at which that was detected.
+  private @Nullable TimeInterval formerOffsets;
+  private long stepTimeUs;
+  private long lastSendTimeUs = Long.MIN_VALUE;
+  // The upper bound from the last round trip, and the time at which that began.
+  private @Nullable Measurement verifiedMaxOffset;
   private long probeCount;
   private OptionalLong probedAtNs = OptionalLong.empty();
-  private OptionalLong verifiedAtNs = OptionalLong.empty();
 
   /**
    * The times of a request.
    *
-   * @param creationTimeUs by the initiator's clock, when it was created or, if earlier, first sent
-   * @param sendTimeUs its SendingTime
+   * @param creationTime by the initiator's clock, when it was created or, if earlier, first sent
+   * @param sendTime its SendingTime
    * @param arrivalTimeNs by the loop's clock
    */
-  record RequestTimes(long creationTimeUs, long sendTimeUs, long arrivalTimeNs) {
-    /** Returns the loop's time of the creation if the request had no transit time. */
-    long computeLatestCreationTimeUs() {
-      return TimeUnit.NANOSECONDS.toMicros(arrivalTimeNs)
-          - Math.max(0, sendTimeUs - creationTimeUs);
+  record RequestTimes(TimeInterval creationTime, TimeInterval sendTime, long arrivalTimeNs) {}
+
+  private record Measurement(long offsetUs, long timeUs) {
+    TimeInterval applyDrift(long nowUs) {
+      return new TimeInterval(offsetUs, offsetUs)
+          .addMargin(Math.abs(nowUs - timeUs) / US_PER_DRIFT_US);
     }
   }
 
@@ -55,26 +67,80 @@ final class InitiatorClock {
 
   /** Notes that {@code message} has arrived by {@code nowNs}. */
   void addMessage(Message message, long nowNs) throws FieldNotFound {
-    long measuredUs = computeOffsetUs(message, nowNs);
-    if (measuredUs <= getOffsetUs(nowNs)) {
-      offsetUs = measuredUs;
-      measuredAtNs = nowNs;
+    TimeInterval sendTime = readTime(message.getHeader(), SendingTime.FIELD);
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    var measured = new Measurement(nowUs - sendTime.minUs(), nowUs);
+    TimeInterval offset = getOffset(nowUs);
+    if (sendTime.maxUs() < lastSendTimeUs
+        || (minOffset != null && measured.offsetUs() < offset.minUs())) {
+      recordStep(measured);
+    } else if (measured.offsetUs() <= offset.maxUs()) {
+      maxOffset = measured;
     }
+    lastSendTimeUs = sendTime.minUs();
   }
 
   /** As {@link #addMessage}, for a request with a TransactTime. */
   RequestTimes addRequest(Message request, long nowNs) throws FieldNotFound {
     addMessage(request, nowNs);
-    long timeUs = readTimeUs(request, TransactTime.FIELD);
+    TimeInterval time = readTime(request, TransactTime.FIELD);
     if (request.getHeader().isSetField(OrigSendingTime.FIELD)) {
-      timeUs = Math.min(timeUs, readTimeUs(request.getHeader(), OrigSendingTime.FIELD));
+      TimeInterval firstSendTime = readTime(request.getHeader(), OrigSendingTime.FIELD);
+      time = time.mergeWith(firstSendTime).limitMax(Math.min(time.maxUs(), firstSendTime.maxUs()));
     }
-    return new RequestTimes(timeUs, readTimeUs(request.getHeader(), SendingTime.FIELD), nowNs);
+    return new RequestTimes(time, readTime(request.getHeader(), SendingTime.FIELD), nowNs);
   }
 
-  /** Returns the loop's time, in microseconds, at which a request was created. */
-  long computeCreationTimeUs(RequestTimes times, long nowNs) {
-    return times.creationTimeUs() + getOffsetUs(nowNs);
+  /** As {@link #addMessage}, for the answer to a TestRequest of {@code startNs} or later. */
+  void addRoundTrip(Message heartbeat, long startNs, long nowNs) throws FieldNotFound {
+    addMessage(heartbeat, nowNs);
+    TimeInterval sendTime = readTime(heartbeat.getHeader(), SendingTime.FIELD);
+    long startUs = TimeUnit.NANOSECONDS.toMicros(startNs);
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    var measured = new Measurement(startUs - sendTime.maxUs(), startUs);
+    long minUs = measured.applyDrift(nowUs).minUs();
+    if (minUs > getOffset(nowUs).maxUs()) {
+      recordStep(new Measurement(nowUs - sendTime.minUs(), nowUs));
+    }
+    if (minOffset == null || minUs > getOffset(nowUs).minUs()) {
+      minOffset = measured;
+    }
+    if (!isVerifiedSince(startNs)) {
+      verifiedMaxOffset = new Measurement(nowUs - sendTime.minUs(), startUs);
+    }
+  }
+
+  /**
+   * Returns the bounds of the loop's time at which a request was created. The lower one exceeds the
+   * upper one if the request's timestamp lies far in the future.
+   */
+  TimeInterval computeCreationTime(RequestTimes times, long nowNs) {
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    long arrivalTimeUs = TimeUnit.NANOSECONDS.toMicros(times.arrivalTimeNs());
+    TimeInterval age =
+        new TimeInterval(
+            times.sendTime().minUs() - times.creationTime().maxUs(),
+            times.sendTime().maxUs() - times.creationTime().minUs());
+    TimeInterval timestamp =
+        times.creationTime().addMargin(Math.max(0, age.maxUs()) / US_PER_DRIFT_US);
+    // An undetected step back may have invalidated any upper bound from before the request.
+    long maxOffsetUs = arrivalTimeUs - times.sendTime().minUs();
+    if (verifiedMaxOffset != null && isVerifiedSince(times.arrivalTimeNs())) {
+      maxOffsetUs = Math.min(maxOffsetUs, verifiedMaxOffset.applyDrift(nowUs).maxUs());
+    }
+    long minOffsetUs = Math.min(getOffset(nowUs).minUs(), maxOffsetUs);
+    if (age.maxUs() < -MAX_SEND_DELAY_US) {
+      // The timestamp follows SendingTime, so the clock may have stepped back before the Logon.
+      minOffsetUs -= MAX_UNMEASURED_ERROR_US;
+    }
+    TimeInterval time = timestamp.addInterval(new TimeInterval(minOffsetUs, maxOffsetUs));
+    if (formerOffsets != null && Math.max(-age.minUs(), age.maxUs()) > MAX_SEND_DELAY_US) {
+      TimeInterval formerTime = timestamp.addInterval(formerOffsets);
+      if (formerTime.minUs() <= stepTimeUs) {
+        time = time.mergeWith(formerTime.limitMax(stepTimeUs));
+      }
+    }
+    return time.limitMax(arrivalTimeUs);
   }
 
   /**
@@ -82,7 +148,7 @@ final class InitiatorClock {
    * one unless one is pending.
    */
   boolean verifyOffset(long sinceNs, long nowNs) {
-    if (verifiedAtNs.isPresent() && verifiedAtNs.getAsLong() - sinceNs >= 0) {
+    if (isVerifiedSince(sinceNs)) {
       return true;
     }
     if (probedAtNs.isEmpty() || nowNs - probedAtNs.getAsLong() >= PROBE_TIMEOUT_NS) {
@@ -96,39 +162,47 @@ final class InitiatorClock {
   boolean applyHeartbeat(Message heartbeat, long nowNs) throws FieldNotFound {
     if (probedAtNs.isEmpty()
         || !Fields.getText(heartbeat, TestReqID.FIELD, "").equals(formatProbeId(probeCount))) {
+      addMessage(heartbeat, nowNs);
       return false;
     }
-    long minOffsetUs = computeOffsetUs(heartbeat, probedAtNs.getAsLong()) - TIMESTAMP_RESOLUTION_US;
-    if (minOffsetUs > getOffsetUs(nowNs)) {
-      offsetUs = computeOffsetUs(heartbeat, nowNs);
-      measuredAtNs = nowNs;
-    }
-    verifiedAtNs = probedAtNs;
+    addRoundTrip(heartbeat, probedAtNs.getAsLong(), nowNs);
     probedAtNs = OptionalLong.empty();
     return true;
   }
 
-  private long getOffsetUs(long nowNs) {
-    return offsetUs + (nowNs - measuredAtNs) / NS_PER_DRIFT_US;
+  private boolean isVerifiedSince(long sinceNs) {
+    return verifiedMaxOffset != null
+        && verifiedMaxOffset.timeUs() >= TimeUnit.NANOSECONDS.toMicros(sinceNs);
+  }
+
+  private void recordStep(Measurement newMaxOffset) {
+    stepTimeUs = newMaxOffset.timeUs();
+    TimeInterval offset = getOffset(stepTimeUs);
+    formerOffsets = formerOffsets == null ? offset : formerOffsets.mergeWith(offset);
+    maxOffset = newMaxOffset;
+    minOffset = null;
+    verifiedMaxOffset = null;
+  }
+
+  private TimeInterval getOffset(long nowUs) {
+    long maxUs = maxOffset.applyDrift(nowUs).maxUs();
+    return new TimeInterval(
+        minOffset == null ? maxUs - MAX_UNMEASURED_ERROR_US : minOffset.applyDrift(nowUs).minUs(),
+        maxUs);
   }
 
   private static String formatProbeId(long number) {
     return "clock-" + number;
   }
 
-  /** Returns the offset that holds if {@code message} was sent at the loop's {@code timeNs}. */
-  private static long computeOffsetUs(Message message, long timeNs) throws FieldNotFound {
-    Message.Header header = message.getHeader();
-    boolean truncated =
-        header.getString(SendingTime.FIELD).length() <= TIMESTAMP_LENGTH_WITHOUT_FRACTION;
-    long latestSendTimeUs =
-        readTimeUs(header, SendingTime.FIELD) + (truncated ? TimeUnit.SECONDS.toMicros(1) : 0);
-    return TimeUnit.NANOSECONDS.toMicros(timeNs) - latestSendTimeUs;
-  }
-
-  private static long readTimeUs(FieldMap fields, int tag) throws FieldNotFound {
+  /** Returns the times that are truncated to the timestamp in {@code tag}. */
+  private static TimeInterval readTime(FieldMap fields, int tag) throws FieldNotFound {
     Instant time = fields.getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC);
-    return TimeUnit.SECONDS.toMicros(time.getEpochSecond())
-        + TimeUnit.NANOSECONDS.toMicros(time.getNano());
+    long timeUs =
+        TimeUnit.SECONDS.toMicros(time.getEpochSecond())
+            + TimeUnit.NANOSECONDS.toMicros(time.getNano());
+    boolean hasFraction = fields.getString(tag).length() > TIMESTAMP_LENGTH_WITHOUT_FRACTION;
+    TimeUnit resolution = hasFraction ? TimeUnit.MILLISECONDS : TimeUnit.SECONDS;
+    return new TimeInterval(timeUs, timeUs + resolution.toMicros(1));
   }
 }

@@ -38,6 +38,11 @@ final class ListingBarrier {
     return queryPending && loop.getTimeNs() - queryStartNs < MAX_PAUSE_NS;
   }
 
+  /** Ends the pause early, with the effect of its timeout. */
+  void endPause() {
+    queryStartNs -= MAX_PAUSE_NS;
+  }
+
   /**
    * Returns whether the caller must process {@code text} now, the oldest of {@code
    * heldMessageCount} messages. Call only while input is not paused.

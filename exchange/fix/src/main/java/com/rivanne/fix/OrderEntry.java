@@ -118,6 +118,7 @@ final class OrderEntry implements ReportRelay.Gate {
 
   void close() {
     massStatus.close();
+    days.close();
   }
 
   /** Retains no reference to {@code message}. */

@@ -22,25 +22,38 @@ class InitiatorClockTest {
   void shouldNotTakeDelayedRequestForNewer() throws FieldNotFound {
     clock.addMessage(createRequest("10:00:00.000", "10:00:00.000"), TimeUnit.SECONDS.toNanos(100));
 
-    long timeUs =
-        computeCreationTimeUs(
+    TimeInterval time =
+        computeCreationTime(
             createRequest("10:00:01.000", "10:00:02.000"), TimeUnit.SECONDS.toNanos(130));
 
-    assertThat(timeUs).isBetween(101_000_000L, 101_010_000L);
+    assertThat(time.minUs()).isLessThanOrEqualTo(101_000_000L);
   }
 
   @Test
-  void shouldTakeEarliestTimeThatWholeSecondsAllow() throws FieldNotFound {
-    long timeUs =
-        computeCreationTimeUs(createRequest("10:00:01", "10:00:02"), TimeUnit.SECONDS.toNanos(100));
+  void shouldContainEveryTimeThatWholeSecondsAllow() throws FieldNotFound {
+    long nowNs = TimeUnit.SECONDS.toNanos(100);
+    clock.addRoundTrip(createRequest("10:00:02", "10:00:02"), nowNs, nowNs);
 
-    assertThat(timeUs).isEqualTo(98_000_000L);
+    TimeInterval time = computeCreationTime(createRequest("10:00:01", "10:00:02"), nowNs);
+
+    assertThat(time.minUs()).isBetween(97_999_000L, 98_000_000L);
+    assertThat(time.maxUs()).isEqualTo(100_000_000L);
+  }
+
+  @Test
+  void shouldBoundTimeByRoundTripAndResolution() throws FieldNotFound {
+    long nowNs = TimeUnit.SECONDS.toNanos(100);
+    clock.addRoundTrip(createRequest("10:00:02.000", "10:00:02.000"), nowNs - 200_000, nowNs);
+
+    TimeInterval time = computeCreationTime(createRequest("10:00:02.000", "10:00:02.000"), nowNs);
+
+    assertThat(time).isEqualTo(new TimeInterval(99_998_800L, 100_000_000L));
   }
 
   /** The request arrives 30 s late: by a delay, or because the clock has stepped back. */
   @ParameterizedTest
   @CsvSource({"10:00:32.000, 101", "10:00:02.000, 131"})
-  void shouldTellDelayFromClockStep(String heartbeatTime, long expectedSeconds)
+  void shouldTellDelayFromClockStep(String heartbeatTime, long expectedMaxSeconds)
       throws FieldNotFound {
     long nowNs = TimeUnit.SECONDS.toNanos(132);
     clock.addMessage(createRequest("10:00:00.000", "10:00:00.000"), TimeUnit.SECONDS.toNanos(100));
@@ -52,12 +65,14 @@ class InitiatorClockTest {
     clock.applyHeartbeat(heartbeat, nowNs);
 
     assertThat(clock.verifyOffset(nowNs, nowNs)).isTrue();
-    assertThat(TimeUnit.MICROSECONDS.toSeconds(clock.computeCreationTimeUs(times, nowNs)))
-        .isEqualTo(expectedSeconds);
+    TimeInterval time = clock.computeCreationTime(times, nowNs);
+    assertThat(TimeUnit.MICROSECONDS.toSeconds(time.maxUs())).isEqualTo(expectedMaxSeconds);
+    // Even after a step, the timestamp may precede it.
+    assertThat(time.minUs()).isLessThanOrEqualTo(101_000_000L);
   }
 
-  private long computeCreationTimeUs(Message request, long nowNs) throws FieldNotFound {
-    return clock.computeCreationTimeUs(clock.addRequest(request, nowNs), nowNs);
+  private TimeInterval computeCreationTime(Message request, long nowNs) throws FieldNotFound {
+    return clock.computeCreationTime(clock.addRequest(request, nowNs), nowNs);
   }
 
   private static Message createRequest(String transactTime, String sendingTime) {

@@ -7,6 +7,7 @@ import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.VenueControls;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,19 @@ class FixListingTest extends FixScenario {
     assertMessages(buyer.received, "380=4", "11=b|150=8");
     assertThat(buyer.received)
         .allSatisfy(message -> assertThat(message.getString(58)).startsWith("unavailable"));
+  }
+
+  @Test
+  void shouldExecuteRequestsBehindUnlistedSymbolIfConnectionCloses() throws IOException {
+    assertAnswers(buyer, ORDER + "11=a|55=SIM0", "150=0");
+    SimulatedInitiator other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    other.setConnecting(false);
+
+    other.sendMessage(ORDER + "11=b|55=UNLISTED");
+    other.sendMessage("35=q|11=m|530=7");
+    other.session.disconnect("closed by the initiator", false);
+
+    expectMessages(buyer, () -> {}, "11=a|150=4");
   }
 
   @Test

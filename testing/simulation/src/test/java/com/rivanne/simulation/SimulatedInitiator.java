@@ -49,6 +49,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   /** Follows every SendingTime, so that a request is of the current day. */
   static final String TRANSACT_TIME = "20990101-00:00:00";
 
+  // The gateway accepts a SendingTime only within 120 s of the real time.
+  private static final Duration MAX_CLOCK_DEVIATION = Duration.ofSeconds(80);
   private static final Duration TICK = Duration.ofMillis(50);
 
   final List<Message> received = new ArrayList<>();
@@ -58,16 +60,18 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   final Session session;
   // Null gives each connection its own limits.
   SharedLimits limits;
-  // Unless null, TransactTime has whole seconds, and is this long before SendingTime.
+  // Unless null, TransactTime is this long before SendingTime.
   Duration requestAge;
-  // Unless null, the timestamps follow the simulated time, and are this far ahead of it.
+  // Unless null, SendingTime and TransactTime are this far ahead of the simulated time.
   Duration clockError;
-  private final LocalDateTime clockOrigin;
+  boolean sendingTimeHasFraction = true;
+  private LocalDateTime clockOrigin;
   private final RunContext run;
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final List<Message> sentRejects = new ArrayList<>();
   private final Map<Integer, Long> sendTimesNs = new HashMap<>();
+  private Duration outputDelay = Duration.ZERO;
   private SimulatedLink link;
   private int logonSequence;
   private int gapFilledCount;
@@ -82,7 +86,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       String... enabledSettings) {
     this.run = run;
     this.cluster = cluster;
-    clockOrigin = LocalDateTime.now(ZoneOffset.UTC).minusNanos(run.simulator().getTimeNs());
+    clockOrigin =
+        LocalDateTime.now(ZoneOffset.UTC).minusNanos(run.simulator().getTimeNs()).withNano(0);
     choices = run.createChoices();
     SessionSettings settings = new SessionSettings();
     settings.setString("ConnectionType", "initiator");
@@ -171,6 +176,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     link.pausesAfterReport = true;
   }
 
+  /** Delays what is sent from now on. A delay must not shrink while messages are in transit. */
+  void setOutputDelay(Duration delay) {
+    outputDelay = delay;
+  }
+
   void setWritable(boolean writable) {
     link.writable = writable;
     link.loop.execute(link.acceptor::onWritable);
@@ -212,23 +222,20 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     }
   }
 
-  /** The engine's clock is the real one, so this derives earlier timestamps from simulated time. */
   @Override
   public void toApp(Message message, SessionID id) {
     applySimulatedClock(message);
     Message.Header header = message.getHeader();
     int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
-    LocalDateTime now = assertDoesNotThrow(() -> header.getUtcTimeStamp(SendingTime.FIELD));
+    LocalDateTime now = readClock();
     long nowNs = run.simulator().getTimeNs();
     if (header.isSetField(OrigSendingTime.FIELD)) {
       long ageNs = nowNs - sendTimesNs.getOrDefault(sequence, nowNs);
-      header.setUtcTimeStamp(OrigSendingTime.FIELD, now.minusNanos(ageNs), true);
+      header.setUtcTimeStamp(OrigSendingTime.FIELD, now.minusNanos(ageNs), sendingTimeHasFraction);
     } else {
       sendTimesNs.put(sequence, nowNs);
       if (requestAge != null) {
-        LocalDateTime created = now.minus(requestAge).withNano(0).plusSeconds(1);
-        message.setUtcTimeStamp(TransactTime.FIELD, created, false);
-        header.setUtcTimeStamp(SendingTime.FIELD, created.plus(requestAge), true);
+        message.setUtcTimeStamp(TransactTime.FIELD, now.minus(requestAge), true);
       }
     }
   }
@@ -262,14 +269,27 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     return cluster.getNodes().get(link.gatewayId);
   }
 
+  /** The engine's clock is the real one, which does not advance with the simulated time. */
   private void applySimulatedClock(Message message) {
-    if (clockError != null) {
-      LocalDateTime now = clockOrigin.plusNanos(run.simulator().getTimeNs()).plus(clockError);
-      message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now, true);
-      if (message.isSetField(TransactTime.FIELD)) {
-        message.setUtcTimeStamp(TransactTime.FIELD, now, true);
-      }
+    LocalDateTime now = readClock();
+    Message.Header header = message.getHeader();
+    header.setUtcTimeStamp(SendingTime.FIELD, now, sendingTimeHasFraction);
+    if (header.isSetField(OrigSendingTime.FIELD)) {
+      header.setUtcTimeStamp(OrigSendingTime.FIELD, now, sendingTimeHasFraction);
     }
+    if (clockError != null && message.isSetField(TransactTime.FIELD)) {
+      message.setUtcTimeStamp(TransactTime.FIELD, now, true);
+    }
+  }
+
+  private LocalDateTime readClock() {
+    LocalDateTime now = clockOrigin.plusNanos(run.simulator().getTimeNs());
+    Duration deviation = Duration.between(LocalDateTime.now(ZoneOffset.UTC), now);
+    if (deviation.abs().compareTo(MAX_CLOCK_DEVIATION) > 0) {
+      clockOrigin = clockOrigin.minus(deviation);
+      now = now.minus(deviation);
+    }
+    return clockError == null ? now : now.plus(clockError);
   }
 
   private void runTick() {
@@ -347,7 +367,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
     private void deliverOutput(Runnable delivery) {
       run.schedule(
-          latency,
+          latency.plus(outputDelay),
           () -> {
             if (!outputLost) {
               loop.execute(delivery);
