@@ -41,7 +41,9 @@ final class HeldRequests {
 
   /** Returns whether a request for a listed instrument must wait. */
   boolean blocksListedRequests() {
-    return queue.size() > unlistedCount;
+    // A callback can submit a request after a listing has arrived, but before its requests leave.
+    return queue.size() > unlistedCount
+        || (unlistedCount > 0 && session.getUnlistedRequests().isListingChangePending());
   }
 
   /** Implements {@link ClientSession#submitRequest}. */

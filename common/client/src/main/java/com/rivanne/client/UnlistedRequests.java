@@ -21,6 +21,7 @@ final class UnlistedRequests {
   private final DeferredTask queryTask;
   private final int maxRequestCount;
   private final Set<WaitingRequest> requests = new LinkedHashSet<>();
+  private @Nullable LogonAccepted processedLogon;
   private long lastRequestNumber;
   private boolean queryPending;
 
@@ -60,6 +61,13 @@ final class UnlistedRequests {
   void onListingChange() {
     LogonAccepted logon = session.getLogon();
     completeRequests(request -> request.isListed().test(logon), Reason.NONE);
+    processedLogon = logon;
+  }
+
+  /** Returns whether {@link #onListingChange} has yet to complete for the session's listing. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isListingChangePending() {
+    return processedLogon != session.getLogon();
   }
 
   private void startQuery() {

@@ -26,6 +26,7 @@ class ListingChangeTest implements SessionListener {
   private final FakeVenue venue = fixture.venue;
   private final ReferenceData initialListing = venue.logonListing;
   private final List<Reason> reasons = new ArrayList<>();
+  private Runnable nextResultAction = () -> {};
 
   @Test
   void shouldSendARequestForAnIdThatOnlyTheShardsList() {
@@ -119,6 +120,26 @@ class ListingChangeTest implements SessionListener {
 
     assertThat(reasons).containsExactly(Reason.NONE, Reason.NONE);
     assertThat(venue.orderIdsByClientId.keySet()).containsExactly("order", "all");
+  }
+
+  @Test
+  void shouldSendAHeldRequestBeforeOneThatAResultOfTheSameReleaseSubmits() {
+    ClientSession session = openSession(ClientFixture.RETRYING.withStrictOrder(true));
+    venue.queryReason = Reason.NO_LEADER;
+    assertThat(submitOrder(session)).isEqualTo(Reason.NO_LEADER);
+    venue.queryReason = Reason.NONE;
+    List<Instrument> instruments = new ArrayList<>(appendInstrument("NEW").getInstruments());
+    instruments.add(new Instrument(3, "OTHER", 100, 1));
+    venue.shardListing = new ReferenceData(FakeVenue.SHARD_COUNT, instruments);
+
+    session.submitRequest(createOrder("blocked", "NEW").copyTo(new OrderRequest(), 2), 2);
+    session.submitRequest(createOrder("earlier", "OTHER").copyTo(new OrderRequest(), 3), 3);
+    nextResultAction =
+        () -> session.submitRequest(createOrder("later", "OTHER").copyTo(new OrderRequest(), 3), 4);
+    fixture.runUntil(() -> session.getPendingCount() == 0);
+
+    assertThat(reasons).containsExactly(Reason.OUT_OF_ORDER, Reason.NONE, Reason.NONE);
+    assertThat(venue.orderIdsByClientId.keySet()).containsExactly("earlier", "later");
   }
 
   @Test
@@ -229,12 +250,18 @@ class ListingChangeTest implements SessionListener {
   @Override
   public void onResult(long correlationId, Reason reason, long orderId) {
     reasons.add(reason);
+    Runnable action = nextResultAction;
+    nextResultAction = () -> {};
+    action.run();
   }
 
   private ClientSession openSession() {
+    return openSession(ClientOptions.DEFAULT);
+  }
+
+  private ClientSession openSession(ClientOptions options) {
     SessionGroup group = new SessionGroup(fixture.clientHost.getEventLoop(0));
-    ClientSession session =
-        group.openSession(venue.getGateways(), FakeVenue.TOKEN, ClientOptions.DEFAULT, this);
+    ClientSession session = group.openSession(venue.getGateways(), FakeVenue.TOKEN, options, this);
     fixture.runUntil(session::isLoggedOn);
     return session;
   }
