@@ -11,4 +11,4 @@ a grace period starts only after 3 s of silence.
 
 **Test.** `ControlScenarioTest.shouldCountTheLinkThatAControlCommandClosesAsSilent`.
 
-**Cost.** None.
+**Cost.** Such a link counts until the gateway [replaces it](replaced-link-delays-cancel.md), for at most 3 s.

@@ -7,8 +7,8 @@ the matching nodes, its disconnect cancelled the orders within 1 s.
 
 **Cause.** A gateway repeats its sessions on each new link, and a node took each repeat for a new logon. The link that opened last won.
 
-**Fix.** A repeat carries the logon's age by the gateway's monotonic clock, and a node keeps the most recent logon. Wall clocks would
-need no age, but a gateway whose clock is behind could then lose even a plain logon.
+**Fix.** A repeat carries the logon's time by the gateway's [monotonic clock](delayed-logon.md), and a node keeps the most recent logon. Wall clocks would
+need no conversion, but a gateway whose clock is behind could then lose even a plain logon.
 
 **Still open.** If the later connection closes and the earlier one stays, a restarted node hears only of the earlier logon, and uses
 its period. The replicated table cannot settle that: it does not say whether a value is a period, a remainder, or older than the repeat.
@@ -16,5 +16,4 @@ its period. The replicated table cannot settle that: it does not say whether a v
 **Tests.** `ControlScenarioTest.shouldKeepTheLatestGracePeriodWhenNewLinksRepeatAnEarlierLogon`. The open case is
 `shouldKeepTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart`.
 
-**Cost.** A list at the end of `PresenceUpdate`, which older nodes ignore. Two logons that are closer than a frame's delay can still be
-ordered wrongly.
+**Cost.** A time for each session in `PresenceUpdate`.

@@ -181,7 +181,7 @@ public final class Gateway {
       int loopIndex, ClusterView view, LoopContext context, SessionBalancer balancer) {
     activities[loopIndex] = context.activity();
     SessionRegistry registry = new SessionRegistry(context);
-    ShardRouter router = new ShardRouter(context, view, registry);
+    ShardRouter router = new ShardRouter(loopIndex, context, view, registry);
     routers[loopIndex] = router;
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
     balancer.addMover(new SessionMover(context.loop(), registry, protocol, router));

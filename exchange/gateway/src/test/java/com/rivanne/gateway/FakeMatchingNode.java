@@ -11,6 +11,7 @@ import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.ReportWriter;
 import com.rivanne.cluster.shard.RequestBatch;
@@ -113,6 +114,7 @@ final class FakeMatchingNode {
       ShardMessageType type = ShardMessageType.readFrom(frame);
       switch (type) {
         case PING -> Ping.send(connection);
+        case PRESENCE -> PresenceUpdate.readFrom(frame);
         case BATCH -> applyBatch(new RequestBatch().readFrom(frame), frame);
         case PAGE_REQUEST -> sendPage(PageRequest.readFrom(frame));
         case FEED_UPDATE -> {

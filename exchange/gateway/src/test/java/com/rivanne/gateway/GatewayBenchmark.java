@@ -102,7 +102,7 @@ final class GatewayBenchmark {
             new MessageEncoder(),
             new Activity(SHARD_COUNT));
     SessionRegistry registry = new SessionRegistry(context);
-    ShardRouter router = new ShardRouter(context, cluster, registry);
+    ShardRouter router = new ShardRouter(0, context, cluster, registry);
     link = loop.links.getFirst();
     link.handler.onOpen(link);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {

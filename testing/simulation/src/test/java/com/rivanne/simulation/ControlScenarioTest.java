@@ -202,6 +202,53 @@ class ControlScenarioTest {
   }
 
   @Test
+  void shouldStartThePeriodAtOnceAfterAGatewayHasReplacedAClosedLink() {
+    var shortPeriod = new CancelOnDisconnect(Duration.ofMillis(1), "desk");
+    ClientOptions options = ClientOptions.DEFAULT.withHeartbeatTimeout(Duration.ofSeconds(10));
+    RivanneClient client =
+        connectClient(ports.subList(0, 1), options.withCancelOnDisconnect(shortPeriod));
+    submitOrder(client, "monitored");
+    gateways.getFirst().getHost().pauseProcess();
+    setMaxRate(5);
+    gateways.getFirst().getHost().resumeProcess();
+    scenario.runFor(Duration.ofMillis(300));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+
+    client.close();
+    scenario.runFor(Duration.ofMillis(250));
+
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6000", "1, 6000", "1, 500"})
+  void shouldKeepTheLatestGracePeriodWhenNodesReadAnEarlierLogonLate(
+      int laterGateway, int logonIntervalMs) {
+    for (SimulatedNode node : scenario.cluster.getNodes(Role.MATCHING)) {
+      if (laterGateway == 0) {
+        node.getHost().pauseProcess();
+      } else {
+        network.blockTraffic(gateways.getFirst().getId(), node.getId());
+      }
+    }
+    connectClient(ports.subList(0, 1), createMonitoredOptions(1)).close();
+    scenario.runFor(Duration.ofMillis(logonIntervalMs));
+    RivanneClient later =
+        connectClient(List.of(ports.get(laterGateway)), createMonitoredOptions(20));
+    scenario.runFor(Duration.ofSeconds(1));
+    if (laterGateway == 0) {
+      scenario.cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().resumeProcess());
+    }
+    network.healPartitions();
+    scenario.runFor(Duration.ofSeconds(5));
+    submitOrder(later, "monitored");
+
+    later.close();
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @Test
   void shouldRememberSessionsAndAdditionsWhenEveryNodeRestarts() {
     RivanneClient client = connectClient(ports, MONITORED);
     submitOrder(client, "monitored");

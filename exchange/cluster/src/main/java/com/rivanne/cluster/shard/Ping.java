@@ -1,6 +1,7 @@
 package com.rivanne.cluster.shard;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.transport.Connection;
@@ -15,12 +16,24 @@ public final class Ping {
   private Ping() {}
 
   public static void send(Connection connection) {
-    ShardMessageType.PING.beginFrame(connection).writeByte(PROTOCOL_VERSION);
+    beginFrame(connection);
+    connection.endFrame();
+  }
+
+  /** Sends a gateway's ping, which ends with {@code timeNs} of its monotonic clock. */
+  public static void send(Connection connection, long timeNs) {
+    beginFrame(connection).writeLong(timeNs);
     connection.endFrame();
   }
 
   /** Throws {@link MalformedDataException} if the sender speaks another version. */
   public static void checkVersion(ByteReader frame) {
     FormatVersions.checkVersion(frame, PROTOCOL_VERSION, "shard protocol");
+  }
+
+  private static ByteWriter beginFrame(Connection connection) {
+    ByteWriter frame = ShardMessageType.PING.beginFrame(connection);
+    frame.writeByte(PROTOCOL_VERSION);
+    return frame;
   }
 }

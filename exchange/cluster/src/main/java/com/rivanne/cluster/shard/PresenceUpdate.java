@@ -7,35 +7,34 @@ import com.rivanne.transport.Connection;
 import java.util.List;
 
 /**
- * States that cancel-on-disconnect sessions have logged on to the sending gateway loop, or lost
- * their last connection to it. A new link starts with no session.
- *
- * @param logonAgesMs how long ago each of {@code sessions} logged on, if a new link repeats the
- *     logons; otherwise empty. An older release neither sends nor reads it.
+ * States that cancel-on-disconnect sessions have logged on to the gateway loop {@code loopIndex},
+ * or lost their last connection to it. The first update on a link lists all sessions of that loop,
+ * and replaces what its earlier links have reported.
  */
-public record PresenceUpdate(List<GracePeriod> sessions, List<Long> logonAgesMs) {
+public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
   /** The period of a session that has lost its last connection. */
   public static final long DISCONNECTED = 0;
 
-  public PresenceUpdate(List<GracePeriod> sessions) {
-    this(sessions, List.of());
+  /** A logon or a disconnect at {@code timeNs} of the gateway's monotonic clock. */
+  public record SessionEvent(GracePeriod period, long timeNs) {
+    private static SessionEvent readFrom(ByteReader frame) {
+      return new SessionEvent(GracePeriod.readFrom(frame), frame.readLong());
+    }
+
+    private void writeTo(ByteWriter frame) {
+      period.writeTo(frame);
+      frame.writeLong(timeNs);
+    }
   }
 
   public static PresenceUpdate readFrom(ByteReader frame) {
-    List<GracePeriod> sessions = ListCodec.readList(frame, GracePeriod::readFrom);
-    return new PresenceUpdate(
-        sessions,
-        frame.hasRemaining() ? ListCodec.readList(frame, ByteReader::readVarLong) : List.of());
-  }
-
-  public long getLogonAgeMs(int index) {
-    return index < logonAgesMs.size() ? logonAgesMs.get(index) : 0;
+    return new PresenceUpdate(frame.readInt(), ListCodec.readList(frame, SessionEvent::readFrom));
   }
 
   public void send(Connection connection) {
     ByteWriter frame = ShardMessageType.PRESENCE.beginFrame(connection);
-    ListCodec.writeList(frame, sessions, GracePeriod::writeTo);
-    ListCodec.writeList(frame, logonAgesMs, (ageMs, writer) -> writer.writeVarLong(ageMs));
+    frame.writeInt(loopIndex);
+    ListCodec.writeList(frame, events, SessionEvent::writeTo);
     connection.endFrame();
   }
 }

@@ -71,11 +71,12 @@ public final class ShardRouter implements MatchingLink.Listener {
 
   private int linkedRevision = -1;
 
-  public ShardRouter(LoopContext context, ClusterView view, SessionRegistry registry) {
+  public ShardRouter(
+      int loopIndex, LoopContext context, ClusterView view, SessionRegistry registry) {
     this.registry = registry;
     authenticator = context.authenticator();
     this.loop = context.loop();
-    presence = new PresencePublisher(loop, links.values());
+    presence = new PresencePublisher(loop, loopIndex, links.values());
     this.view = view;
     listing = context.listing();
     throttle = context.throttle();

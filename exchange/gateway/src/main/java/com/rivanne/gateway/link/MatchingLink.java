@@ -23,6 +23,7 @@ public final class MatchingLink {
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 50;
 
+  private final EventLoop loop;
   private final Listener listener;
   private final ReconnectingLink link;
   // Copies of the frames that arrived after heldMessage.
@@ -33,6 +34,7 @@ public final class MatchingLink {
   private int ticksSincePing;
 
   public MatchingLink(EventLoop loop, Endpoint endpoint, Listener listener) {
+    this.loop = loop;
     this.listener = listener;
     link = new ReconnectingLink(loop, endpoint, new LinkHandler());
   }
@@ -108,7 +110,7 @@ public final class MatchingLink {
   }
 
   private void sendPing(Connection connection) {
-    Ping.send(connection);
+    Ping.send(connection, loop.getTimeNs());
     pingUnanswered = true;
     ticksSincePing = 0;
   }

@@ -2,9 +2,12 @@ package com.rivanne.node.control;
 
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.PresenceUpdate;
+import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.node.control.SessionPresence.SessionLogon;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cancel-on-disconnect sessions that are connected through one gateway loop. They count only
@@ -16,25 +19,42 @@ public final class LinkPresence {
 
   private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
   private final SessionPresence allLinks;
+  private final GatewayClock gatewayClock = new GatewayClock();
+  // Null until the first update.
+  private @Nullable GatewayLoop source;
   private int silentTicks;
   private boolean closed;
+
+  private record GatewayLoop(int nodeId, int loopIndex) {}
 
   LinkPresence(SessionPresence allLinks) {
     this.allLinks = allLinks;
   }
 
-  public void applyUpdate(PresenceUpdate update) {
+  public void applyUpdate(int gatewayId, PresenceUpdate update) {
     onPing();
-    for (int index = 0; index < update.sessions().size(); index++) {
-      GracePeriod session = update.sessions().get(index);
+    for (SessionEvent event : update.events()) {
+      GracePeriod session = event.period();
       if (session.periodMs() != PresenceUpdate.DISCONNECTED) {
-        SessionLogon logon = allLinks.createLogon(session.periodMs(), update.getLogonAgeMs(index));
+        long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
+        var logon = new SessionLogon(session.periodMs(), timeNs);
         logons.put(session.sessionId(), logon);
         allLinks.onConnect(session.sessionId(), logon);
       } else if (logons.remove(session.sessionId()) != null) {
         allLinks.onDisconnect(session.sessionId());
       }
     }
+    if (source == null) {
+      source = new GatewayLoop(gatewayId, update.loopIndex());
+      allLinks.getLinksBefore(this).stream()
+          .filter(link -> Objects.equals(link.source, source))
+          .forEach(LinkPresence::onReplaced);
+    }
+  }
+
+  /** Takes the time of the gateway's monotonic clock at which it sent a ping. */
+  public void addClockSample(long gatewayTimeNs) {
+    gatewayClock.addPing(gatewayTimeNs, allLinks.getTimeNs());
   }
 
   public void onPing() {
@@ -48,9 +68,8 @@ public final class LinkPresence {
   public void onClose(boolean closedLocally) {
     closed = true;
     // Either end closes a link whose peer does not answer, which says nothing of the clients.
-    if (isResponsive() && !closedLocally && !allLinks.wasPausedRecently()) {
-      silentTicks = MAX_SILENT_TICKS;
-      logons.keySet().forEach(allLinks::onDisconnect);
+    if (!closedLocally) {
+      disconnectSessions();
     }
   }
 
@@ -69,6 +88,21 @@ public final class LinkPresence {
 
   void onTick() {
     if (isResponsive() && ++silentTicks == MAX_SILENT_TICKS) {
+      logons.keySet().forEach(allLinks::onDisconnect);
+    }
+  }
+
+  /** The gateway loop has reported its sessions on a later link. */
+  private void onReplaced() {
+    if (closed) {
+      disconnectSessions();
+    }
+  }
+
+  private void disconnectSessions() {
+    // After a pause, a session may have moved to a gateway loop whose new link is not yet open.
+    if (isResponsive() && !allLinks.wasPausedRecently()) {
+      silentTicks = MAX_SILENT_TICKS;
       logons.keySet().forEach(allLinks::onDisconnect);
     }
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -100,8 +99,13 @@ public final class SessionPresence {
     return tick < pauseExpiryTick || loop.getTimeNs() - tickTimeNs > MIN_PAUSE_NS;
   }
 
-  SessionLogon createLogon(long periodMs, long ageMs) {
-    return new SessionLogon(periodMs, loop.getTimeNs() - TimeUnit.MILLISECONDS.toNanos(ageMs));
+  long getTimeNs() {
+    return loop.getTimeNs();
+  }
+
+  /** Returns the links that were accepted before {@code link}, which must not have ended. */
+  List<LinkPresence> getLinksBefore(LinkPresence link) {
+    return links.subList(0, links.indexOf(link));
   }
 
   void onConnect(long sessionId, SessionLogon logon) {

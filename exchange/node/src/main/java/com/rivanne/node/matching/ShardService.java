@@ -133,7 +133,8 @@ final class ShardService implements Acceptor {
         case CHECKPOINT_REQUEST -> onCheckpointRequest(CheckpointRequest.readFrom(frame));
         case DAY_REQUEST -> onDayRequest(DayRequest.readFrom(frame));
         case MARKET -> onMarketMessage(MarketMessage.readFrom(frame));
-        case PRESENCE -> presence.applyUpdate(PresenceUpdate.readFrom(frame));
+        case PRESENCE ->
+            presence.applyUpdate(connection.getPeerNodeId(), PresenceUpdate.readFrom(frame));
         case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
         case PAGE_REQUEST -> onPageRequest(PageRequest.readFrom(frame));
         case QUERY_REQUEST -> onQueryRequest(QueryRequest.readFrom(frame));
@@ -168,6 +169,9 @@ final class ShardService implements Acceptor {
 
     private void onPing(ByteReader frame) {
       Ping.checkVersion(frame);
+      if (frame.hasRemaining()) {
+        presence.addClockSample(frame.readLong());
+      }
       Ping.send(connection);
       ticksSincePing = 0;
       presence.onPing();

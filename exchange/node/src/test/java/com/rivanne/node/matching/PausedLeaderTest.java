@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.PresenceUpdate;
+import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -51,6 +52,7 @@ class PausedLeaderTest extends MatchingRoleFixture {
   }
 
   private void announceSession(RecordingGateway link) {
-    runOnHost(gatewayHost, () -> new PresenceUpdate(List.of(SESSION)).send(link.connection));
+    var update = new PresenceUpdate(0, List.of(new SessionEvent(SESSION, 0)));
+    runOnHost(gatewayHost, () -> update.send(link.connection));
   }
 }
