@@ -8,8 +8,8 @@
 So did `order query`, `order list` and `book`, and the library's two subscriptions. The commands that send orders rejected a new symbol that
 was typed in another letter case, and `GET /v1/instruments` omitted it. FIX rejected any request for the symbol, and the firm's Logon.
 
-**Fix.** Each calls `RivanneClient.confirmListing` before it denies a name. `replay` waits for that once, and follows later changes of
-the listing. `GET /v1/instruments` takes the instruments from the shards' answers that give their states.
+**Fix.** Each calls `RivanneClient.confirmListing` before it denies a name. `replay` leaves that to
+[the library](replay-denies-added-symbol.md). `GET /v1/instruments` takes the instruments from the shards' answers that give their states.
 FIX pauses its input at an unlisted symbol, which keeps the order of requests, and sends the same query (`ListingBarrier`).
 
 **Tests.** `OutdatedGatewayTest`, `FixListingTest` and `ListingChangeTest`.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -181,6 +182,10 @@ final class FutureAdapter implements SessionListener {
           }
           future.complete(symbols);
         });
+  }
+
+  void setSymbolResolver(BiFunction<ReferenceData, String, String> resolver) {
+    getSession().getHeldRequests().setSymbolResolver(resolver);
   }
 
   void confirmListing(CompletableFuture<ReferenceData> future) {

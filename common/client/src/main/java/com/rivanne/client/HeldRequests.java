@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,19 @@ final class HeldRequests {
   // The elements of the queue that wait in UnlistedRequests.
   private int unlistedCount;
   private boolean releasing;
+  private BiFunction<ReferenceData, String, String> symbolResolver = (listing, symbol) -> symbol;
+  // The listing by which undecidedSymbols were last resolved.
+  private long resolvedDigest;
 
   HeldRequests(ClientSession session, RequestRouter router, SessionListener listener) {
     this.session = session;
     this.router = router;
     this.listener = listener;
+  }
+
+  /** Implements {@link RivanneClient#setSymbolResolver}. */
+  void setSymbolResolver(BiFunction<ReferenceData, String, String> resolver) {
+    symbolResolver = resolver;
   }
 
   int getRequestCount() {
@@ -70,6 +79,9 @@ final class HeldRequests {
   @Nullable Reason submitUnlistedRequest(
       OrderRequest request, @Nullable String symbol, long correlationId) {
     HeldRequest held = new HeldRequest(request, symbol, correlationId);
+    if (symbol != null && held.resolveShard(getListing()) >= 0) {
+      return submitRequest(held.request, correlationId);
+    }
     Reason refusal =
         session
             .getUnlistedRequests()
@@ -117,7 +129,7 @@ final class HeldRequests {
       if (held.symbol == null) {
         undecidedIds.add(held.request.getInstrumentId());
       } else {
-        undecidedSymbols.add(held.symbol);
+        undecidedSymbols.add(symbolResolver.apply(getListing(), held.symbol));
       }
     }
     if (result != null) {
@@ -136,7 +148,17 @@ final class HeldRequests {
     return !(undecidedIds.isEmpty() && undecidedSymbols.isEmpty())
         && (isWildcard(request)
             || undecidedIds.contains(request.getInstrumentId())
-            || undecidedSymbols.contains(getListing().getSymbol(request.getInstrumentId())));
+            || hasUndecidedSymbol(request.getInstrumentId()));
+  }
+
+  private boolean hasUndecidedSymbol(int instrumentId) {
+    ReferenceData listing = getListing();
+    if (listing.getDigest() != resolvedDigest) {
+      resolvedDigest = listing.getDigest();
+      undecidedSymbols.addAll(
+          undecidedSymbols.stream().map(symbol -> symbolResolver.apply(listing, symbol)).toList());
+    }
+    return undecidedSymbols.contains(listing.getSymbol(instrumentId));
   }
 
   private ReferenceData getListing() {
@@ -147,7 +169,7 @@ final class HeldRequests {
     return ReferenceData.getWildcardShard(request) >= 0;
   }
 
-  private static final class HeldRequest {
+  private final class HeldRequest {
     private final OrderRequest request;
     private final @Nullable String symbol;
     private final long correlationId;
@@ -163,7 +185,7 @@ final class HeldRequests {
     /** Sets the ID of {@code symbol}. Returns -1 if {@code listing} lacks the instrument. */
     int resolveShard(ReferenceData listing) {
       if (symbol != null) {
-        Instrument instrument = listing.findInstrument(symbol);
+        Instrument instrument = listing.findInstrument(symbolResolver.apply(listing, symbol));
         if (instrument == null) {
           return -1;
         }

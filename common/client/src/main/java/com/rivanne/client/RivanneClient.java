@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,15 @@ public final class RivanneClient implements AutoCloseable {
    */
   public CompletableFuture<ReferenceData> confirmListing() {
     return runOnLoop(adapter::confirmListing);
+  }
+
+  /**
+   * Lets later requests and mass cancels spell a symbol differently from the venue. For an unlisted
+   * symbol, {@code resolver} gets each listing until shard 0 has confirmed one, and returns the
+   * listed spelling or its argument. It runs on the client's thread.
+   */
+  public void setSymbolResolver(BiFunction<ReferenceData, String, String> resolver) {
+    loop.execute(() -> adapter.setSymbolResolver(resolver));
   }
 
   /** Returns the firms that the credential can act for. */

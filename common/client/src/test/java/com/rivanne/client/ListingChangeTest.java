@@ -13,6 +13,7 @@ import com.rivanne.protocol.ReportTopic;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,34 @@ class ListingChangeTest implements SessionListener {
   }
 
   @Test
+  void shouldResolveAnUnlistedSymbolWithTheConfirmedListing() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    client.setSymbolResolver(ListingChangeTest::resolveUpperCase);
+    venue.shardListing = appendInstrument("NEW");
+
+    var first = client.submitRequest(createOrder("first", "new"));
+    var second = client.submitRequest(createOrder("second", "NEW"));
+    fixture.awaitValue(CompletableFuture.allOf(first, second));
+    fixture.awaitValue(client.submitRequest(createOrder("third", "new")));
+
+    assertThat(venue.orderIdsByClientId.keySet()).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void shouldBlockEverySpellingOfAnUndecidedSymbolInStrictOrder() {
+    RivanneClient client = fixture.connectClient(ClientFixture.RETRYING.withStrictOrder(true));
+    client.setSymbolResolver(ListingChangeTest::resolveUpperCase);
+    venue.shardListing = appendInstrument("NEW");
+    venue.queryReason = Reason.NO_LEADER;
+    fixture.awaitValue(client.submitRequest(createOrder("undecided", "new")));
+    venue.queryReason = Reason.NONE;
+
+    Result result = fixture.awaitValue(client.submitRequest(createOrder("successor", "NEW")));
+
+    assertThat(result.reason()).isEqualTo(Reason.OUT_OF_ORDER);
+  }
+
+  @Test
   void shouldNotSendAHeldRequestToTheIdsNewInstrument() {
     venue.logonListing = appendInstrument("WRONG");
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
@@ -253,6 +282,11 @@ class ListingChangeTest implements SessionListener {
     Runnable action = nextResultAction;
     nextResultAction = () -> {};
     action.run();
+  }
+
+  private static String resolveUpperCase(ReferenceData listing, String text) {
+    String symbol = text.toUpperCase(Locale.ROOT);
+    return listing.findInstrument(symbol) == null ? text : symbol;
   }
 
   private ClientSession openSession() {

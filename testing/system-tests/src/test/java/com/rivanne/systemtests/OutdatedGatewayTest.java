@@ -102,6 +102,33 @@ class OutdatedGatewayTest {
     calls.forEach(call -> call.get().assertSuccess());
   }
 
+  @Test
+  void shouldResolveTheLetterCaseOfASymbolThatIsAddedDuringAReplay(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    String listedSymbol = cluster.getConfig().instruments().getFirst().symbol();
+    var rows = new StringBuilder("1,typo,new,TYPO,buy,limit,day,1,1,\n");
+    rows.append("1,marker,new,%s,buy,limit,day,1,1,\n".formatted(listedSymbol));
+    for (int index = 0; index < 100; index++) {
+      String symbol = index % 2 == 0 ? "LATE" : "late";
+      rows.append("1,row%d,new,%s,buy,limit,day,1,1,\n".formatted(index, symbol));
+    }
+    Path orders = UpFixture.writeOrderFile(directory, rows.toString());
+    CompletableFuture<CommandOutput> replay =
+        CompletableFuture.supplyAsync(
+            () -> commands.runInProcess("replay --rate 25", orders), Thread::startVirtualThread);
+    Polling.waitUntil(
+        "the replay has sent the row after its first unlisted symbol",
+        () -> commands.runInProcess("order list --firm 1").stdout().contains("marker"));
+
+    callAfterMissedAddition("instrument add LATE --tick-size 1", List.of());
+
+    List<String> results = replay.join().stdout().lines().skip(3).toList();
+    assertThat(results).hasSize(100);
+    // Only the rows that precede the addition may be denied.
+    assertThat(results.stream().dropWhile(row -> row.contains("unknown_instrument")))
+        .noneMatch(row -> row.contains("unknown_instrument"));
+  }
+
   private void assertNotDeniedOverHttp(String addition, String... paths)
       throws InterruptedException {
     List<Supplier<ApiClient.Reply>> calls = new ArrayList<>();

@@ -1,6 +1,5 @@
 package com.rivanne.cli.order;
 
-import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.MassCancelResult;
@@ -11,7 +10,6 @@ import com.rivanne.console.output.RowWriter;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ResultStatus;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -46,13 +44,11 @@ final class ReplayPipeline {
   private final RowWriter writer;
   private final long sendIntervalNs;
   private final Deque<UnprintedRow> unprintedRows = new ArrayDeque<>();
-  // The element at index allShards counts the mass cancels that go to every shard.
+  // The element at index allShards counts the mass cancels, and the rows of unlisted symbols.
   private final int[] unprintedCountByShard;
   private final int allShards;
   private final Map<ResultStatus, Long> resultCounts = new EnumMap<>(ResultStatus.class);
-  private ReferenceData referenceData;
-  private SymbolResolver symbolResolver;
-  private boolean confirmationAttempted;
+  private final CachingSymbolResolver symbolResolver = new CachingSymbolResolver();
   private long nextSendNs = System.nanoTime();
 
   private record UnprintedRow(int shard, CompletableFuture<Answer> result) {}
@@ -66,18 +62,18 @@ final class ReplayPipeline {
     this.dayOption = dayOption;
     tradingDay = dayOption.selectDay(client);
     this.writer = writer;
-    referenceData = client.getReferenceData();
-    symbolResolver = new SymbolResolver(referenceData);
+    // The client's thread resolves a symbol that is unlisted here, once it has been added.
+    client.setSymbolResolver(new CachingSymbolResolver()::resolveSymbol);
     sendIntervalNs = Math.round(TimeUnit.SECONDS.toNanos(1) / rowsPerSecond);
-    allShards = referenceData.getShardCount();
+    allShards = client.getReferenceData().getShardCount();
     unprintedCountByShard = new int[allShards + 1];
   }
 
   void sendRequest(Request request) {
     String symbol = resolveSymbol(request.instrument());
-    Instrument instrument = referenceData.findInstrument(symbol);
+    Instrument instrument = client.getReferenceData().findInstrument(symbol);
     sendRow(
-        instrument == null ? 0 : instrument.shard(),
+        instrument == null ? allShards : instrument.shard(),
         () ->
             submitRow(
                     () -> client.submitRequest(request.withInstrument(symbol), tradingDay),
@@ -100,20 +96,8 @@ final class ReplayPipeline {
                         new Answer(result.reason(), result.tradingDay(), ResultRow.of(result))));
   }
 
-  /** Waits for shard 0 at most once. The client confirms a symbol that stays unlisted. */
   private String resolveSymbol(String text) {
-    if (!symbolResolver.isListed(text)) {
-      if (!confirmationAttempted) {
-        confirmationAttempted = true;
-        ListingChecks.tryConfirmSymbol(client, text);
-      }
-      ReferenceData latest = client.getReferenceData();
-      if (latest.getDigest() != referenceData.getDigest()) {
-        referenceData = latest;
-        symbolResolver = new SymbolResolver(latest);
-      }
-    }
-    return symbolResolver.resolveSymbol(text);
+    return symbolResolver.resolveSymbol(client.getReferenceData(), text);
   }
 
   /** Gives a row its result even if the client terminates, as it does after a revocation. */
@@ -167,7 +151,11 @@ final class ReplayPipeline {
     Answer answer = row.result().join();
     dayOption.addResult(answer.reason(), answer.tradingDay());
     resultCounts.merge(answer.reason().getStatus(), 1L, Long::sum);
-    answer.row().writeTo(writer);
+    ResultRow result = answer.row();
+    if (row.shard() == allShards) {
+      result = result.withInstrument(resolveSymbol(result.instrument()));
+    }
+    result.writeTo(writer);
   }
 
   private void waitForSendTime() {

@@ -66,6 +66,10 @@ record ResultRow(
         "trading_day");
   }
 
+  ResultRow withInstrument(String symbol) {
+    return new ResultRow(firm, clientOrderId, symbol, result, reason, orderId, tradingDay);
+  }
+
   void writeTo(RowWriter writer) {
     writer.writeRow(firm, clientOrderId, instrument, result, reason, orderId, tradingDay);
   }
