@@ -262,6 +262,12 @@ Start with the [baseline](baseline.md).
 - [Shards ignored every cut after a stopped recovery of the ledger](fence-of-a-stopped-recovery.md)
 - [`RecoveryDuringMoveTest` read the status during a handover](status-during-a-handover.md)
 - [A local file decided which process was a node's successor](successor-confirmed-by-peers.md)
+- [A follower that saved space could not return once it needed a snapshot](download-on-a-full-follower.md)
+- [FIX messages behind an unknown symbol were dropped at a close of the socket](fix-close-behind-unlisted-symbol.md)
+- [FIX repeats that traded twice, and resends that were rejected, near the open](fix-creation-interval.md)
+- [A cut-off gateway rejected the FIX cancel of a live order](fix-cut-off-cancel.md)
+- [A follower saved space although settlement needed its seal reports](seal-reports-of-a-full-follower.md)
+- [`status` in an outdated directory reported a healthy shard as lost](status-with-an-outdated-directory.md)
 
 ## Past runs
 

@@ -10,6 +10,10 @@ disk and the identity of the real successor.
 
 **Fix.** `replace` and `add-node` start the node only if `--address` belongs to this machine.
 
+**A later find.** Another independent test (a model) showed the same cause in `restore`: every machine restored such a node, and the cluster could not
+start. An operator's directory also never fetched its replacement. A loopback listen address now makes a node local only if the command names it
+(`ReplacementTest.shouldSelectARemoteNodeThatListensOnLoopbackOnlyByName`).
+
 **Test.** `ReplacementTest.shouldNotStartASuccessorHereBecauseItListensOnLoopback`.
 
 **Cost.** Behind address translation, the operator starts the node even if the command runs on its machine.

@@ -47,7 +47,7 @@ public final class NodeProcesses {
   NodeLauncher createLauncher(List<NodeConfig> nodes, Deployment deployment, PrintWriter progress)
       throws IOException {
     Machine machine = Machine.detectResources();
-    List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
+    List<NodeConfig> localNodes = deployment.addLocalNodes(nodes);
     List<NodeConfig> stoppedNodes = nodes.stream().filter(node -> !isRunning(node.name())).toList();
     long availableBytes = Machine.readAvailableBytes();
     int shardCount = deployment.config().getShardCount();
@@ -78,7 +78,7 @@ public final class NodeProcesses {
     command.add("setsid");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readCommonJvmOptions());
-    List<NodeConfig> localNodes = deployment.selectLocalNodes(List.of());
+    List<NodeConfig> localNodes = deployment.addLocalNodes(List.of(node));
     int shardCount = deployment.config().getShardCount();
     command.addAll(Machine.detectResources().getJvmOptions(node, localNodes, shardCount));
     command.addAll(extraJvmOptions);

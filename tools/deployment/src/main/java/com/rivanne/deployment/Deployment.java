@@ -70,17 +70,24 @@ public record Deployment(
   /** Returns the nodes in {@code names}, which must be local, or all local nodes if it is empty. */
   public List<NodeConfig> selectLocalNodes(List<String> names) {
     if (names.isEmpty()) {
-      return config.nodes().stream().filter(node -> getAddresses(node).isLocal()).toList();
+      return addLocalNodes(List.of());
     }
     List<NodeConfig> nodes = selectNodes(names);
     for (NodeConfig node : nodes) {
-      if (!getAddresses(node).isLocal()) {
+      if (!getAddresses(node).mayBeLocal()) {
         throw new InputException(
             "the address of %s, %s, is not on this machine"
                 .formatted(node.name(), getAddresses(node).nodePort().advertised()));
       }
     }
     return nodes;
+  }
+
+  /** Returns {@code nodes} and the local nodes, in the order of the configuration. */
+  public List<NodeConfig> addLocalNodes(List<NodeConfig> nodes) {
+    return config.nodes().stream()
+        .filter(node -> nodes.contains(node) || getAddresses(node).isLocal())
+        .toList();
   }
 
   /** Returns a copy with other node IDs for each shard's replicas, the preferred leader first. */

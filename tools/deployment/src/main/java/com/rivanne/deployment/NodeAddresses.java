@@ -83,8 +83,14 @@ public record NodeAddresses(
         && nodePort.advertised().port() == nodePort.listen().port();
   }
 
-  /** Returns whether the node runs on this machine. */
+  /** Returns whether the node has an address of this machine that no other machine has. */
   public boolean isLocal() {
+    return isAdvertisedLocally()
+        || (!nodePort.listen().isLoopback() && nodePort.listen().isLocal());
+  }
+
+  /** Returns whether the node could run on this machine, as any that listens on loopback could. */
+  public boolean mayBeLocal() {
     return nodePort.listen().isLocal() || isAdvertisedLocally();
   }
 }

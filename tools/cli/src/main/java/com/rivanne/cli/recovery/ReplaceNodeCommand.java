@@ -150,7 +150,7 @@ public final class ReplaceNodeCommand extends ClusterCommand {
     var endpoint = new Endpoint.Service(node.id(), 0, ServiceId.REPLACEMENT);
     // Such a node reads the file that was just edited when it starts again.
     boolean sharesFile =
-        connection.getDeployment().getAddresses(node).isLocal()
+        connection.getDeployment().getAddresses(node).mayBeLocal()
             && FileStatus.exists(getClusterDirectory().getPidFile(node.name()));
     return connection
         .getSession()

@@ -103,7 +103,7 @@ public final class RenewCommand extends ClusterCommand {
   /** Returns whether {@code node} is stopped and starts from this cluster directory. */
   private boolean readsFileAtStart(Deployment deployment, NodeConfig node) {
     ClusterDirectory directory = getClusterDirectory();
-    return deployment.getAddresses(node).isLocal()
+    return deployment.getAddresses(node).mayBeLocal()
         && (directory.isUnformatted() || FileStatus.exists(directory.getNodeDirectory(node.name())))
         && PidFile.findProcessId(directory, node.name()).isEmpty();
   }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.rivanne.cli.Main;
+import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
+import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.ListingFiles;
 import com.rivanne.deployment.NodeAddresses;
@@ -123,6 +125,17 @@ class ReplacementTest {
 
     assertThat(errors.toString()).contains("Install the output of 'rivanne bundle " + name);
     assertThatThrownBy(() -> checkIncarnation(name)).hasMessageContaining("has been replaced");
+  }
+
+  @Test
+  void shouldSelectARemoteNodeThatListensOnLoopbackOnlyByName() throws IOException {
+    var port = new NodeAddresses.Port(Address.parse("192.0.2.1:9"), readPort(1).listen());
+    new Replacement(1, 1, port).applyTo(directory);
+    Deployment deployment = ClusterFileReader.readDeployment(directory);
+    NodeConfig node = deployment.config().getNode(1);
+
+    assertThat(deployment.selectLocalNodes(List.of())).isNotEmpty().doesNotContain(node);
+    assertThat(deployment.selectLocalNodes(List.of(node.name()))).containsExactly(node);
   }
 
   private void checkIncarnation(String name) throws IOException {
