@@ -268,6 +268,10 @@ Start with the [baseline](baseline.md).
 - [A cut-off gateway rejected the FIX cancel of a live order](fix-cut-off-cancel.md)
 - [A follower saved space although settlement needed its seal reports](seal-reports-of-a-full-follower.md)
 - [`status` in an outdated directory reported a healthy shard as lost](status-with-an-outdated-directory.md)
+- [A request from a callback overtook a held request for a new instrument](callback-overtakes-held-request.md)
+- [A logon that a node read late replaced the grace period of a later one](delayed-logon.md)
+- [A closed link delayed cancel-on-disconnect after its gateway had reconnected](replaced-link-delays-cancel.md)
+- [`replay` denied a symbol that was added while it ran](replay-denies-added-symbol.md)
 
 ## Past runs
 

@@ -99,8 +99,8 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   /**
-   * A leader that still has a quorum is not the lost one that the fence was meant for: the recovery
-   * stopped, and the original disks have returned.
+   * The shard has seen no recovered ledger. If this leader has a quorum, the recovery has stopped
+   * and the original disks have returned.
    */
   @Override
   public void onCutRefusal(long minLedgerTerm) {

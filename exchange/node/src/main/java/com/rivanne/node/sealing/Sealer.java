@@ -49,6 +49,7 @@ public final class Sealer {
   private boolean ledgerSpaceLow;
   private @Nullable Cut lastCut;
   private long lastCutTimeNs;
+  private long highestLedgerTerm;
 
   public Sealer(Host host, int loopIndex, ClusterView cluster, NodeConfig node) {
     loop = host.getEventLoops().get(loopIndex);
@@ -113,6 +114,7 @@ public final class Sealer {
   private void onCut(Cut cut) {
     ledgerSpaceLow = cut.ledgerSpaceLow();
     lastCut = cut;
+    highestLedgerTerm = Math.max(highestLedgerTerm, cut.ledgerTerm());
     lastCutTimeNs = loop.getTimeNs();
     shards.values().forEach(hosted -> hosted.pacer().onCut(cut));
   }
@@ -168,7 +170,9 @@ public final class Sealer {
       }
       for (HostedShard hosted : shards.values()) {
         long minLedgerTerm = hosted.shard().getMinLedgerTerm();
-        if (cut.ledgerTerm() < minLedgerTerm) {
+        // A replaced majority that still runs must not learn the term of a completed recovery.
+        if (hosted.shard().getReplica().isLeader()
+            && Math.max(cut.ledgerTerm(), highestLedgerTerm) < minLedgerTerm) {
           new CutRefusal(minLedgerTerm).send(connection);
           break;
         }

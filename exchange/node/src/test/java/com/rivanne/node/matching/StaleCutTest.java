@@ -7,6 +7,7 @@ import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.node.sealing.Sealer;
+import com.rivanne.node.sealing.SettlementMessage;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.ShardEpochs;
@@ -15,6 +16,7 @@ import com.rivanne.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StaleCutTest {
@@ -24,9 +26,12 @@ class StaleCutTest {
   private final Replica replica = new ScriptedReplica(matchingHost);
   private final ShardEpochs epochs = new ShardEpochs();
   private final List<DaySchedule> proposedSchedules = new ArrayList<>();
+  private final List<SettlementMessage> replies = new ArrayList<>();
+  private final Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7);
+  private final Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001);
 
-  @Test
-  void shouldIgnoreDayCloseInADelayedCutOfASupersededLedgerLeader() {
+  @BeforeEach
+  void startFencedShard() {
     epochs.sealEpochs(5, 0);
     epochs.raiseMinLedgerTerm(1_000_000);
     matchingHost
@@ -36,9 +41,22 @@ class StaleCutTest {
                 new Sealer(matchingHost, 0, CLUSTER, CLUSTER.getNode(0))
                     .addShard(new RecordingShard()));
     simulator.runFor(Duration.ofMillis(100));
-    Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7);
-    Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001);
+  }
 
+  @Test
+  void shouldTellTheFenceOnlyUntilARecoveredLedgerHasSentACut() {
+    sendOnNewConnection(lostLeaderCut);
+    assertThat(replies).containsOnlyOnce(new SettlementMessage.CutRefusal(1_000_000));
+
+    sendOnNewConnection(recoveredLeaderCut);
+    replies.clear();
+    sendOnNewConnection(lostLeaderCut);
+
+    assertThat(replies).isNotEmpty().noneMatch(SettlementMessage.CutRefusal.class::isInstance);
+  }
+
+  @Test
+  void shouldIgnoreDayCloseInADelayedCutOfASupersededLedgerLeader() {
     sendOnNewConnection(recoveredLeaderCut);
     sendOnNewConnection(lostLeaderCut);
 
@@ -48,7 +66,11 @@ class StaleCutTest {
   private void sendOnNewConnection(Cut cut) {
     var loop = ledgerHost.getEventLoop(0);
     var endpoint = CLUSTER.getEndpoint(0, 0, ServiceId.SETTLEMENT);
-    loop.execute(() -> cut.send(loop.connect(endpoint, (_, _) -> {})));
+    loop.execute(
+        () ->
+            cut.send(
+                loop.connect(
+                    endpoint, (_, frame) -> replies.add(SettlementMessage.readFrom(frame)))));
     simulator.runFor(Duration.ofMillis(100));
   }
 
