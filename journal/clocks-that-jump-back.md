@@ -13,8 +13,7 @@ back of 7 s before the jump forward.
 
 **Rejected.** Removing the correction, which would leave a shard frozen after one jump of a machine that runs all nodes.
 
-**What remains.** A node that starts while most clocks are behind sees exactly what one sees whose shard was ahead. Either choice is wrong in one
-of the two cases. `WallClockScenarioTest.shouldNotSetARightTimeBackAfterARestart` is expected to fail.
+A node that starts while most clocks are behind needed [another fix](restart-with-slow-clocks.md).
 
 **Test.** `WallClockScenarioTest.shouldNotSetARightTimeBack` and `shouldCorrectAJumpForwardThatFollowsAJumpBack`.
 

@@ -31,6 +31,7 @@ import java.util.List;
  *       | 12 count:varint gracePeriod*
  *       | 13 settledEpoch:varint daySchedule
  *       | 14 minLedgerTerm:varint
+ *       | 15 confirmedTimeUs:varint entry
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -87,7 +88,8 @@ public final class ShardEntries {
     RESET_TIME,
     SET_GRACE_PERIODS,
     CATCH_UP,
-    FENCE_CUTS
+    FENCE_CUTS,
+    CONFIRMED_TIME
   }
 
   private ShardEntries() {}
@@ -229,7 +231,16 @@ public final class ShardEntries {
 
   /** Stamps an entry that can cause reports with the leader's wall time. */
   public static byte[] addTime(byte[] payload, long timeUs) {
-    ByteWriter entry = beginEntry(Type.TIME, payload.length);
+    return prependTime(Type.TIME, payload, timeUs);
+  }
+
+  /** As {@link #addTime}, for a time that most nodes' clocks show and no jump forward caused. */
+  public static byte[] addConfirmedTime(byte[] payload, long timeUs) {
+    return prependTime(Type.CONFIRMED_TIME, payload, timeUs);
+  }
+
+  private static byte[] prependTime(Type type, byte[] payload, long timeUs) {
+    ByteWriter entry = beginEntry(type, payload.length);
     entry.writeVarLong(timeUs);
     entry.writeBytes(payload);
     return entry.toByteArray();
@@ -237,12 +248,20 @@ public final class ShardEntries {
 
   /** Moves past the time with which {@code entry} may start, and returns it or else none. */
   public static long readTime(ByteReader entry) {
-    int offset = entry.getPosition();
-    if (readType(entry) == Type.TIME) {
-      return entry.readVarLong();
+    Type type = peekType(entry);
+    if (type != Type.TIME && type != Type.CONFIRMED_TIME) {
+      return Timestamps.NONE;
     }
+    entry.skipBytes(1);
+    return entry.readVarLong();
+  }
+
+  /** Returns the type with which {@code entry} starts, without moving past it. */
+  static Type peekType(ByteReader entry) {
+    int offset = entry.getPosition();
+    Type type = readType(entry);
     entry.setPosition(offset);
-    return Timestamps.NONE;
+    return type;
   }
 
   /** Moves past the verdicts with which {@code entry} may start, and wraps them. */

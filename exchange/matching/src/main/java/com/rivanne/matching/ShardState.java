@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 3;
+  private static final int SNAPSHOT_VERSION = 4;
   // More than one wrong clock can add to the time.
   private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
@@ -57,6 +57,7 @@ public final class ShardState {
   private int clusterVersion = ClusterVersions.V1;
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
+  private long confirmedTimeUs;
 
   /**
    * Creates an empty shard, or restores one.
@@ -112,6 +113,9 @@ public final class ShardState {
       if (snapshotVersion >= 3) {
         history.getDays().getInstrumentIdBounds().restoreState(snapshot);
       }
+      if (snapshotVersion >= 4) {
+        confirmedTimeUs = snapshot.readVarLong();
+      }
     }
     bookPreloader =
         new BookPreloader(markets.getOrders(), markets::getBooks, RecordWindow.CAPACITY);
@@ -136,6 +140,11 @@ public final class ShardState {
   /** Returns whether the shard's time exceeds {@code timeUs} by enough to be set back. */
   public boolean isFarAheadOf(long timeUs) {
     return timeUs > 0 && history.getTimeUs() - timeUs > MAX_TIME_LEAD_US;
+  }
+
+  /** Returns the latest {@link ShardEntries#addConfirmedTime confirmed time}, or 0. */
+  public long getConfirmedTimeUs() {
+    return confirmedTimeUs;
   }
 
   public boolean isConfigured() {
@@ -197,10 +206,11 @@ public final class ShardState {
 
   /** As above. A suspended entry must stay at its position in its array. */
   public boolean applyEntry(ByteReader entry, ResultListener results) {
-    history.advanceTime(ShardEntries.readTime(entry));
+    advanceTime(entry);
     ShardEntries.readVerdicts(entry, verdicts);
     switch (ShardEntries.readType(entry)) {
-      case VERDICTS, TIME -> throw new MalformedDataException("entry repeats its time or verdicts");
+      case VERDICTS, TIME, CONFIRMED_TIME ->
+          throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> markets.applyConfig(ShardConfig.readFrom(entry));
       case RAISE_VERSION -> raiseVersion(entry.readVarInt());
       case RAISE_VERSION_WITH_KEY -> {
@@ -285,6 +295,7 @@ public final class ShardState {
     Consumer<ByteWriter> capturedRevocations = revocations.captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
+    long capturedConfirmedTimeUs = confirmedTimeUs;
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
       writer.writeByte(SNAPSHOT_VERSION);
@@ -309,6 +320,7 @@ public final class ShardState {
         writer.writeVarLong(requiredSealEpoch);
       }
       capturedIdBounds.accept(writer);
+      writer.writeVarLong(capturedConfirmedTimeUs);
       return files;
     };
   }
@@ -326,8 +338,18 @@ public final class ShardState {
     digest.addTotal(commands.getControls().revision());
   }
 
+  private void advanceTime(ByteReader entry) {
+    boolean confirmed = ShardEntries.peekType(entry) == ShardEntries.Type.CONFIRMED_TIME;
+    long timeUs = ShardEntries.readTime(entry);
+    history.advanceTime(timeUs);
+    if (confirmed) {
+      confirmedTimeUs = Math.max(confirmedTimeUs, timeUs);
+    }
+  }
+
   private void resetTime(long timeUs) {
     if (isFarAheadOf(timeUs)) {
+      confirmedTimeUs = Math.min(confirmedTimeUs, timeUs);
       history.resetTime(timeUs);
       days.limitOpenTimes(timeUs);
     }

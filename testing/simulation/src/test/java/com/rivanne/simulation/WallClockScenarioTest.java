@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.MassCancel;
 import com.rivanne.client.OrderQuery;
 import com.rivanne.client.Request;
 import com.rivanne.client.RivanneClient;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times of a shard's reports while wall clocks are wrong, and afterwards. */
 class WallClockScenarioTest {
@@ -103,9 +103,6 @@ class WallClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node that starts while most clocks are behind takes the shard's time to be false",
-      withExceptions = AssertionError.class)
   void shouldNotSetARightTimeBackAfterARestart() {
     Instant rightTime = submitOrderAtRealTime("before");
     setAllClockErrors(Duration.ofDays(-1));
@@ -116,6 +113,38 @@ class WallClockScenarioTest {
     setAllClockErrors(Duration.ofDays(-1));
 
     assertThat(submitOrder("during")).isAfterOrEqualTo(rightTime);
+  }
+
+  @Test
+  void shouldNotSetARightTimeBackWhileRestartedClocksCatchUp() {
+    Instant rightTime = submitOrderAtRealTime("before");
+
+    restartAllNodes(Duration.ofSeconds(-40));
+
+    for (int elapsedS = 0; elapsedS < 50; elapsedS++) {
+      assertThat(submitOrder("during-" + elapsedS)).isAfterOrEqualTo(rightTime);
+      scenario.awaitResult(client.cancelOrders(MassCancel.forFirm(firm, "cancel-" + elapsedS)));
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void shouldCorrectAJumpForwardAfterAllNodesRestart() {
+    setAllClockErrors(Duration.ofDays(1));
+    Instant futureTime = submitOrder("during");
+    scenario.runFor(Duration.ofSeconds(30));
+
+    restartAllNodes(Duration.ZERO);
+
+    assertThat(submitOrderAtRealTime("corrected")).isBefore(futureTime);
+  }
+
+  private void restartAllNodes(Duration clockError) {
+    scenario.cluster.getNodes().forEach(SimulatedNode::killProcess);
+    scenario.cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    setAllClockErrors(clockError);
+    scenario.waitUntilUp();
+    scenario.runFor(Duration.ofSeconds(3));
   }
 
   private void setAllClockErrors(Duration error) {

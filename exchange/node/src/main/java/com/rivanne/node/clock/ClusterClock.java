@@ -74,6 +74,14 @@ public final class ClusterClock {
         > current.peerCount() + 1;
   }
 
+  /** As {@link #isConfirmed}, unless the clocks have jumped forward since they first agreed. */
+  public boolean isConfirmedWithoutJumpForward(long timeUs, EventLoop loop) {
+    OptionalLong firstOffsetUs = initialOffsetUs;
+    return firstOffsetUs.isPresent()
+        && getOffsetUs(timeUs) - firstOffsetUs.getAsLong() <= MAX_AGREEING_DIFFERENCE_US
+        && isConfirmed(timeUs, loop);
+  }
+
   /**
    * Returns the later of {@code timeUs} and the first confirmed time plus the monotonic time since.
    * That is the latter after a jump back that no jump forward explains.

@@ -228,7 +228,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   private byte[] addTime(byte[] payload) {
-    return ShardEntries.addTime(payload, context.getStampTimeUs());
+    long timeUs = context.getStampTimeUs();
+    return context.clock().isConfirmedWithoutJumpForward(timeUs, context.loop())
+        ? ShardEntries.addConfirmedTime(payload, timeUs)
+        : ShardEntries.addTime(payload, timeUs);
   }
 
   private void registerWithLoop() {

@@ -11,9 +11,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets a led shard's time back if it is far ahead of the clocks of most nodes, unless those have
- * only jumped back. Loop-owned.
+ * only jumped back, or are behind its confirmed time. Loop-owned.
  */
 final class TimeCorrector {
+  /** The operator's statement that the clocks are right, even if a confirmed time is later. */
+  static final String TRUST_CLOCKS_PROPERTY = "rivanne.trustClocks";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeCorrector.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -21,7 +24,9 @@ final class TimeCorrector {
   private final ClusterClock clock;
   private final Replica replica;
   private final ShardState state;
+  private final boolean clocksTrusted = Boolean.getBoolean(TRUST_CLOCKS_PROPERTY);
   private long nextProposalTimeNs;
+  private boolean warningLogged;
 
   TimeCorrector(EventLoop loop, ClusterClock clock, Replica replica, ShardState state) {
     this.loop = loop;
@@ -34,15 +39,31 @@ final class TimeCorrector {
   void checkTime() {
     long clockTimeUs = clock.getTimeUs(loop);
     long timeUs = clock.compensateJumpsBack(clockTimeUs);
-    if (state.isFarAheadOf(timeUs)
-        && loop.getTimeNs() - nextProposalTimeNs >= 0
-        && clock.isConfirmed(clockTimeUs, loop)
-        && replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
+    if (!state.isFarAheadOf(timeUs)
+        || loop.getTimeNs() - nextProposalTimeNs < 0
+        || !clock.isConfirmed(clockTimeUs, loop)) {
+      return;
+    }
+    if (timeUs < state.getConfirmedTimeUs() && !clocksTrusted) {
+      logClocksBehind(state.getConfirmedTimeUs() - timeUs);
+    } else if (replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
       nextProposalTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
       LOGGER.warn(
           "setting the time of shard {} back by {} ms, to that of the nodes' clocks",
           replica.getGroupId(),
           TimeUnit.MICROSECONDS.toMillis(state.getHistory().getTimeUs() - timeUs));
+    }
+  }
+
+  private void logClocksBehind(long lagUs) {
+    if (!warningLogged) {
+      warningLogged = true;
+      LOGGER.warn(
+          "the nodes' clocks are {} ms behind the time of shard {}, which does not advance; correct"
+              + " them, or if they are right, restart the matching nodes with -D{}=true",
+          TimeUnit.MICROSECONDS.toMillis(lagUs),
+          replica.getGroupId(),
+          TRUST_CLOCKS_PROPERTY);
     }
   }
 }

@@ -43,9 +43,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 class MatchingRoleTest extends MatchingRoleFixture {
   @Test
@@ -411,6 +413,22 @@ class MatchingRoleTest extends MatchingRoleFixture {
 
   @Test
   void shouldReportRealTimeAfterOneEntryWithAFutureTime() {
+    assertReportAgeAfterFutureStamp(ShardEntries::addTime, 0);
+  }
+
+  @Test
+  void shouldKeepAConfirmedTimeThatIsAheadOfTheClocks() {
+    assertReportAgeAfterFutureStamp(ShardEntries::addConfirmedTime, -TimeUnit.DAYS.toMicros(1));
+  }
+
+  @Test
+  @SetSystemProperty(key = TimeCorrector.TRUST_CLOCKS_PROPERTY, value = "true")
+  void shouldSetAConfirmedTimeBackIfTheOperatorTrustsTheClocks() {
+    assertReportAgeAfterFutureStamp(ShardEntries::addConfirmedTime, 0);
+  }
+
+  private void assertReportAgeAfterFutureStamp(
+      BiFunction<byte[], Long, byte[]> stampEncoder, long expectedAgeUs) {
     commitEntries();
     selectFirm1();
     runOnHost(
@@ -418,7 +436,7 @@ class MatchingRoleTest extends MatchingRoleFixture {
         () -> {
           long futureTimeUs =
               matchingHost.getEventLoop(0).getWallTimeUs() + TimeUnit.DAYS.toMicros(1);
-          byte[] seal = ShardEntries.addTime(ShardEntries.encodeSealEpoch(1, 0), futureTimeUs);
+          byte[] seal = stampEncoder.apply(ShardEntries.encodeSealEpoch(1, 0), futureTimeUs);
           replica.unappliedEntries.add(new ScriptedReplica.Entry(1, seal));
         });
     commitEntries();
@@ -426,7 +444,7 @@ class MatchingRoleTest extends MatchingRoleFixture {
     commitEntries();
 
     long ageUs = matchingHost.getEventLoop(0).getWallTimeUs() - gateway.lastReportTimeUs;
-    assertThat(Math.abs(ageUs)).isLessThan(TimeUnit.MINUTES.toMicros(1));
+    assertThat(Math.abs(ageUs - expectedAgeUs)).isLessThan(TimeUnit.MINUTES.toMicros(1));
   }
 
   @Test
