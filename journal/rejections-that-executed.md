@@ -22,3 +22,5 @@ firm sends it again after the addition. Three promises conflict here: that answe
 a retry succeeds once the operator has added it, and a rejection is final. Recording the rejection breaks the second, and with it
 the replay of a file after a forgotten listing. Another status breaks the first, and makes clients retry a misspelled symbol without an
 end. Both specific promises stay. `ControlsTest.shouldNotExecuteARejectedRequestAfterItsFirmIsAdded` shows the exception.
+Release 0.2.0 documents that the retry succeeds, so no rule can make the rejection final and keep its programs working. An attempt that the client
+library itself repeated is [fixed](delayed-attempt-after-an-addition.md).

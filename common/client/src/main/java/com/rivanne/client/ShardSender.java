@@ -314,10 +314,10 @@ final class ShardSender {
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
-    if (options.strictOrder() && !reason.getStatus().isFinal()) {
+    boolean unknown = pending.possiblyApplied && !reason.resolvesEarlierAttempt();
+    if (options.strictOrder() && (unknown || !reason.getStatus().isFinal())) {
       undecided.addRequest(pending.request, sequence, reason);
     }
-    boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);
   }
 }

@@ -123,6 +123,14 @@ public enum Reason {
     return status.isFinal() || isUndecidable();
   }
 
+  /**
+   * Returns whether this answer also holds for an unanswered earlier attempt. A missing firm or
+   * instrument can be added before that attempt arrives.
+   */
+  public boolean resolvesEarlierAttempt() {
+    return endsRetries() && this != UNKNOWN_INSTRUMENT && this != UNKNOWN_FIRM;
+  }
+
   /** Returns the lower-case name that command output uses, which is empty for {@link #NONE}. */
   public String getLabel() {
     return this == NONE ? "" : EnumCodes.getLabel(this);

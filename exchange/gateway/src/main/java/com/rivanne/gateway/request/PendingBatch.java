@@ -107,7 +107,7 @@ final class PendingBatch {
     long sequence = senders[offset + 1];
     Reason sentReason = reason;
     if (reason != Reason.NONE) {
-      sentReason = possiblyApplied && !reason.endsRetries() ? Reason.TIMEOUT : reason;
+      sentReason = possiblyApplied && !reason.resolvesEarlierAttempt() ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
     AnswerBuffers buffers = sessions.getBuffers();
