@@ -18,9 +18,10 @@ of its start.
 **Cost.** Once any firm has a limit, each gateway has one more connection to each matching node, and sends a report at every tick.
 
 **What remains.** Simultaneous bursts can still take one second's worth from each gateway, which the firm then repays.
-`ControlScenarioTest.shouldAdmitOneBurstOverAllGateways` is expected to fail. Neither remedy was built:
+`ControlScenarioTest.shouldAdmitOneBurstOverAllGateways` is expected to fail. Until a message arrives, a gateway cannot tell a lone burst,
+which it must admit, from one of several. So it must refuse or wait:
 
 | Option | Price |
 |---|---|
-| Each gateway admits only its share of a burst | A firm with one connection is refused within its limit |
-| An order waits for a grant from another node | A round trip for each limited order, behind which the session's cancels and other firms' orders must wait too |
+| Each gateway admits only its share of a burst | A firm with one connection is refused within its limit. Tried with two gateways: a lone burst got 2 of its 5 orders, and regular bursts 450 in 18 s at 30/s. |
+| An order waits for a grant from another node | A round trip for each limited order, behind which the session's cancels and other firms' orders must wait too. Not built. |
