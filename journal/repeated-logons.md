@@ -10,10 +10,7 @@ the matching nodes, its disconnect cancelled the orders within 1 s.
 **Fix.** A repeat carries the logon's time by the gateway's [monotonic clock](delayed-logon.md), and a node keeps the most recent logon. Wall clocks would
 need no conversion, but a gateway whose clock is behind could then lose even a plain logon.
 
-**Still open.** If the later connection closes and the earlier one stays, a restarted node hears only of the earlier logon, and uses
-its period. The replicated table cannot settle that: it does not say whether a value is a period, a remainder, or older than the repeat.
-
-**Tests.** `ControlScenarioTest.shouldKeepTheLatestGracePeriodWhenNewLinksRepeatAnEarlierLogon`. The open case is
-`shouldKeepTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart`.
+**Tests.** `ControlScenarioTest.shouldKeepTheLatestGracePeriodWhenNewLinksRepeatAnEarlierLogon`. A later connection that has closed
+needed [another fix](closed-later-logon.md).
 
 **Cost.** A time for each session in `PresenceUpdate`.

@@ -170,9 +170,6 @@ class ControlScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Gateways repeat only the logons of open connections to a restarted node",
-      withExceptions = AssertionError.class)
   void shouldKeepTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart() {
     RivanneClient earlier = connectToGateway(0, 1);
     connectToGateway(1, 20).close();
@@ -265,6 +262,27 @@ class ControlScenarioTest {
     assertThat(submitOrder(newClient, "unmonitored")).isEqualTo(Reason.NONE);
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @Test
+  void shouldNotRejectAnOrderWhoseDelayedAttemptCanFollowTheAdditionOfItsFirm() {
+    RivanneClient client = connectClient(ports, ClientOptions.DEFAULT);
+    int clientHostId = scenario.cluster.getClientHosts().getLast().getHostId();
+    Request order =
+        Request.createLimitOrder(firm + 1, "delayed", SYMBOL, Side.BUY, BigDecimal.ONE, 1);
+    OrderQuery query = OrderQuery.ofClientOrderId(firm + 1, "delayed").withInstrument(SYMBOL);
+    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
+        .isEqualTo(Reason.UNKNOWN_FIRM);
+    network.blockTraffic(clientHostId, gateways.getFirst().getId());
+
+    Result result = scenario.awaitResult(client.submitRequest(order));
+    scenario.awaitResult(
+        venue.extendListing(listing -> new Listing(firm + 1, listing.instruments())));
+    network.healPartitions();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.awaitResult(observer.queryOrders(query))).hasSize(1);
+    assertThat(result.reason()).isEqualTo(Reason.TIMEOUT);
   }
 
   @Test

@@ -191,6 +191,7 @@ class NodeProtocolFuzzTest {
       case CONTROLS -> ControlsNotice.readFrom(frame);
       case FENCE -> FenceMessage.readFrom(frame);
       case PRESENCE -> PresenceUpdate.readFrom(frame);
+      case LATER_LOGON -> PresenceUpdate.SessionEvent.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
 

@@ -17,8 +17,14 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
 
   /** A logon or a disconnect at {@code timeNs} of the gateway's monotonic clock. */
   public record SessionEvent(GracePeriod period, long timeNs) {
-    private static SessionEvent readFrom(ByteReader frame) {
+    public static SessionEvent readFrom(ByteReader frame) {
       return new SessionEvent(GracePeriod.readFrom(frame), frame.readLong());
+    }
+
+    /** Tells a gateway loop that this logon, on another one, has changed its session's period. */
+    public void sendAsLaterLogon(Connection connection) {
+      writeTo(ShardMessageType.LATER_LOGON.beginFrame(connection));
+      connection.endFrame();
     }
 
     private void writeTo(ByteWriter frame) {

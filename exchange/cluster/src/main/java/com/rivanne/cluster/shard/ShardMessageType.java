@@ -44,7 +44,9 @@ public enum ShardMessageType {
   /** Either direction: {@link FenceMessage}. */
   FENCE,
   /** To the leader: {@link DayRequest}. */
-  DAY_REQUEST;
+  DAY_REQUEST,
+  /** To the gateway: {@link PresenceUpdate.SessionEvent#sendAsLaterLogon}. */
+  LATER_LOGON;
 
   private static final ShardMessageType[] BY_CODE = values();
 

@@ -42,6 +42,13 @@ public final class PresencePublisher {
     }
   }
 
+  /** Keeps {@code logon} for new links, because its own connection may close before they open. */
+  public void onLaterLogon(SessionEvent logon) {
+    latestLogons.computeIfPresent(
+        logon.period().sessionId(),
+        (_, known) -> logon.timeNs() - known.timeNs() > 0 ? logon : known);
+  }
+
   public void onLinkOpen(Connection connection) {
     new PresenceUpdate(loopIndex, List.copyOf(latestLogons.values())).send(connection);
   }

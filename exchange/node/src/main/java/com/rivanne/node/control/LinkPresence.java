@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.node.control.SessionPresence.SessionLogon;
+import com.rivanne.transport.Connection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ public final class LinkPresence {
 
   private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
   private final SessionPresence allLinks;
+  private final Connection connection;
   private final GatewayClock gatewayClock = new GatewayClock();
   // Null until the first update.
   private @Nullable GatewayLoop source;
@@ -27,7 +29,8 @@ public final class LinkPresence {
 
   private record GatewayLoop(int nodeId, int loopIndex) {}
 
-  LinkPresence(SessionPresence allLinks) {
+  LinkPresence(SessionPresence allLinks, Connection connection) {
+    this.connection = connection;
     this.allLinks = allLinks;
   }
 
@@ -81,9 +84,17 @@ public final class LinkPresence {
     return isResponsive() && logons.containsKey(sessionId);
   }
 
-  /** Keeps a session's latest logon while this link is silent, in case it resumes. */
+  /**
+   * Keeps a session's latest logon while this link is silent, in case it resumes. Sends a changed
+   * period to the gateway, which repeats it to nodes that restart.
+   */
   void replaceLogon(long sessionId, SessionLogon logon) {
-    logons.replace(sessionId, logon);
+    SessionLogon previous = logons.replace(sessionId, logon);
+    if (previous != null && previous.periodMs() != logon.periodMs() && !closed) {
+      var period = new GracePeriod(sessionId, logon.periodMs());
+      new SessionEvent(period, gatewayClock.convertToGatewayTimeNs(logon.timeNs()))
+          .sendAsLaterLogon(connection);
+    }
   }
 
   void onTick() {

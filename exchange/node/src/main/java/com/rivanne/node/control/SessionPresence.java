@@ -1,5 +1,6 @@
 package com.rivanne.node.control;
 
+import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,8 +40,8 @@ public final class SessionPresence {
     tickTimeNs = loop.getTimeNs();
   }
 
-  public LinkPresence addLink() {
-    var link = new LinkPresence(this);
+  public LinkPresence addLink(Connection connection) {
+    var link = new LinkPresence(this, connection);
     links.add(link);
     return link;
   }

@@ -96,7 +96,7 @@ final class ShardService implements Acceptor {
   /** The connection from one gateway loop. */
   private final class Link implements ConnectionHandler {
     private final Connection connection;
-    private final LinkPresence presence = sessionPresence.addLink();
+    private final LinkPresence presence;
     private final @Nullable GatewayChannel[] channelsByShard =
         new GatewayChannel[cluster.getShardCount()];
 
@@ -105,6 +105,7 @@ final class ShardService implements Acceptor {
 
     Link(Connection connection) {
       this.connection = connection;
+      presence = sessionPresence.addLink(connection);
     }
 
     @Override
