@@ -20,5 +20,5 @@ round trip waits for one, or up to 3 s for each request if the initiator answers
 **Assumptions.** No timestamp can prove these, and a violation can still make a repeat new:
 
 - A `TransactTime` within 10 ms of `SendingTime` has no step between the two. Otherwise no reused ID would execute after a step back.
-- A step is known only if a connection's messages show it, or `TransactTime` follows `SendingTime`. A step back between connections stays open, with a test in `FixDayOpenTest` that is expected to fail.
+- A step is known only if a connection's messages show it, or `TransactTime` follows `SendingTime`. [A later fix](fix-step-between-connections.md) covers a step between connections.
 - The clock's ticks are no longer than its timestamps' resolution.

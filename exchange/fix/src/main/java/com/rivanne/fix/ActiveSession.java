@@ -28,12 +28,14 @@ final class ActiveSession implements FixEngine.Listener {
 
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  // Below the 2 s for which QuickFIX engines wait for the answer to a Logout.
+  private static final long LOGOUT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   // The Text of the Logout with which QuickFIX engines answer a MsgSeqNum that they have passed.
   private static final Pattern LOW_SEQUENCE_TEXT =
       Pattern.compile("MsgSeqNum too low, expecting (\\d{1,10})\\b");
 
   /** A Logon with ResetSeqNumFlag within the session. */
-  record Reset(Message logon, SessionOptions options) {}
+  record Reset(Message logon, SessionOptions options, long arrivalTimeNs) {}
 
   private final EventLoop loop;
   private final Message logon;
@@ -66,6 +68,9 @@ final class ActiveSession implements FixEngine.Listener {
   // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
   private @Nullable Message deferredResendRequest;
   private @Nullable Reset requestedReset;
+  // Waits for the results of earlier requests, which a reset would keep from being resent.
+  private @Nullable Message deferredLogout;
+  private long logoutArrivalTimeNs;
   // What the initiator's Logout expects, as after a second restore of one backup; otherwise 0.
   private int logoutExpectedSequence;
   private boolean closed;
@@ -84,7 +89,11 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this);
-    clock = new InitiatorClock(engine::sendTestRequest);
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(loop.getTimeNs());
+    clock =
+        new InitiatorClock(
+            initialState.clockHistory().convertClock(loop.getWallTimeUs(), nowUs),
+            engine::sendTestRequest);
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
     refusals = new RefusalTracker(venue, engine, messages, delivery);
     orderEntry =
@@ -95,18 +104,20 @@ final class ActiveSession implements FixEngine.Listener {
     client = venue.getClient();
     counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
-    progressUnsaved = advanceTradingDay();
+    advanceTradingDay();
+    // The state of the takeover lacks this connection's clock offset.
+    progressUnsaved = true;
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
     possibleRefusalCount = options.logonSequence() - initialState.nextInboundSequence();
   }
 
-  void answerLogon() {
+  void answerLogon(long arrivalTimeNs) {
     if (options.nextExpectedSequence() > 0) {
       delivery.applyNextExpectedSequence(options.nextExpectedSequence());
     }
     try {
-      clock.addMessage(logon, loop.getTimeNs());
+      clock.addLogon(logon, arrivalTimeNs, loop.getTimeNs());
     } catch (FieldNotFound e) {
       throw new IllegalStateException("the validated Logon has no SendingTime", e);
     }
@@ -114,6 +125,7 @@ final class ActiveSession implements FixEngine.Listener {
     if (closed || !engine.isLoggedOn()) {
       closeHandler.run();
     } else if (options.resetsSequences()) {
+      measureClockOffset();
       startReports();
     } else {
       // Reports wait for the answer, which shows what the initiator has missed.
@@ -131,13 +143,14 @@ final class ActiveSession implements FixEngine.Listener {
   boolean canAcceptMessage() {
     return deferredResendRequest == null
         && requestedReset == null
+        && deferredLogout == null
         && !orderEntry.isFull()
         && !listingBarrier.isPausingInput();
   }
 
   /** Returns the requested reset once every earlier request has been answered, or null. */
   @Nullable Reset findReadyReset() {
-    boolean ready = store.isIdle() && orderEntry.getOldestPendingSequence() == Integer.MAX_VALUE;
+    boolean ready = store.isIdle() && !orderEntry.hasPendingRequests();
     return ready ? requestedReset : null;
   }
 
@@ -196,13 +209,17 @@ final class ActiveSession implements FixEngine.Listener {
       orderEntry.continueMassStatus();
     }
     orderEntry.onTick();
-    progressUnsaved |= advanceTradingDay();
+    if (advanceTradingDay()) {
+      progressUnsaved = true;
+      measureClockOffset();
+    }
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
       saveProgress();
     }
     delivery.onTick();
     quarantine.onTick();
     engine.onTick();
+    processDeferredLogout();
   }
 
   /** Restarts the heartbeat timeout, although no message was processed. */
@@ -253,7 +270,7 @@ final class ActiveSession implements FixEngine.Listener {
     } else if (refusals.mayHaveBeenRefused(request)) {
       String cause = "not repeated, because it may have been answered before; send it again";
       delivery.sendAnswer(Answers.createUnknownOutcome(request, cause), request);
-    } else if (listingBarrier.mustRefuse(request)) {
+    } else if (listingBarrier.mustRefuse(message)) {
       refusals.recordRefusal(request);
       delivery.sendAnswer(listingBarrier.createRefusal(request), request);
     } else {
@@ -282,7 +299,10 @@ final class ActiveSession implements FixEngine.Listener {
       case MsgType.RESEND_REQUEST -> handleResendRequest(message);
       case MsgType.LOGOUT -> {
         logoutExpectedSequence = parseExpectedSequence(message);
-        engine.processMessage(message);
+        deferredLogout = message;
+        logoutArrivalTimeNs = loop.getTimeNs();
+        orderEntry.endInput();
+        processDeferredLogout();
       }
       case MsgType.HEARTBEAT -> {
         long probeStartNs = delivery.getProbeStartNs();
@@ -298,6 +318,29 @@ final class ActiveSession implements FixEngine.Listener {
     }
   }
 
+  /** Starts a round trip before a request needs it, which a burst or a disconnect can prevent. */
+  private void measureClockOffset() {
+    if (client.getLogon().tradingDay() > 1) {
+      clock.verifyOffset(loop.getTimeNs(), loop.getTimeNs());
+    }
+  }
+
+  private void processDeferredLogout() {
+    Message logout = deferredLogout;
+    if (logout == null || closed) {
+      return;
+    }
+    if (!orderEntry.hasPendingRequests()) {
+      deferredLogout = null;
+      engine.processMessage(logout);
+    } else if (loop.getTimeNs() - logoutArrivalTimeNs >= LOGOUT_TIMEOUT_NS) {
+      logOut(
+          "unknown: requests from MsgSeqNum "
+              + orderEntry.getOldestPendingSequence()
+              + " on may lack an answer; log on without a reset to receive it");
+    }
+  }
+
   /** Returns the valid MsgSeqNum that the Text of {@code logout} asks for, or 0. */
   private static int parseExpectedSequence(Message logout) {
     Matcher matcher = LOW_SEQUENCE_TEXT.matcher(Fields.getText(logout, Text.FIELD, ""));
@@ -307,7 +350,8 @@ final class ActiveSession implements FixEngine.Listener {
 
   private void requestReset(Message resetLogon) {
     try {
-      requestedReset = new Reset(resetLogon, options.parseReset(resetLogon, logon));
+      requestedReset =
+          new Reset(resetLogon, options.parseReset(resetLogon, logon), loop.getTimeNs());
     } catch (InvalidFieldException e) {
       logOut(String.valueOf(e.getMessage()));
     }
@@ -407,6 +451,7 @@ final class ActiveSession implements FixEngine.Listener {
         Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
         historyId,
         options.firm(),
+        clock.captureHistory(loop.getTimeNs(), loop.getWallTimeUs(), closed),
         refusals.captureRefusals(closed),
         orderEntry.listFailedReplaces(),
         delivery.getConfirmedPoints(),

@@ -35,6 +35,8 @@ final class DayStamper {
   private static final long TIMESTAMP_RESOLUTION_NS = TimeUnit.MILLISECONDS.toNanos(1);
   // The session must not pause its input, which contains the awaited Heartbeat.
   private static final int MAX_REQUESTS_AWAITING_CLOCK = 1024;
+  // Below the time for which a closed session keeps its connection to the gateway.
+  private static final long CLOSE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   // Well above the interval of a session's ticks.
   private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -55,7 +57,9 @@ final class DayStamper {
   private long lastExpiryNs;
   private long checkedAtNs;
   private long stallEndNs;
-  private boolean closed;
+  // No Heartbeat can follow.
+  private boolean inputEnded;
+  private boolean closeTimedOut;
 
   private record WaitingRequest(
       FixRequest request,
@@ -121,15 +125,30 @@ final class DayStamper {
     boolean current = queriedShards.isEmpty() && announcedDay >= latestOpenDay;
     if (current || loop.getTimeNs() - lastExpiryNs >= ANNOUNCEMENT_TIMEOUT_NS) {
       while (!waitingRequests.isEmpty() && isReady(waitingRequests.element())) {
-        releaseRequest(waitingRequests.remove());
+        TimeInterval creationTime = computeCreationTime(waitingRequests.element());
+        releaseRequest(waitingRequests.remove(), creationTime);
       }
     }
   }
 
   /** Stops waiting for the initiator's Heartbeat. */
-  void close() {
-    closed = true;
+  void endInput() {
+    inputEnded = true;
     checkDay();
+  }
+
+  /** Releases every waiting request within {@link #CLOSE_TIMEOUT_NS}, without further calls. */
+  void close() {
+    inputEnded = true;
+    drainRequests(loop.getTimeNs());
+  }
+
+  private void drainRequests(long closeTimeNs) {
+    closeTimedOut = loop.getTimeNs() - closeTimeNs >= CLOSE_TIMEOUT_NS;
+    checkDay();
+    if (!waitingRequests.isEmpty()) {
+      venue.scheduleRetry(client, () -> drainRequests(closeTimeNs));
+    }
   }
 
   private void detectStall() {
@@ -141,7 +160,8 @@ final class DayStamper {
   }
 
   private boolean isReady(WaitingRequest waiting) {
-    return loop.getTimeNs() - waiting.times().arrivalTimeNs() >= ANNOUNCEMENT_TIMEOUT_NS
+    return closeTimedOut
+        || loop.getTimeNs() - waiting.times().arrivalTimeNs() >= ANNOUNCEMENT_TIMEOUT_NS
         || (awaitShard(waiting) && awaitClock(waiting));
   }
 
@@ -159,11 +179,14 @@ final class DayStamper {
   private boolean awaitClock(WaitingRequest waiting) {
     TimeInterval creationTime = computeCreationTime(waiting);
     DayRange range = findDays(waiting, creationTime);
-    return closed
-        || waitingRequests.size() > MAX_REQUESTS_AWAITING_CLOCK
+    return !canAwaitHeartbeat()
         || (!containsOpen(waiting.shard(), creationTime)
             && range.earliestDay() == range.latestDay())
         || clock.verifyOffset(waiting.times().arrivalTimeNs(), loop.getTimeNs());
+  }
+
+  private boolean canAwaitHeartbeat() {
+    return !inputEnded && waitingRequests.size() <= MAX_REQUESTS_AWAITING_CLOCK;
   }
 
   private boolean awaitBarrier(int shard, long sinceNs) {
@@ -180,11 +203,10 @@ final class DayStamper {
     return true;
   }
 
-  private void releaseRequest(WaitingRequest waiting) {
+  private void releaseRequest(WaitingRequest waiting, TimeInterval creationTime) {
     FixRequest request = waiting.request();
     int shard = waiting.shard();
     int openDay = getOpenDay(shard);
-    TimeInterval creationTime = computeCreationTime(waiting);
     boolean mayPrecedeOpen = precedesOpen(shard, creationTime.minUs());
     DayRange range = findDays(waiting, creationTime);
     int day = range.earliestDay();
@@ -256,7 +278,9 @@ final class DayStamper {
   }
 
   private TimeInterval computeCreationTime(WaitingRequest waiting) {
-    return clock.computeCreationTime(waiting.times(), loop.getTimeNs());
+    return canAwaitHeartbeat()
+        ? clock.computeCreationTime(waiting.times(), loop.getTimeNs())
+        : clock.estimateCreationTime(waiting.times(), loop.getTimeNs());
   }
 
   private boolean containsOpen(int shard, TimeInterval time) {

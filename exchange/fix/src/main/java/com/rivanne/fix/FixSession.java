@@ -28,6 +28,7 @@ public final class FixSession {
   // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
   private final Queue<String> heldMessages = new ArrayDeque<>();
   private Message logon = new Message();
+  private long logonArrivalTimeNs;
   // The connection's first message, until it is answered.
   private @Nullable String firstMessage;
   private @Nullable VenueSession venueSession;
@@ -51,6 +52,7 @@ public final class FixSession {
     }
     if (venueSession == null) {
       firstMessage = text;
+      logonArrivalTimeNs = venue.loop().getTimeNs();
       startLogon(text);
     } else {
       heldMessages.add(text);
@@ -148,6 +150,7 @@ public final class FixSession {
       SessionState state = active.stopSession();
       active = null;
       logon = reset.logon();
+      logonArrivalTimeNs = reset.arrivalTimeNs();
       remainingTicks = LOGON_TIMEOUT_TICKS;
       venueSession.resetSequences(reset.options(), state);
     }
@@ -218,6 +221,21 @@ public final class FixSession {
               ? "no Logon arrived in time"
               : "the venue is unavailable; try again");
       releaseResources();
+    } else if (closed && venueSession != null) {
+      releaseResourcesIfIdle(venueSession);
+    }
+  }
+
+  /** A closed session's requests get until the final timeout to reach their shards. */
+  private void releaseResourcesIfIdle(VenueSession session) {
+    // A stalled shard must not delay cancel-on-disconnect on the others.
+    boolean awaitsResults =
+        session.getOptions().cancelOnDisconnect() == null
+            && session.getSubmitter().hasPendingAttempts();
+    if (session.getStore().isIdle()
+        && !awaitsResults
+        && (active == null || !active.hasUnsubmittedRequests())) {
+      releaseResources();
     }
   }
 
@@ -241,10 +259,7 @@ public final class FixSession {
     @Override
     public void onSave(VenueSession source, SessionState state) {
       if (closed) {
-        // A request that waits for a lookup gets until the final timeout to reach its shard.
-        if (source.getStore().isIdle() && (active == null || !active.hasUnsubmittedRequests())) {
-          releaseResources();
-        }
+        releaseResourcesIfIdle(source);
       } else if (active != null) {
         active.onSave(state);
         processHeldMessages();
@@ -253,7 +268,7 @@ public final class FixSession {
         active.onSave(state);
         firstMessage = null;
         recordLogon();
-        active.answerLogon();
+        active.answerLogon(logonArrivalTimeNs);
         processHeldMessages();
       }
     }

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
 import quickfix.field.SendingTime;
 import quickfix.field.TestReqID;
 import quickfix.field.TransactTime;
@@ -24,7 +26,7 @@ import quickfix.field.TransactTime;
 final class InitiatorClock {
   private static final int TIMESTAMP_LENGTH_WITHOUT_FRACTION = "YYYYMMDD-HH:MM:SS".length();
   // The clocks may drift by 100 microseconds in a second.
-  private static final long US_PER_DRIFT_US = 10_000;
+  static final long US_PER_DRIFT_US = 10_000;
   // Assumed for the shortest transit until a round trip is measured, and for an unobserved step.
   private static final long MAX_UNMEASURED_ERROR_US = TimeUnit.SECONDS.toMicros(120);
   // A creation time this close to SendingTime is taken to be from the same side of any step.
@@ -32,13 +34,18 @@ final class InitiatorClock {
   private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Consumer<String> testRequestSender;
+  private ClockHistory history;
   // The bounds of the offset since the last step.
   private @Nullable Measurement minOffset;
   private Measurement maxOffset = new Measurement(Long.MAX_VALUE / 2, 0);
   // The offsets before the last step, and the time at which that was detected.
   private @Nullable TimeInterval formerOffsets;
   private long stepTimeUs;
+  // Of the message with the highest MsgSeqNum that is not a resend.
   private long lastSendTimeUs = Long.MIN_VALUE;
+  private int lastSequence;
+  // Null after a step.
+  private @Nullable LogonExchange logonExchange;
   // The upper bound from the last round trip, and the time at which that began.
   private @Nullable Measurement verifiedMaxOffset;
   private long probeCount;
@@ -60,9 +67,20 @@ final class InitiatorClock {
     }
   }
 
-  /** {@code testRequestSender} takes a TestReqID. */
-  InitiatorClock(Consumer<String> testRequestSender) {
+  /** {@code history} is by the loop's clock, and {@code testRequestSender} takes a TestReqID. */
+  InitiatorClock(ClockHistory history, Consumer<String> testRequestSender) {
+    this.history = history;
     this.testRequestSender = testRequestSender;
+  }
+
+  /** Notes a Logon that arrived at {@code arrivalTimeNs}, and is answered at {@code nowNs}. */
+  void addLogon(Message logon, long arrivalTimeNs, long nowNs) throws FieldNotFound {
+    addMessage(logon, arrivalTimeNs);
+    logonExchange =
+        new LogonExchange(
+            readTime(logon.getHeader(), SendingTime.FIELD),
+            TimeUnit.NANOSECONDS.toMicros(arrivalTimeNs),
+            TimeUnit.NANOSECONDS.toMicros(nowNs));
   }
 
   /** Notes that {@code message} has arrived by {@code nowNs}. */
@@ -71,13 +89,23 @@ final class InitiatorClock {
     long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
     var measured = new Measurement(nowUs - sendTime.minUs(), nowUs);
     TimeInterval offset = getOffset(nowUs);
-    if (sendTime.maxUs() < lastSendTimeUs
+    // A request beyond a gap is processed after resends and Heartbeats that were sent later.
+    int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+    boolean inSendOrder =
+        sequence > lastSequence && !Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
+    if ((inSendOrder && sendTime.maxUs() < lastSendTimeUs)
         || (minOffset != null && measured.offsetUs() < offset.minUs())) {
       recordStep(measured);
     } else if (measured.offsetUs() <= offset.maxUs()) {
       maxOffset = measured;
     }
-    lastSendTimeUs = sendTime.minUs();
+    if (inSendOrder) {
+      lastSequence = sequence;
+      lastSendTimeUs = sendTime.minUs();
+    }
+    if (logonExchange != null) {
+      logonExchange.addMessage(sendTime);
+    }
   }
 
   /** As {@link #addMessage}, for a request with a TransactTime. */
@@ -115,6 +143,19 @@ final class InitiatorClock {
    * upper one if the request's timestamp lies far in the future.
    */
   TimeInterval computeCreationTime(RequestTimes times, long nowNs) {
+    return convertCreationTime(times, Long.MIN_VALUE, nowNs);
+  }
+
+  /** As {@link #computeCreationTime}, but narrowed by the {@link LogonExchange}. */
+  TimeInterval estimateCreationTime(RequestTimes times, long nowNs) {
+    return logonExchange == null
+        ? computeCreationTime(times, nowNs)
+        : convertCreationTime(
+            times, logonExchange.estimateMinOffsetUs(times.creationTime()), nowNs);
+  }
+
+  private TimeInterval convertCreationTime(
+      RequestTimes times, long assumedMinOffsetUs, long nowNs) {
     long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
     long arrivalTimeUs = TimeUnit.NANOSECONDS.toMicros(times.arrivalTimeNs());
     TimeInterval age =
@@ -128,13 +169,18 @@ final class InitiatorClock {
     if (verifiedMaxOffset != null && isVerifiedSince(times.arrivalTimeNs())) {
       maxOffsetUs = Math.min(maxOffsetUs, verifiedMaxOffset.applyDrift(nowUs).maxUs());
     }
-    long minOffsetUs = Math.min(getOffset(nowUs).minUs(), maxOffsetUs);
+    long minOffsetUs =
+        Math.min(Math.max(getOffset(nowUs).minUs(), assumedMinOffsetUs), maxOffsetUs);
     if (age.maxUs() < -MAX_SEND_DELAY_US) {
       // The timestamp follows SendingTime, so the clock may have stepped back before the Logon.
       minOffsetUs -= MAX_UNMEASURED_ERROR_US;
     }
+    boolean mayPrecedeStep = Math.max(-age.minUs(), age.maxUs()) > MAX_SEND_DELAY_US;
+    if (mayPrecedeStep) {
+      minOffsetUs = history.findMinOffsetUs(timestamp.minUs(), minOffsetUs);
+    }
     TimeInterval time = timestamp.addInterval(new TimeInterval(minOffsetUs, maxOffsetUs));
-    if (formerOffsets != null && Math.max(-age.minUs(), age.maxUs()) > MAX_SEND_DELAY_US) {
+    if (formerOffsets != null && mayPrecedeStep) {
       TimeInterval formerTime = timestamp.addInterval(formerOffsets);
       if (formerTime.minUs() <= stepTimeUs) {
         time = time.mergeWith(formerTime.limitMax(stepTimeUs));
@@ -170,6 +216,16 @@ final class InitiatorClock {
     return true;
   }
 
+  /** Returns the history by the wall clock, with the current offset. */
+  ClockHistory captureHistory(long nowNs, long wallTimeUs, boolean connectionClosed) {
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    var current =
+        new ClockHistory.Period(
+            maxOffset.offsetUs() + wallTimeUs - nowUs,
+            connectionClosed ? wallTimeUs : ClockHistory.OPEN_END_US);
+    return history.convertClock(nowUs, wallTimeUs).addPeriod(current);
+  }
+
   private boolean isVerifiedSince(long sinceNs) {
     return verifiedMaxOffset != null
         && verifiedMaxOffset.timeUs() >= TimeUnit.NANOSECONDS.toMicros(sinceNs);
@@ -179,9 +235,11 @@ final class InitiatorClock {
     stepTimeUs = newMaxOffset.timeUs();
     TimeInterval offset = getOffset(stepTimeUs);
     formerOffsets = formerOffsets == null ? offset : formerOffsets.mergeWith(offset);
+    history = history.addPeriod(new ClockHistory.Period(maxOffset.offsetUs(), stepTimeUs));
     maxOffset = newMaxOffset;
     minOffset = null;
     verifiedMaxOffset = null;
+    logonExchange = null;
   }
 
   private TimeInterval getOffset(long nowUs) {

@@ -5,7 +5,10 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import quickfix.Message;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassStatusReqType;
 import quickfix.field.MsgType;
 import quickfix.field.Symbol;
 
@@ -15,7 +18,8 @@ import quickfix.field.Symbol;
  */
 final class ListingBarrier {
   private static final char DELIMITER = '\u0001';
-  private static final String SYMBOL_PREFIX = DELIMITER + "55=";
+  // The MassCancelRequestType or MassStatusReqType for all orders.
+  private static final String ALL_ORDERS = "7";
   // Input that stays paused would hide a Logout, and the requests for other shards.
   private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -52,7 +56,7 @@ final class ListingBarrier {
       coveredMessageCount--;
       return true;
     }
-    if (queryPending || !isUnlisted(findSymbol(text))) {
+    if (queryPending || !hasUnlistedSymbol(tag -> findField(text, tag))) {
       return true;
     }
     coveredMessageCount = heldMessageCount;
@@ -70,9 +74,8 @@ final class ListingBarrier {
   }
 
   /** Returns whether the symbol of {@code request} is neither listed nor known not to exist. */
-  boolean mustRefuse(FixRequest request) {
-    return queryReason != Reason.NONE
-        && isUnlisted(Fields.getText(request.message(), Symbol.FIELD, ""));
+  boolean mustRefuse(Message request) {
+    return queryReason != Reason.NONE && hasUnlistedSymbol(tag -> Fields.getText(request, tag, ""));
   }
 
   Message createRefusal(FixRequest request) {
@@ -81,15 +84,22 @@ final class ListingBarrier {
         : Answers.createBusinessRefusal(request, queryReason);
   }
 
-  private boolean isUnlisted(String symbol) {
-    return client.getLogon().referenceData().findInstrument(symbol) == null
-        && !RequestParser.PLACEHOLDERS.contains(symbol);
+  /** A placeholder such as NA can be a symbol, except in a request for all orders. */
+  private boolean hasUnlistedSymbol(IntFunction<String> valuesByTag) {
+    String symbol = valuesByTag.apply(Symbol.FIELD);
+    if (symbol.isEmpty() || client.getLogon().referenceData().findInstrument(symbol) != null) {
+      return false;
+    }
+    return !RequestParser.PLACEHOLDERS.contains(symbol)
+        || !(valuesByTag.apply(MassCancelRequestType.FIELD).equals(ALL_ORDERS)
+            || valuesByTag.apply(MassStatusReqType.FIELD).equals(ALL_ORDERS));
   }
 
-  /** Returns an empty string if the unparsed message has no Symbol. */
-  private static String findSymbol(String text) {
-    int prefixIndex = text.indexOf(SYMBOL_PREFIX);
+  /** Returns an empty string if the unparsed message lacks {@code tag}. */
+  private static String findField(String text, int tag) {
+    String prefix = DELIMITER + (tag + "=");
+    int prefixIndex = text.indexOf(prefix);
     int endIndex = prefixIndex < 0 ? -1 : text.indexOf(DELIMITER, prefixIndex + 1);
-    return endIndex < 0 ? "" : text.substring(prefixIndex + SYMBOL_PREFIX.length(), endIndex);
+    return endIndex < 0 ? "" : text.substring(prefixIndex + prefix.length(), endIndex);
   }
 }

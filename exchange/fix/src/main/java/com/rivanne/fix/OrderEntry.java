@@ -116,6 +116,14 @@ final class OrderEntry implements ReportRelay.Gate {
     days.checkDay();
   }
 
+  void endInput() {
+    days.endInput();
+  }
+
+  boolean hasPendingRequests() {
+    return getOldestPendingSequence() != Integer.MAX_VALUE;
+  }
+
   void close() {
     massStatus.close();
     days.close();

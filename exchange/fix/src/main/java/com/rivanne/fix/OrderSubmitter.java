@@ -35,6 +35,10 @@ final class OrderSubmitter {
     return orderDays;
   }
 
+  boolean hasPendingAttempts() {
+    return !callbacks.isEmpty();
+  }
+
   /** Makes one attempt. */
   void attemptRequest(OrderRequest request, ResultCallback callback) {
     Reason refusal = client.submitRequest(request, ++lastCorrelationId);

@@ -31,6 +31,7 @@ record SessionState(
     long highestFillEpoch,
     long historyId,
     int firm,
+    ClockHistory clockHistory,
     Refusals refusals,
     List<FailedReplace> failedReplaces,
     ResumePoints resumePoints,
@@ -44,12 +45,13 @@ record SessionState(
           0,
           0,
           UNKNOWN_FIRM,
+          ClockHistory.EMPTY,
           Refusals.NONE,
           List.of(),
           ResumePoints.of(new long[0]),
           List.of());
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   // Has no history ID or failed replaces, and the confirmed position as its only resume point.
   private static final int OLDEST_FORMAT_VERSION = 2;
 
@@ -64,9 +66,10 @@ record SessionState(
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
     long historyId = version > OLDEST_FORMAT_VERSION ? reader.readVarLong() : 0;
-    boolean hasVersion4Fields = version >= FORMAT_VERSION;
+    boolean hasVersion4Fields = version >= 4;
     int firm = hasVersion4Fields ? reader.readVarInt() - 1 : UNKNOWN_FIRM;
     Refusals refusals = hasVersion4Fields ? Refusals.readFrom(reader) : Refusals.NONE;
+    ClockHistory clockHistory = version >= 5 ? ClockHistory.readFrom(reader) : ClockHistory.EMPTY;
     FailedReplace[] replaces =
         new FailedReplace[version > OLDEST_FORMAT_VERSION ? reader.readCount() : 0];
     Arrays.setAll(replaces, _ -> FailedReplace.readFrom(reader));
@@ -93,6 +96,7 @@ record SessionState(
         highestFillEpoch,
         historyId,
         firm,
+        clockHistory,
         refusals,
         failedReplaces,
         points,
@@ -108,6 +112,7 @@ record SessionState(
     writer.writeVarLong(historyId);
     writer.writeVarInt(firm + 1);
     refusals.writeTo(writer);
+    clockHistory.writeTo(writer);
     writer.writeVarInt(failedReplaces.size());
     failedReplaces.forEach(replace -> replace.writeTo(writer));
     long[] oldestSequences = resumePoints.getOldestReportSequences();
@@ -171,6 +176,7 @@ record SessionState(
         highestFillEpoch,
         historyId,
         firm,
+        clockHistory,
         Refusals.NONE,
         failedReplaces,
         ResumePoints.of(resumePoints.getReportSequences()),
@@ -189,6 +195,7 @@ record SessionState(
         highestFillEpoch,
         historyId,
         firm,
+        clockHistory,
         newRefusals,
         failedReplaces,
         resumePoints,
@@ -204,6 +211,7 @@ record SessionState(
         highestFillEpoch,
         historyId,
         firm,
+        clockHistory,
         refusals,
         failedReplaces,
         ResumePoints.of(sequences),
@@ -234,6 +242,7 @@ record SessionState(
             highestFillEpoch,
             historyId,
             firm,
+            clockHistory,
             refusals,
             failedReplaces.subList(1, failedReplaces.size()),
             resumePoints,
@@ -248,6 +257,7 @@ record SessionState(
         highestFillEpoch,
         historyId,
         firm,
+        clockHistory,
         refusals,
         failedReplaces,
         points,

@@ -229,6 +229,7 @@ final class VenueSession implements StateStore.Listener {
             loadedState.highestFillEpoch(),
             getHistoryId(),
             options.firm(),
+            loadedState.clockHistory(),
             RefusalTracker.createInitialRefusals(loadedState, options),
             loadedState.failedReplaces(),
             loadedState.resumePoints(),

@@ -10,13 +10,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.SendingTime;
 import quickfix.field.TestReqID;
 import quickfix.field.TransactTime;
 
 class InitiatorClockTest {
   private final List<String> testRequestIds = new ArrayList<>();
-  private final InitiatorClock clock = new InitiatorClock(testRequestIds::add);
+  private final InitiatorClock clock = new InitiatorClock(ClockHistory.EMPTY, testRequestIds::add);
+  private int lastSequence;
 
   @Test
   void shouldNotTakeDelayedRequestForNewer() throws FieldNotFound {
@@ -75,10 +77,11 @@ class InitiatorClockTest {
     return clock.computeCreationTime(clock.addRequest(request, nowNs), nowNs);
   }
 
-  private static Message createRequest(String transactTime, String sendingTime) {
+  private Message createRequest(String transactTime, String sendingTime) {
     Message request = new Message();
     request.setString(TransactTime.FIELD, "20270108-" + transactTime);
     request.getHeader().setString(SendingTime.FIELD, "20270108-" + sendingTime);
+    request.getHeader().setInt(MsgSeqNum.FIELD, ++lastSequence);
     return request;
   }
 }

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** FIX sessions on a gateway that has missed the addition of an instrument and a firm. */
 class FixListingTest extends FixScenario {
@@ -19,11 +21,12 @@ class FixListingTest extends FixScenario {
 
   private final int addedFirm = cluster.getConfig().firmCount() + 1;
 
-  @Test
-  void shouldExecuteRequestsInOrderOnceTheListingArrives() {
-    missAddition();
+  @ParameterizedTest
+  @ValueSource(strings = {"NEW", "NA", "NONE"})
+  void shouldExecuteRequestsInOrderOnceTheListingArrives(String symbol) {
+    missAddition(symbol);
 
-    buyer.sendMessage(ORDER + "11=a|55=NEW");
+    buyer.sendMessage(ORDER + "11=a|55=" + symbol);
     buyer.sendMessage("35=q|11=m|530=7");
     run.simulator().runFor(Duration.ofMillis(100));
     run.simulator().getNetwork().healPartitions();
@@ -36,7 +39,7 @@ class FixListingTest extends FixScenario {
 
   @Test
   void shouldNotDenyASymbolWhileNoShardConfirmsTheListing() {
-    missAddition();
+    missAddition("NEW");
 
     buyer.sendMessage("35=H|11=a|54=1|55=NEW");
     buyer.sendMessage(ORDER + "11=b|55=NEW");
@@ -62,7 +65,7 @@ class FixListingTest extends FixScenario {
 
   @Test
   void shouldAcceptTheLogonOfAnAddedFirm() {
-    missAddition();
+    missAddition("NEW");
 
     SimulatedInitiator added =
         createInitiator("ADDED", "RIVANNE", Map.of(7001, Integer.toString(addedFirm)));
@@ -73,13 +76,13 @@ class FixListingTest extends FixScenario {
     assertThat(added.logoutTexts).isEmpty();
   }
 
-  private void missAddition() {
+  private void missAddition(String symbol) {
     for (SimulatedNode node : cluster.getNodes(Role.MATCHING)) {
       for (SimulatedNode gateway : cluster.getNodes(Role.GATEWAY)) {
         run.simulator().getNetwork().blockTraffic(node.getId(), gateway.getId());
       }
     }
-    var added = new InstrumentConfig(cluster.getConfig().instruments().size(), "NEW", 100, 0);
+    var added = new InstrumentConfig(cluster.getConfig().instruments().size(), symbol, 100, 0);
     var operator =
         new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
     var addition =

@@ -65,6 +65,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   // Unless null, SendingTime and TransactTime are this far ahead of the simulated time.
   Duration clockError;
   boolean sendingTimeHasFraction = true;
+  boolean transactTimeHasFraction = true;
+  boolean sendsBeforeLogonAnswer;
   private LocalDateTime clockOrigin;
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -147,7 +149,10 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   /** While there is no connection, the engine stores the message for a resend. */
   void sendMessage(String fields) {
-    session.send(parseFields(fields));
+    Message message = parseFields(fields);
+    if (!session.send(message) && sendsBeforeLogonAnswer && session.isLogonSent()) {
+      link.send(message.toString());
+    }
   }
 
   /** Sends the body's fields in exactly the given order, which QuickFIX/J would change. */
@@ -164,6 +169,21 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   void setConnecting(boolean value) {
     connecting = value;
+  }
+
+  /** Call while there is no connection. */
+  void resetSequences() {
+    assertDoesNotThrow(() -> session.getStore().reset());
+  }
+
+  /** Ends the connection behind the messages in transit, and does not reconnect. */
+  void endConnection(boolean sendsLogout) {
+    connecting = false;
+    if (sendsLogout) {
+      session.generateLogout();
+    } else {
+      assertDoesNotThrow(() -> session.disconnect("closed by the initiator", false));
+    }
   }
 
   /** Makes the current connection lose what the gateway sends from now on. */
@@ -235,7 +255,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     } else {
       sendTimesNs.put(sequence, nowNs);
       if (requestAge != null) {
-        message.setUtcTimeStamp(TransactTime.FIELD, now.minus(requestAge), true);
+        message.setUtcTimeStamp(TransactTime.FIELD, now.minus(requestAge), transactTimeHasFraction);
       }
     }
   }
@@ -276,8 +296,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     header.setUtcTimeStamp(SendingTime.FIELD, now, sendingTimeHasFraction);
     if (header.isSetField(OrigSendingTime.FIELD)) {
       header.setUtcTimeStamp(OrigSendingTime.FIELD, now, sendingTimeHasFraction);
-    }
-    if (clockError != null && message.isSetField(TransactTime.FIELD)) {
+    } else if (clockError != null && message.isSetField(TransactTime.FIELD)) {
       message.setUtcTimeStamp(TransactTime.FIELD, now, true);
     }
   }

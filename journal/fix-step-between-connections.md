@@ -1,0 +1,18 @@
+# A FIX repeat that traded twice after a clock step between connections
+
+This was a known issue of [the creation interval](fix-creation-interval.md). An engine's clock stepped back while it was disconnected, so the
+`TransactTime` of an order from before the close seemed to follow the open, and an unflagged repeat traded again.
+
+**Cause.** Each connection measured the clock's offset anew.
+
+**Fix.** A session's state has the last 16 offsets after which the clock fell back, each with its end. They are relative to the gateway's wall clock. A
+timestamp that the clock has shown at an earlier offset may be from then, so the repeat gets `unknown`.
+
+**Options that lost.** Storing each day's highest `TransactTime` needs no wall clock, but misses the requests after the last save of a gateway that fails.
+
+**Tests.** The two tests of a step between connections and during a gateway failure in `FixDayOpenTest`.
+
+**Cost.** Format 5 of the session state, and one more save after each Logon.
+
+**Still open.** A repeat on a session that first logs on after the step has the same bytes as a new request from a correct clock, so the session cannot tell them apart.
+A test that is expected to fail shows it. A step also stays hidden if the next gateway's clock is behind by as much.

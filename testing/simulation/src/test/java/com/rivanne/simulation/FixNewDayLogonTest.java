@@ -1,0 +1,120 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DayCommand;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests under the previous day's IDs that precede the connection's next round trip. */
+class FixNewDayLogonTest extends FixScenario {
+  private static final String ORDER = "35=D|55=SIM0|54=1|40=2|44=10|38=1|11=";
+  private static final String MASS_CANCEL = "35=q|11=m|530=7";
+
+  private SimulatedInitiator observer;
+
+  @BeforeEach
+  void useIdsOnFirstDay() {
+    buyer.clockError = Duration.ZERO;
+    buyer.sendsBeforeLogonAnswer = true;
+    assertAnswers(buyer, MASS_CANCEL, "35=r");
+    assertAnswers(buyer, ORDER + "a", "150=0");
+    observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, true"})
+  void shouldExecuteMassCancelThatEndsConnection(boolean pipelined, boolean sendsLogout) {
+    closeDayWhileDisconnected();
+    assertAnswers(observer, ORDER + "b", "150=0");
+    logOnWithReset(pipelined);
+    buyer.sendMessage(MASS_CANCEL);
+
+    expectMessages(observer, () -> buyer.endConnection(sendsLogout), "11=b|150=4");
+
+    assertThat(countMessages("35=r|533=1")).isEqualTo(sendsLogout ? 1 : 0);
+  }
+
+  @Test
+  void shouldExecuteOrderBetweenExpiryAndDisconnect() {
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    waitUntil(() -> countMessages("150=C") == 1);
+    buyer.sendMessage(ORDER + "b");
+
+    buyer.endConnection(false);
+    runFor(3);
+
+    assertMessages(observer.received, "11=a|150=C", "11=b|150=0");
+  }
+
+  @Test
+  void shouldAnswerUndecidedRequestBeforeLogout() {
+    disconnectBuyer();
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    buyer.setOutputDelay(Duration.ofSeconds(4));
+    logOnWithReset(true);
+    buyer.requestAge = Duration.ofMillis(500);
+    buyer.sendMessage(ORDER + "a");
+
+    buyer.endConnection(true);
+    runFor(8);
+
+    assertThat(countMessages("379=a|58=unknown: trading_day_required")).isOne();
+    assertMessages(observer.received, "11=a|150=C");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldExecuteBurstAfterReset(boolean pipelined) {
+    closeDayWhileDisconnected();
+    logOnWithReset(pipelined);
+
+    buyer.sendMessage(ORDER + "a");
+    for (int index = 0; index < 1100; index++) {
+      buyer.sendMessage(ORDER + index);
+    }
+    runFor(5);
+
+    assertThat(countMessages("11=a|150=0")).isOne();
+  }
+
+  @Test
+  void shouldNotTakeResendForClockStep() {
+    closeDayWhileDisconnected();
+    buyer.sendMessage(ORDER + "stored");
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLogonSent);
+    // The gateway processes this after the resend, which has a later SendingTime.
+    buyer.sendMessage(ORDER + "queued");
+    runFor(3);
+    buyer.requestAge = Duration.ofMillis(50);
+
+    assertAnswers(buyer, ORDER + "a", "150=0");
+  }
+
+  private void closeDayWhileDisconnected() {
+    disconnectBuyer();
+    closeFirstDay(false);
+    buyer.received.clear();
+  }
+
+  /** If {@code pipelined}, returns before the Logon is answered. */
+  private void logOnWithReset(boolean pipelined) {
+    buyer.resetSequences();
+    buyer.setConnecting(true);
+    waitUntil(pipelined ? buyer.session::isLogonSent : buyer.session::isLoggedOn);
+  }
+
+  private long countMessages(String fields) {
+    return buyer.received.stream()
+        .filter(message -> !getField(message, 97).equals("Y"))
+        .filter(message -> selectFields(message, fields).equals(fields))
+        .count();
+  }
+}

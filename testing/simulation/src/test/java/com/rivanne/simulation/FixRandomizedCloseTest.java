@@ -1,0 +1,245 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.fix.SharedLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An engine that restarts its ClOrdIDs daily sends, repeats and reconnects around a close. */
+class FixRandomizedCloseTest {
+  private static final int REUSABLE_ID_COUNT = 200;
+  // The simulated gateway may refuse further requests as busy.
+  private static final int WINDOW_SIZE = 20;
+  private static final int BURST_SIZE = 1100;
+  private static final long OVERLOAD_NS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_LOGON_TRANSIT_NS = Duration.ofSeconds(3).toNanos();
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("fix.seeds", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldExecuteNewOrdersOnceAndAnswerAllOthers(long seed) throws IOException {
+    var scenario = new CloseScenario(seed);
+    try {
+      scenario.startCluster();
+      scenario.startEngine();
+      scenario.runAcrossClose();
+      scenario.checkOrders();
+    } finally {
+      scenario.closeInitiators();
+    }
+  }
+
+  private enum Expectation {
+    EXECUTION,
+    EXECUTION_OR_ANSWER,
+    /** The engine has discarded it by a reset, possibly before the gateway counted it. */
+    NONE
+  }
+
+  /** Its quantity identifies it among the orders with its ClOrdID. */
+  private static final class SentOrder {
+    private final String id;
+    private final int quantity;
+    private final long creationTimeNs;
+    private final int firstAnswerIndex;
+    private Expectation expectation = Expectation.EXECUTION_OR_ANSWER;
+
+    SentOrder(String id, int quantity, long creationTimeNs, int firstAnswerIndex) {
+      this.id = id;
+      this.quantity = quantity;
+      this.creationTimeNs = creationTimeNs;
+      this.firstAnswerIndex = firstAnswerIndex;
+    }
+
+    String formatFields() {
+      return "35=D|55=SIM0|54=1|40=2|44=10|59=3|11=%s|38=%d".formatted(id, quantity);
+    }
+  }
+
+  private static final class CloseScenario extends FixScenario {
+    private final Choices choices = run.createChoices();
+    private final RandomGenerator random = choices.random();
+    private final boolean hasFraction = random.nextInt(3) > 0;
+    private final Duration outputDelay = choices.drawDuration(0.1, 300);
+    private final int resetPercent = 50 * random.nextInt(3);
+    private final List<SentOrder> orders = new ArrayList<>();
+    private SimulatedInitiator engine;
+    private int reusedIdCount;
+    // Until then, the connection's messages may wait behind a gap.
+    private long resendEndNs;
+    private long overloadEndNs;
+    private long logonTimeNs;
+    private boolean storesBurst;
+
+    CloseScenario(long seed) {
+      super(seed);
+    }
+
+    void startEngine() {
+      engine = createInitiator("ENGINE", "RIVANNE", Map.of(7001, "1"));
+      engine.clockError = Duration.ofMillis(random.nextInt(-30_000, 30_000));
+      engine.sendingTimeHasFraction = hasFraction;
+      engine.transactTimeHasFraction = hasFraction || random.nextBoolean();
+      engine.sendsBeforeLogonAnswer = random.nextInt(3) == 0;
+      // A burst must fit behind a gap.
+      engine.limits = new SharedLimits(1 << 30);
+      engine.setOutputDelay(outputDelay);
+      waitUntil(engine.session::isLoggedOn);
+      while (orders.size() < REUSABLE_ID_COUNT) {
+        sendNewOrders(WINDOW_SIZE);
+        waitUntil(() -> engine.received.size() == 2 * orders.size());
+      }
+      // Requests that follow its expiry wait for the announcement of the day.
+      engine.sendMessage("35=D|55=SIM0|54=1|40=2|44=10|11=resting|38=9999");
+      waitUntil(() -> engine.received.size() > 2 * REUSABLE_ID_COUNT);
+    }
+
+    void runAcrossClose() {
+      proposeDayCommand(DayCommand.Type.CLOSE);
+      long endNs = run.getTimeNs() + Duration.ofSeconds(10).toNanos();
+      while (run.getTimeNs() < endNs) {
+        switch (random.nextInt(8)) {
+          case 0, 1 -> sendNewOrders(1);
+          case 2, 3 -> sendOrder(orders.get(orders.size() - 1 - random.nextInt(4)));
+          case 4 -> reconnectEngine();
+          default -> run.simulator().runFor(choices.drawDuration(1, 500));
+        }
+      }
+      runFor(6);
+    }
+
+    void checkOrders() {
+      List<String> quantities =
+          buyer.received.stream()
+              .filter(report -> getField(report, 150).equals("0"))
+              .map(report -> getField(report, 38))
+              .toList();
+      Set<String> acceptedQuantities = Set.copyOf(quantities);
+      assertThat(quantities.size() - acceptedQuantities.size()).as("executed repeats").isZero();
+      assertThat(reusedIdCount).isPositive();
+      for (SentOrder order : orders) {
+        if (order.expectation != Expectation.NONE
+            && !acceptedQuantities.contains(Integer.toString(order.quantity))) {
+          List<String> answers = listAnswers(order);
+          assertThat(answers).as("answers to %s", order.formatFields()).isNotEmpty();
+          assertThat(order.expectation)
+              .as("%s, which got %s", order.formatFields(), answers)
+              .isNotEqualTo(Expectation.EXECUTION);
+        }
+      }
+    }
+
+    private List<String> listAnswers(SentOrder order) {
+      return engine.received.stream()
+          .skip(order.firstAnswerIndex)
+          .filter(
+              message ->
+                  getField(message, 379).equals(order.id)
+                      || selectFields(message, "150=|11=").equals("150=8|11=" + order.id))
+          .map(message -> getField(message, 58))
+          .toList();
+    }
+
+    private void reconnectEngine() {
+      boolean losesMessages = random.nextInt(3) == 0;
+      if (losesMessages || run.getTimeNs() < resendEndNs) {
+        long lossStartNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
+        orders.stream()
+            .filter(order -> order.creationTimeNs >= lossStartNs)
+            .filter(order -> order.expectation == Expectation.EXECUTION)
+            .forEach(order -> order.expectation = Expectation.EXECUTION_OR_ANSWER);
+      }
+      engine.setConnecting(false);
+      if (losesMessages) {
+        engine.dropConnection(true);
+      } else {
+        engine.endConnection(random.nextBoolean());
+      }
+      waitUntil(() -> !engine.session.hasResponder());
+      run.simulator().runFor(choices.drawDuration(1, 1000));
+      sendNewOrders(random.nextInt(2));
+      logOnEngine(choices.drawPercent(resetPercent));
+    }
+
+    private void logOnEngine(boolean resets) {
+      if (resets) {
+        engine.resetSequences();
+        storesBurst = false;
+        orders.stream()
+            .filter(order -> order.expectation == Expectation.EXECUTION_OR_ANSWER)
+            .forEach(order -> order.expectation = Expectation.NONE);
+      }
+      engine.setConnecting(true);
+      waitUntil(
+          engine.sendsBeforeLogonAnswer ? engine.session::isLogonSent : engine.session::isLoggedOn);
+      logonTimeNs = run.getTimeNs();
+      if (storesBurst) {
+        overloadEndNs = logonTimeNs + OVERLOAD_NS;
+      }
+      orders.reversed().stream()
+          .filter(order -> !isAfterOpen(order.creationTimeNs))
+          .limit(random.nextInt(4))
+          .forEach(this::sendOrder);
+      boolean bursts = orders.size() < REUSABLE_ID_COUNT + BURST_SIZE && random.nextInt(4) == 0;
+      sendNewOrders(bursts ? BURST_SIZE : 1);
+      waitUntil(engine.session::isLoggedOn);
+      resendEndNs = resets ? 0 : run.getTimeNs() + Duration.ofMillis(100).toNanos();
+    }
+
+    private void sendNewOrders(int count) {
+      for (int index = 0; index < count; index++) {
+        long ageNs = engine.session.isLoggedOn() ? choices.drawDuration(0.1, 50).toNanos() : 0;
+        long creationTimeNs = run.getTimeNs() - ageNs;
+        boolean reusesId =
+            index < WINDOW_SIZE && reusedIdCount < REUSABLE_ID_COUNT && isAfterOpen(creationTimeNs);
+        String id = Integer.toString(reusesId ? reusedIdCount++ : orders.size());
+        var order = new SentOrder(id, orders.size() + 1, creationTimeNs, engine.received.size());
+        if (index >= WINDOW_SIZE) {
+          storesBurst = true;
+          overloadEndNs = run.getTimeNs() + OVERLOAD_NS;
+        }
+        if (engine.session.isLogonSent()
+            && run.getTimeNs() >= overloadEndNs
+            && (!reusesId || isClearlyAfterOpen(creationTimeNs))) {
+          order.expectation = Expectation.EXECUTION;
+        }
+        orders.add(order);
+        sendOrder(order);
+      }
+    }
+
+    private void sendOrder(SentOrder order) {
+      engine.requestAge = Duration.ofNanos(run.getTimeNs() - order.creationTimeNs);
+      engine.sendMessage(order.formatFields());
+    }
+
+    private boolean isClearlyAfterOpen(long timeNs) {
+      // The round trip, the delay of the day's notice, and the resolution of two timestamps.
+      long uncertaintyNs = outputDelay.plusMillis(hasFraction ? 100 : 2100).toNanos();
+      boolean lacksRoundTrip = engine.sendsBeforeLogonAnswer && timeNs < logonTimeNs;
+      return isAfterOpen(timeNs - uncertaintyNs - (lacksRoundTrip ? MAX_LOGON_TRANSIT_NS : 0));
+    }
+
+    private boolean isAfterOpen(long timeNs) {
+      SimulatedNode node = buyer.getGateway();
+      long originNs = run.getTimeNs() - node.getHost().getEventLoop(0).getTimeNs();
+      OptionalLong openNs = node.getGateway().findDayStartNs(0, 2);
+      return openNs.isPresent() && timeNs > originNs + openNs.getAsLong();
+    }
+  }
+}
