@@ -1,20 +1,60 @@
 # A FIX Logon needs the shard that stores its session
 
-A review of the journal (a model) found that a firm cannot log on, and so cannot trade on any shard, while that one has
-no leader. This is still open. A new session no longer needs the other shards, if its gateway has reached them before.
+A review of the journal (a model) found that a firm cannot log on, and so cannot trade or cancel on any shard, while that one has
+no leader. This is still open: three fixes were built, and each broke something that works today. A new session no longer needs
+the other shards, if its gateway has reached them before.
 
-**Cause.** A takeover is a compare-and-set of one checkpoint, and a credential's checkpoints are on one shard.
+A Logon waits 8 s for the shard. With the shard paused for 2 s, QuickFIX/J logged on after 2.3 s, without a refusal.
 
-**Options, of which none was built.**
+**Cause.** A takeover is a compare-and-set of one checkpoint, and a credential's checkpoints are on one shard, its *state shard*.
 
-- A Logon without the state cannot know the sequence numbers, the confirmed reports or the refused cancels.
-- A Logon that resets the numbers and names its report start needs none of those. But the checkpoint is also the only witness
-  of a takeover, so an earlier connection on another gateway would trade beside it unnoticed until the shard returns. And if it
-  ends before its first save, the next Logon continues the new numbers against the old state, whose inbound number and
-  refusals belong to other messages.
-- Copies on three shards need a consensus round with a promise phase, and triple the saves. They do not help a venue
-  with two shards, and two failed nodes often stop two neighboring shards.
-- The ledger would be independent of every shard. It would take up to ten saves a second from each session into its
-  log, and would have to ask the shard about each session that it does not know, which may be from an earlier release.
+## Why every fix has a cost
 
-**Tests.** `FixShardOutageTest`, with an expected failure.
+Today a Logon needs only a gateway and the state shard. A fix lets it succeed with a gateway and everything else. Partition the
+cluster into those two sets. Neither can tell the partition from a failure of the other, so both accept a Logon, and neither learns
+of the other's takeover, sequence numbers, resets or withdrawn confirmations. A store is therefore either unsafe, or refuses
+some Logon that reaches the state shard. That holds wherever the other copies are, the ledger included.
+
+## The attempt
+
+A prototype, which is not in the repository, kept copies of the session on the next shards. Each copy was a Paxos acceptor
+in a checkpoint, so shards needed no change. The checkpoint of an earlier release counted as ballot 0, so a session's first
+Logon still needed the state shard.
+
+- **Majority:** two of three copies.
+- **Standby:** both of two copies, or either after a timeout of 1 s. A state that is read without the state shard is treated like
+  a restored one: numbers jump by 100,000,000, reports get `PossResend`, and no resent cancel executes.
+- **Symmetric:** the same treatment whenever either copy is missing.
+
+Each ran with QuickFIX/J 2.3.1 on four shards and four matching nodes: in the simulator with isolated nodes, and once for each case
+on a real cluster with paused ones. Node pair A is a majority of the state shard, and pair B of the next two shards.
+
+| Case | Today | Majority | Standby | Symmetric |
+|---|---|---|---|---|
+| A is down | **No Logon** | Logon and cancel | Logon and cancel | Logon and cancel (simulator only) |
+| B is down | Logon and cancel, also without the ledger | **No Logon** | Logon and cancel | Logon and cancel (simulator only) |
+| A is down, and then B, with Logons in each outage | Numbers rise | Numbers rise (simulator only) | **`MsgSeqNum too low, expecting 100000009 but received 9`** | Numbers rise after Logouts. With a takeover in the first outage, **100,000,008 follows 201,000,005** (simulator only). |
+| B is down, and a gap fill answers a ResendRequest for a confirmed report of the next shard. Then A is down for the next Logon. | The report arrives | No Logon while B is down (simulator only) | **The report never arrives** | **The report never arrives** |
+| A is partitioned from B, with a Logon on each side (simulator only) | One is accepted | One is accepted | **Both are** | **Both are** |
+
+Standby and Symmetric pass the expected failure, and are unsafe. Majority passed the existing FIX tests of the simulator, but
+not the expected failure, which has two shards. It was not run through a real upgrade, restore or recovery. It triples the saves,
+and with two failed nodes it often only moves the outage to other credentials, because shards share nodes. These counts are computed
+from `ShardPlacement` for 64 shards and four loops, over all pairs of failed nodes and all state shards:
+
+| Matching nodes | 4 | 5 | 6 | 9 | 12 |
+|---|---|---|---|---|---|
+| Cases without a Logon today | 192 | 192 | 192 | 192 | 192 |
+| Copies on adjacent shards: cases fixed / added | 32 / 32 | 142 / 16 | 48 / 48 | 189 / 3 | 48 / 48 |
+| Copies 21 shards apart: cases fixed / added | 64 / 64 | 107 / 51 | 48 / 48 | 63 / 63 | 192 / 0 |
+
+## Options that were not built
+
+- A majority of the state shard, the next shard and the ledger would survive any one outage, also with two shards. It would refuse a Logon
+  that succeeds today only while the ledger and the next shard are both down, so it is the best candidate if that is acceptable.
+  The ledger would need a checkpoint table, and `recover` of the ledger would have to invalidate its copies.
+- The ledger alone would stop every firm's Logon while it is down.
+- A Logon that resets the numbers and names its report start needs no state. But it cannot fence an earlier connection. And if it
+  ends before its first save, the next Logon continues the new numbers against the old state.
+
+**Tests.** `FixShardOutageTest` has the expected failure. `FixStatePartitionTest` has the table's last four cases.

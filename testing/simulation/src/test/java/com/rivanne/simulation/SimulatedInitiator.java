@@ -55,9 +55,12 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   final List<Message> received = new ArrayList<>();
   final List<String> logoutTexts = new ArrayList<>();
+  // The MsgSeqNums of the gateway's Logons, including those that the engine finds too low.
+  final List<Integer> logonSequences = new ArrayList<>();
   final Map<Integer, String> logonFields =
       new HashMap<>(Map.of(Password.FIELD, SimulatedCluster.TOKEN));
   final Session session;
+  List<SimulatedNode> gateways;
   // Null gives each connection its own limits.
   SharedLimits limits;
   // Unless null, TransactTime is this long before SendingTime.
@@ -88,6 +91,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       String... enabledSettings) {
     this.run = run;
     this.cluster = cluster;
+    gateways = cluster.getNodes(Role.GATEWAY);
     clockOrigin =
         LocalDateTime.now(ZoneOffset.UTC).minusNanos(run.simulator().getTimeNs()).withNano(0);
     choices = run.createChoices();
@@ -315,7 +319,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     if (link != null && !link.host.isAlive()) {
       dropConnection(false);
     }
-    SimulatedNode gateway = choices.pickOne(cluster.getNodes(Role.GATEWAY));
+    SimulatedNode gateway = choices.pickOne(gateways);
     if (connecting && !session.hasResponder() && gateway.isRunning()) {
       link = new SimulatedLink(gateway);
       session.setResponder(link);
@@ -362,8 +366,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
     @Override
     public void sendMessage(String message) {
-      if (pausesAfterReport
-          && MessageUtils.getStringField(message, MsgType.FIELD).equals(MsgType.EXECUTION_REPORT)) {
+      String messageType = MessageUtils.getStringField(message, MsgType.FIELD);
+      if (messageType.equals(MsgType.LOGON)) {
+        logonSequences.add(Integer.valueOf(MessageUtils.getStringField(message, MsgSeqNum.FIELD)));
+      }
+      if (pausesAfterReport && messageType.equals(MsgType.EXECUTION_REPORT)) {
         pausesAfterReport = false;
         writable = false;
         acceptor.onWritable();
