@@ -18,5 +18,5 @@ A process that binds the advertised IP address and port needs no confirmation, n
 **Cost.** A new service on the node port. A successor with a host name or a translated address waits at its first start
 until one other node runs. So does such a successor of an earlier release, once, after the upgrade.
 
-**Limits.** A copy of the successor's `nodes/NAME` is not checked again. An old machine is confirmed if every peer that
-reaches a process still resolves the host name to it.
+**Limits.** An old machine is confirmed if every peer that reaches a process still resolves the host name to it.
+[Retired boots](two-processes-of-one-node.md) make that safe, and a copy of the successor's `nodes/NAME` too.

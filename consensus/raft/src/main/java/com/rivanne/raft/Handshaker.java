@@ -2,6 +2,7 @@ package com.rivanne.raft;
 
 import com.rivanne.raft.Message.Handshake;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Boot IDs are random, so their order must be proved. A live replica that receives another boot
  * ID used for itself declares that it supersedes that ID, and a peer replaces the ID that it knows
- * only on such a declaration. A delayed handshake therefore never reinstates a dead boot.
+ * only on such a declaration. A delayed handshake therefore never reinstates a dead boot. A
+ * superseded boot that still runs is among the {@link RetiredBoots}, whose declarations are
+ * ignored.
  */
 final class Handshaker {
   private final RaftConfig config;
@@ -70,10 +73,14 @@ final class Handshaker {
 
   /** Returns whether {@code message} established a new boot of the peer. */
   boolean onHandshake(int peerId, Message message, Handshake handshake) {
+    mergeRetiredBoots(peerId, handshake);
     boolean isForLocalBoot = message.receiverBootId() == local.getLocalBootId();
     boolean wasKnown = message.senderBootId() == local.getBootId(peerId);
     boolean isNewBoot =
-        !wasKnown && isForLocalBoot && handshake.supersededBootId() == local.getBootId(peerId);
+        !wasKnown
+            && isForLocalBoot
+            && handshake.supersededBootId() == local.getBootId(peerId)
+            && !local.getRetiredBoots().contains(peerId, message.senderBootId());
     if (isNewBoot) {
       local.setBootId(peerId, message.senderBootId());
       confirmedIds.clear(peerId);
@@ -96,11 +103,22 @@ final class Handshaker {
     return isNewBoot;
   }
 
+  private void mergeRetiredBoots(int peerId, Handshake handshake) {
+    List<RetiredBoots.Boot> previous = local.getRetiredBoots().getBoots(config.localId());
+    local.mergeRetiredBoots(handshake.attestation());
+    if (!isComplete() && !previous.equals(local.getRetiredBoots().getBoots(config.localId()))) {
+      // The other peers' answers no longer count.
+      local.getPeerIds().stream().filter(peer -> peer != peerId).forEach(this::requestAnswer);
+    }
+  }
+
   private void recordAnswer(int peerId, Handshake handshake) {
     if (answers != null) {
       answers.recordAnswer(peerId, handshake.attestation());
+      answers.discardOutdatedAnswers();
       if (answers.hasQuorum()) {
         answers = null;
+        local.markAdmitted();
       }
     }
   }

@@ -5,6 +5,7 @@ import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,8 +26,12 @@ final class LocalState {
   private final RaftOutput output;
   private final long localBootId;
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
+  // The peers whose entry in bootIds is among retiredBoots.
+  private final BitSet retiredPeerIds = new BitSet();
   // By node ID; 0 until a handshake has established the peer's boot.
   private long[] bootIds = {};
+  private RetiredBoots retiredBoots = RetiredBoots.NONE;
+  private boolean isAdmitted;
   private long term;
   private Membership membership;
   private List<Integer> peerIds;
@@ -132,6 +137,43 @@ final class LocalState {
   void setBootId(int peerId, long bootId) {
     bootIds = Arrays.copyOf(bootIds, Math.max(bootIds.length, peerId + 1));
     bootIds[peerId] = bootId;
+    retiredPeerIds.clear(peerId);
+  }
+
+  /** Returns whether {@code bootId} is the known boot of {@code peerId}, and is not retired. */
+  boolean isCurrentBoot(int peerId, long bootId) {
+    return bootId == getBootId(peerId) && !retiredPeerIds.get(peerId);
+  }
+
+  /** Records that a quorum has told this boot about the node's earlier boots. */
+  void markAdmitted() {
+    isAdmitted = true;
+  }
+
+  RetiredBoots getRetiredBoots() {
+    return retiredBoots;
+  }
+
+  /**
+   * Adopts the retired boots of {@code attestation}, and retires any other boot that it names for
+   * this node. Throws {@link RetiredBootException} if the local boot is retired.
+   */
+  void mergeRetiredBoots(Attestation attestation) {
+    int localId = config.localId();
+    if (attestation.retiredBoots().contains(localId, localBootId)
+        || (isAdmitted && attestation.retiredBoots().mayHaveEvictedSince(retiredBoots, localId))) {
+      throw new RetiredBootException(localId);
+    }
+    retiredBoots = retiredBoots.merge(attestation.retiredBoots());
+    long presumedBootId = attestation.getBootId(localId);
+    if (presumedBootId != 0 && presumedBootId != localBootId) {
+      retiredBoots = retiredBoots.withBoot(localId, presumedBootId);
+    }
+    for (RetiredBoots.Boot boot : retiredBoots.boots()) {
+      if (boot.bootId() == getBootId(boot.nodeId())) {
+        retiredPeerIds.set(boot.nodeId());
+      }
+    }
   }
 
   Attestation createAttestation() {
@@ -141,7 +183,7 @@ final class LocalState {
         knownBootIds.put(nodeId, bootIds[nodeId]);
       }
     }
-    return new Attestation(trust, knownBootIds, membership);
+    return new Attestation(trust, knownBootIds, retiredBoots, membership);
   }
 
   void sendMessage(int receiverId, Body body) {

@@ -18,7 +18,7 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * boot, so it counts toward no quorum.
    */
   public static Message createRemovalNotice(Membership tombstone) {
-    var attestation = new Attestation(Trust.DAMAGED, Map.of(), tombstone);
+    var attestation = new Attestation(Trust.DAMAGED, Map.of(), RetiredBoots.NONE, tombstone);
     return new Message(0, 0, tombstone.term(), new Handshake(0, false, attestation));
   }
 
@@ -122,7 +122,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    *
    * @param bootIds the crash vector: the boot IDs that it knows, by node ID
    */
-  public record Attestation(Trust trust, Map<Integer, Long> bootIds, Membership membership) {
+  public record Attestation(
+      Trust trust, Map<Integer, Long> bootIds, RetiredBoots retiredBoots, Membership membership) {
     /** Returns 0 if the sender knows no boot of {@code nodeId}. */
     long getBootId(int nodeId) {
       return bootIds.getOrDefault(nodeId, 0L);

@@ -29,7 +29,7 @@ import java.util.TreeMap;
  */
 public final class MessageCodec {
   /** The version of this format, which hosts compare when they connect. */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
@@ -187,6 +187,7 @@ public final class MessageCodec {
       writer.writeVarInt(boot.getKey());
       writer.writeLong(boot.getValue());
     }
+    attestation.retiredBoots().writeTo(writer);
     attestation.membership().writeTo(writer);
   }
 
@@ -196,6 +197,7 @@ public final class MessageCodec {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       bootIds.put(reader.readVarInt(), reader.readLong());
     }
-    return new Attestation(trust, bootIds, Membership.readFrom(reader));
+    return new Attestation(
+        trust, bootIds, RetiredBoots.readFrom(reader), Membership.readFrom(reader));
   }
 }

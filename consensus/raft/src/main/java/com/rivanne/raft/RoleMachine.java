@@ -186,7 +186,7 @@ final class RoleMachine {
 
   /** Returns whether the message is between current boots, not from a past term, and usable now. */
   private boolean admitMessage(int peerId, Message message) {
-    if (message.senderBootId() != local.getBootId(peerId)
+    if (!local.isCurrentBoot(peerId, message.senderBootId())
         || message.receiverBootId() != local.getLocalBootId()) {
       return false;
     }
@@ -293,6 +293,7 @@ final class RoleMachine {
   }
 
   private void onVote(int peerId, Vote vote) {
+    local.mergeRetiredBoots(vote.attestation());
     elector.recordVote(peerId, vote);
     advanceCampaign();
   }

@@ -40,6 +40,16 @@ final class Tally {
     answersByPeerId.put(peerId, new Answer(peerId, attestation));
   }
 
+  /** Discards the answers of peers that did not yet know all retired boots of this node. */
+  void discardOutdatedAnswers() {
+    List<RetiredBoots.Boot> expected = local.getRetiredBoots().getBoots(config.localId());
+    answersByPeerId
+        .values()
+        .removeIf(
+            answer ->
+                !answer.attestation.retiredBoots().getBoots(config.localId()).equals(expected));
+  }
+
   boolean hasQuorum() {
     Membership membership = local.getMembership();
     List<Answer> answers = collectAnswers();
@@ -75,6 +85,8 @@ final class Tally {
         .filter(
             answer ->
                 local.getMembership().getElectorIds().contains(answer.nodeId)
+                    && local.isCurrentBoot(
+                        answer.nodeId, answer.attestation.getBootId(answer.nodeId))
                     && localAnswer.isConsistentWith(answer))
         .toList();
   }

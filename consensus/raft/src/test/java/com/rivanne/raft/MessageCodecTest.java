@@ -20,7 +20,10 @@ class MessageCodecTest {
         new Membership(19, 20, List.of(3, 200), List.of(1), new Placement(21, List.of(1, 3)));
     Attestation attestation =
         new Attestation(
-            Trust.DAMAGED, new TreeMap<>(Map.of(0, Long.MAX_VALUE, 200, 7L)), membership);
+            Trust.DAMAGED,
+            new TreeMap<>(Map.of(0, Long.MAX_VALUE, 200, 7L)),
+            RetiredBoots.NONE.withBoot(200, 5).withBoot(200, 6),
+            membership);
     List<Entry> entries =
         List.of(
             new Entry(2, EntryType.NO_OP, new byte[0]),

@@ -57,15 +57,24 @@ final class RandomizedGroupRun {
   }
 
   void run() {
+    List<TestNode> processes = group.getProcesses();
     for (int tick = 0; tick < TICK_COUNT; tick++) {
       for (int step = 0; step < 3 * size; step++) {
-        runStep(pickOne(group.nodes));
+        runStep(pickOne(processes));
         if (random.nextInt(3 * size) == 0) {
           injectFaults();
         }
       }
     }
     checkProgressAfterHealing();
+  }
+
+  /** Runs two processes of one node, which counts as a damaged disk throughout. */
+  void runWithDuplicate() {
+    int nodeId = random.nextInt(voterCount);
+    damagedIds.set(nodeId);
+    group.startDuplicate(nodeId);
+    run();
   }
 
   int getVoterSetCount() {
@@ -92,7 +101,7 @@ final class RandomizedGroupRun {
       int age = random.nextInt(Math.min(latePackets.size(), pickOne(List.of(10, 100, 10_000))));
       group.deliverPacket(latePackets.remove(latePackets.size() - 1 - age));
     }
-    if (node.replica.getTrust() == Trust.TRUSTED) {
+    if (!group.hasDuplicate(node.id) && node.replica.getTrust() == Trust.TRUSTED) {
       damagedIds.clear(node.id);
     }
   }
@@ -152,6 +161,14 @@ final class RandomizedGroupRun {
   }
 
   private void injectFaults() {
+    if (group.duplicate != null && drawPercent(networkFaultPercent)) {
+      int peerId = random.nextInt(size);
+      if (random.nextBoolean()) {
+        group.duplicatePeerIds.flip(peerId);
+      } else {
+        group.duplicatePeerIds.set(0, size, !group.duplicatePeerIds.get(peerId));
+      }
+    }
     if (drawPercent(networkFaultPercent)) {
       changeNetwork();
     }
@@ -201,6 +218,12 @@ final class RandomizedGroupRun {
   }
 
   private void checkProgressAfterHealing() {
+    if (group.duplicate != null) {
+      group.duplicate.crashProcess();
+      group.duplicatePeerIds.clear();
+      // The duplicate may have retired the original's boot.
+      group.getNode(group.duplicate.id).crashProcess();
+    }
     for (TestNode node : group.nodes) {
       node.diskStalled = false;
       if (!node.isUp()) {

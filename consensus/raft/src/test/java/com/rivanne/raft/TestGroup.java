@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A group with node IDs from 0, whose messages and syncs take no time unless a test says so. */
 final class TestGroup {
@@ -38,6 +40,11 @@ final class TestGroup {
   final List<Packet> deliveredPackets = new ArrayList<>();
   // Kept so that a test can deliver them late.
   final List<Packet> blockedPackets = new ArrayList<>();
+  // The peers that are connected to the duplicate, and not to its original.
+  final BitSet duplicatePeerIds = new BitSet();
+  // A second process of one node, or null.
+  TestNode duplicate;
+  int retirementCount;
   private Predicate<Packet> blockRule = _ -> false;
 
   TestGroup(int size, long seed) {
@@ -84,7 +91,26 @@ final class TestGroup {
   }
 
   List<TestNode> getLiveNodes() {
-    return nodes.stream().filter(TestNode::isUp).toList();
+    return getProcesses().stream().filter(TestNode::isUp).toList();
+  }
+
+  List<TestNode> getProcesses() {
+    return Stream.concat(nodes.stream(), Stream.ofNullable(duplicate)).toList();
+  }
+
+  /** Returns the process of {@code nodeId} to which {@code peerId} is connected. */
+  TestNode getConnectedProcess(int nodeId, int peerId) {
+    return hasDuplicate(nodeId) && duplicatePeerIds.get(peerId) ? duplicate : getNode(nodeId);
+  }
+
+  boolean hasDuplicate(int nodeId) {
+    return duplicate != null && duplicate.id == nodeId;
+  }
+
+  /** Starts a second process of {@code nodeId} on a copy of its disk. */
+  void startDuplicate(int nodeId) {
+    duplicate = new TestNode(this, getNode(nodeId).config);
+    duplicate.restartFrom(getNode(nodeId).disk.copyState());
   }
 
   List<Integer> getLeaderIds() {
@@ -129,10 +155,18 @@ final class TestGroup {
   }
 
   void deliverPacket(Packet packet) {
-    TestNode receiver = getNode(packet.receiverId());
+    TestNode receiver = getConnectedProcess(packet.receiverId(), packet.senderId());
     if (receiver.isUp()) {
       Message message = packet.message().copy();
-      receiver.replica.onMessage(packet.senderId(), message);
+      try {
+        receiver.replica.onMessage(packet.senderId(), message);
+      } catch (RetiredBootException exception) {
+        if (!hasDuplicate(receiver.id)) {
+          throw exception;
+        }
+        retirementCount++;
+        receiver.crashProcess();
+      }
       // A host reuses its receive buffer after the call.
       if (message.body() instanceof Message.Append append) {
         append.entries().forEach(entry -> Arrays.fill(entry.array(), (byte) -1));

@@ -9,8 +9,8 @@ final class TestNode implements RaftOutput {
   private record Write(long number, Runnable effect) {}
 
   final int id;
+  final RaftConfig config;
   private final TestGroup group;
-  private final RaftConfig config;
   private final ArrayDeque<Write> unsyncedWrites = new ArrayDeque<>();
   TestDisk disk;
   // Null while the node is down.
@@ -105,7 +105,9 @@ final class TestNode implements RaftOutput {
 
   @Override
   public void send(int receiverId, Message message) {
-    group.packets.add(new TestGroup.Packet(id, receiverId, message.copy()));
+    if (equals(group.getConnectedProcess(id, receiverId))) {
+      group.packets.add(new TestGroup.Packet(id, receiverId, message.copy()));
+    }
   }
 
   @Override

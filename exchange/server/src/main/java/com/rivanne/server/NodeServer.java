@@ -113,6 +113,9 @@ public final class NodeServer {
       // A gateway has no state, and votes in no group.
       if (!isAdmitted && node.role() != Role.GATEWAY) {
         waitForConfirmation(successorCheck, addresses);
+      } else if (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses)) {
+        // The directory may be a copy, whose process would retire that of the running successor.
+        successorCheck.requireNoOtherProcess();
       }
       startRole(host, resolver, node, peers);
       GracefulShutdown.listenForRequests(host);

@@ -89,6 +89,11 @@ final class SuccessorCheck {
     return hasRemotePeer ? isConfirmedRemotely : isConfirmedLocally;
   }
 
+  /** Throws {@link InputException} if a peer reaches another process. Blocks. */
+  void requireNoOtherProcess() {
+    var _ = isConfirmedByPeers();
+  }
+
   private CompletableFuture<Long> findToken(int nodeId) {
     if (nodeId == node.id()) {
       return CompletableFuture.completedFuture(processToken);

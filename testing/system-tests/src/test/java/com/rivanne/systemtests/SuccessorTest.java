@@ -3,19 +3,20 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.Listener;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second cluster directory stands for the machine that matching-2 has left. */
 class SuccessorTest extends UpFixture {
@@ -63,23 +64,65 @@ class SuccessorTest extends UpFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A recorded incarnation is not confirmed again",
-      withExceptions = AssertionError.class)
-  void shouldNotAdmitACopyOfTheSuccessorsDirectoryWithoutItsPeers() throws Exception {
+  void shouldRefuseACopyOfTheSuccessorsDirectory() throws Exception {
+    ClusterDirectory old = copySuccessorDirectory();
+    try {
+      assertStartIsRefused(old);
+    } finally {
+      new NodeProcesses(old).stopNodes(List.of(NODE_NAME));
+    }
+  }
+
+  @Test
+  void shouldStopOneOfTwoProcessesThatBothPassedTheCheckAtTheirStart() throws Exception {
+    ClusterDirectory old = copySuccessorDirectory();
+    var current = new ClusterDirectory(commands.clusterDirectory());
+    new NodeProcesses(current).stopNodes(List.of(NODE_NAME));
+    try {
+      Address metricsAddress = launchNode(old);
+      Polling.waitUntil("the copy has passed the check", () -> isListening(metricsAddress));
+      launchNode(current);
+
+      Polling.waitUntil(
+          "one process is superseded and exits",
+          () -> hasExited(old, "has superseded") || hasExited(current, "has superseded"));
+    } finally {
+      new NodeProcesses(old).stopNodes(List.of(NODE_NAME));
+    }
+    commands.runInProcess("up").assertSuccess();
+  }
+
+  private ClusterDirectory copySuccessorDirectory() throws Exception {
     ClusterDirectory old = replaceNode();
     copySuccessorConfig(old);
     var current = new ClusterDirectory(commands.clusterDirectory());
     Files.write(
         old.getIncarnationFile(NODE_NAME),
         Files.readAllBytes(current.getIncarnationFile(NODE_NAME)));
-    Deployment deployment = ClusterFileReader.readDeployment(old);
+    return old;
+  }
 
-    boolean isAdmitted =
-        IncarnationGuard.checkIncarnation(
-            old, NODE_NAME, deployment.getAddresses(deployment.getNode(NODE_NAME)));
+  /** Returns the node's metrics address, which it binds after the check. */
+  private static Address launchNode(ClusterDirectory directory) throws IOException {
+    Deployment deployment = ClusterFileReader.readDeployment(directory);
+    var node = deployment.getNode(NODE_NAME);
+    new NodeProcesses(directory)
+        .startNode(
+            node, deployment, List.of("-Xms256m", "-Xmn128m", "-XX:-AlwaysPreTouch"), List.of());
+    return deployment.getAddresses(node).listeners().get(Listener.METRICS).listen();
+  }
 
-    assertThat(isAdmitted).isFalse();
+  private static boolean isListening(Address address) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  private static boolean hasExited(ClusterDirectory directory, String message) {
+    return contentOf(directory.getLogFile(NODE_NAME).toFile()).contains(message)
+        && !new NodeProcesses(directory).isRunning(NODE_NAME);
   }
 
   private static void assertStartIsRefused(ClusterDirectory directory) throws Exception {
@@ -90,10 +133,7 @@ class SuccessorTest extends UpFixture {
 
   private static void waitForRefusal(ClusterDirectory directory) throws InterruptedException {
     Polling.waitUntil(
-        NODE_NAME + " is refused and exits",
-        () ->
-            contentOf(directory.getLogFile(NODE_NAME).toFile()).contains("reaches another process")
-                && !new NodeProcesses(directory).isRunning(NODE_NAME));
+        NODE_NAME + " is refused and exits", () -> hasExited(directory, "reaches another process"));
   }
 
   /** Returns the directory as it was before the replacement. */

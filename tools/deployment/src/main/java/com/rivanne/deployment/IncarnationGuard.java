@@ -34,11 +34,16 @@ public final class IncarnationGuard {
                     nodeName, addresses.incarnation(), addresses.nodePort().advertised(), file));
       }
     }
-    if (addresses.incarnation() > 0 && !addresses.bindsAdvertisedAddress()) {
+    if (needsPeerCheck(addresses)) {
       return false;
     }
     recordIncarnation(directory, nodeName, addresses);
     return true;
+  }
+
+  /** Returns whether the node is a successor whose peers could reach another process instead. */
+  public static boolean needsPeerCheck(NodeAddresses addresses) {
+    return addresses.incarnation() > 0 && !addresses.bindsAdvertisedAddress();
   }
 
   /** Durably records that the node in {@code directory} is the incarnation of {@code addresses}. */
