@@ -140,9 +140,13 @@ public final class SnapshotStore {
     return false;
   }
 
-  /** Durably deletes the snapshot. The retained files stay until {@link #restoreFiles}. */
+  /**
+   * Durably deletes the snapshot, and a quarantined one. The retained files stay until {@link
+   * #restoreFiles}.
+   */
   public void deleteSnapshot() {
     directory.deleteFile(FILE_NAME);
+    directory.deleteFile(UNOWNED_FILE_NAME);
     directory.sync();
   }
 

@@ -69,6 +69,18 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void shouldDeleteAQuarantinedSnapshotWithItsSuccessor() {
+    store.saveSnapshot(new Snapshot(7, 3, new byte[1], List.of()));
+    assertThat(store.quarantineSnapshot()).isTrue();
+    store.saveSnapshot(new Snapshot(8, 3, new byte[1], List.of()));
+
+    store.deleteSnapshot();
+    disk.losePower();
+
+    assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("snapshot"));
+  }
+
+  @Test
   void shouldDetectEveryBitFlipAndTruncation() {
     applyEntriesAfter(0);
     MemoryDisk.Image image = disk.captureImage();
