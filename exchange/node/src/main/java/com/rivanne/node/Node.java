@@ -116,14 +116,16 @@ public final class Node {
                         services,
                         Objects.requireNonNull(clock));
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
-                yield new ReplicaStatusSource(replicas, role::getOpenEpoch, role::collectActivity);
+                yield new ReplicaStatusSource(
+                    replicas, role::getOpenEpoch, role::collectActivity, role::isLedgerUnreachable);
               }
               case LEDGER -> {
                 var role =
                     new LedgerRole(
                         host, loopIndex, cluster, node, settings.ledger(), initialCredentials);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
-                yield new ReplicaStatusSource(replicas, _ -> role.getSettledEpoch(), _ -> {});
+                yield new ReplicaStatusSource(
+                    replicas, _ -> role.getSettledEpoch(), _ -> {}, () -> false);
               }
               case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });

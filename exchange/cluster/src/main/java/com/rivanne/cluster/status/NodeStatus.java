@@ -14,7 +14,8 @@ import java.util.List;
  * @param tradingDay the earliest day that a gateway's event loops announce; 0 on other nodes
  * @param storedGroupIds also has the groups whose stopped replicas have not been deleted yet
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
- * @param ledgerUnreachable whether a gateway's polls of the ledger's leader go unanswered
+ * @param ledgerUnreachable whether a gateway's polls of the ledger's leader go unanswered, or a
+ *     matching node receives no cuts from it
  */
 public record NodeStatus(
     long processId,

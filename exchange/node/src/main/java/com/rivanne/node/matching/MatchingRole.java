@@ -64,6 +64,10 @@ public final class MatchingRole implements StateMachineFactory {
     host.listen(loopIndex, ServiceId.SHARD, shardService);
   }
 
+  public boolean isLedgerUnreachable() {
+    return context.sealer().isLedgerUnreachable();
+  }
+
   /** Returns the open epoch of this node's replica of {@code shard}, or 0 if it is not started. */
   public long getOpenEpoch(int shard) {
     ShardState state = context.startedShards().get(shard);

@@ -62,7 +62,11 @@ final class CutRelay {
   }
 
   boolean hasRecentDirectCut() {
-    return loop.getTimeNs() - lastDirectCutAtNs < SealPacer.GRACE_PERIOD_NS;
+    return getDirectCutAgeNs() < SealPacer.GRACE_PERIOD_NS;
+  }
+
+  long getDirectCutAgeNs() {
+    return loop.getTimeNs() - lastDirectCutAtNs;
   }
 
   void onTimer() {

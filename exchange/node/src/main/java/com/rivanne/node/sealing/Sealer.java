@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sealer {
   private static final long TIMER_PERIOD_NS = ShardEpochs.EPOCH_DURATION_NS / 2;
+  private static final long UNREACHABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
   private final CutRelay relay;
@@ -70,6 +72,11 @@ public final class Sealer {
   /** Returns whether the ledger's leader reaches this loop, and so receives its seal reports. */
   public boolean isConnectedToLedger() {
     return !subscribers.isEmpty() && relay.hasRecentDirectCut();
+  }
+
+  /** Returns whether this loop has shards, and has had no cut directly from the ledger for 5 s. */
+  public boolean isLedgerUnreachable() {
+    return !shards.isEmpty() && relay.getDirectCutAgeNs() > UNREACHABLE_TIMEOUT_NS;
   }
 
   public void addShard(SealableShard shard) {

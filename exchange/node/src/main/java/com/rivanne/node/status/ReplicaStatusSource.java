@@ -9,6 +9,7 @@ import com.rivanne.raft.Trust;
 import com.rivanne.replication.host.ReplicaHost;
 import com.rivanne.replication.host.ReplicaStatus;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
@@ -17,12 +18,15 @@ public final class ReplicaStatusSource implements StatusSource {
   private final ReplicaHost replicas;
   private final IntToLongFunction epochByGroupId;
   private final Consumer<Activity> activityCollector;
+  private final BooleanSupplier ledgerUnreachable;
 
   /** {@code epochByGroupId} supplies {@link GroupStatus#epoch()}. */
   public ReplicaStatusSource(
       ReplicaHost replicas,
       IntToLongFunction epochByGroupId,
-      Consumer<Activity> activityCollector) {
+      Consumer<Activity> activityCollector,
+      BooleanSupplier ledgerUnreachable) {
+    this.ledgerUnreachable = ledgerUnreachable;
     this.activityCollector = activityCollector;
     this.replicas = replicas;
     this.epochByGroupId = epochByGroupId;
@@ -37,6 +41,11 @@ public final class ReplicaStatusSource implements StatusSource {
   public void collectActivity(Activity total) {
     total.getHop(Hop.LOG_SYNC).addHistogram(replicas.getSyncDurations());
     activityCollector.accept(total);
+  }
+
+  @Override
+  public boolean isLedgerUnreachable() {
+    return ledgerUnreachable.getAsBoolean();
   }
 
   @Override

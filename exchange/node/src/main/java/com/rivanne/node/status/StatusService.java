@@ -89,6 +89,7 @@ public final class StatusService {
       }
       collecting = true;
       started = true;
+      ledgerUnreachable = false;
       groups.clear();
       unreachableShards.clear();
       activity = new Activity(shardCount);
@@ -112,7 +113,7 @@ public final class StatusService {
         source.collectActivity(activity);
         started &= source.isStarted();
         closedToClients = source.isClosedToClients();
-        ledgerUnreachable = source.isLedgerUnreachable();
+        ledgerUnreachable |= source.isLedgerUnreachable();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
