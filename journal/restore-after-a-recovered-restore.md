@@ -7,10 +7,10 @@
 - **Tests.** `SequenceGapsTest`, and `IdleRecoveryTest` for a whole cluster. On real processes, `backup`, `restore`, `recover`, `load`, `audit`, `day close` and `day archive` passed in that order.
 - **Cost.** Such a shard's order IDs exceed 2^53, so the command line's JSON prints them as strings. From about 2052 there is no room, and a recovery skips only 2^36.
 
-## Still open
+## What it left open
 
 The same distance remains within the upper half: if the earlier restore was recovered twice and the later one once, or
-if the backup itself is of a recovered restore. `SequenceGapsTest` has the first case as an expected failure.
+if the backup itself is of a recovered restore. See [further recoveries](further-recoveries-of-a-restore.md).
 
 | Option, rejected by reasoning | Why |
 |---|---|

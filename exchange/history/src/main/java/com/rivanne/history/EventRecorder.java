@@ -99,9 +99,16 @@ final class EventRecorder {
       event.clearResult();
       gaps = gaps.withGap(event.sequence);
       publishEvent();
+      // In each round, because the lost replicas may have skipped the ranges of earlier ones.
+      long sequenceCount =
+          RestoreRounds.hasStride(markedRound) ? gaps.getNextRecoveryRange(lastSequence) : 0;
+      if (sequenceCount > 0) {
+        skipRange(afterSequence -> gaps.withRecoveryRange(afterSequence, sequenceCount));
+      }
     }
     if (RestoreRounds.isRecovery(markedRound) && gaps.needsRecoveryOffset(lastSequence)) {
-      skipRange(afterSequence -> gaps.withRecoveryOffset(afterSequence));
+      skipRange(
+          afterSequence -> gaps.withRecoveryRange(afterSequence, SequenceGaps.RECOVERY_OFFSET));
     }
   }
 

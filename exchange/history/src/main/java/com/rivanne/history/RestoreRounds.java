@@ -6,6 +6,7 @@ package com.rivanne.history;
 public final class RestoreRounds {
   private static final long RESTORE_FLAG = 1L << 62;
   private static final long RECOVERY_FLAG = 1L << 61;
+  private static final long STRIDE_FLAG = 1L << 60;
 
   private RestoreRounds() {}
 
@@ -16,13 +17,20 @@ public final class RestoreRounds {
     return round | RESTORE_FLAG;
   }
 
-  /** With such a round, a restored shard also skips {@link SequenceGaps#RECOVERY_OFFSET}. */
+  /**
+   * With such a round, a restored shard also skips {@link SequenceGaps#RECOVERY_OFFSET} or {@link
+   * SequenceGaps#RECOVERY_STRIDE}.
+   */
   public static long markAsRecovery(long round) {
-    return round | RECOVERY_FLAG;
+    return round | RECOVERY_FLAG | STRIDE_FLAG;
   }
 
   static boolean isRecovery(long markedRound) {
     return (markedRound & RECOVERY_FLAG) != 0;
+  }
+
+  static boolean hasStride(long markedRound) {
+    return (markedRound & STRIDE_FLAG) != 0;
   }
 
   static boolean isRestore(long markedRound) {
@@ -30,6 +38,6 @@ public final class RestoreRounds {
   }
 
   static long getRound(long markedRound) {
-    return markedRound & ~(RESTORE_FLAG | RECOVERY_FLAG);
+    return markedRound & ~(RESTORE_FLAG | RECOVERY_FLAG | STRIDE_FLAG);
   }
 }

@@ -13,8 +13,7 @@ import java.util.stream.Stream;
  * numbered as if those sequences did not exist. Immutable.
  *
  * @param firstSequences the sequence of each {@link EventType#GAP} event, in ascending order
- * @param restoreGaps the ranges between two blocks that restores and {@link #RECOVERY_OFFSET} have
- *     skipped
+ * @param restoreGaps the ranges between two blocks that restores and later recoveries have skipped
  * @param restoreGapPending whether a restore has yet to skip its range
  */
 record SequenceGaps(
@@ -28,12 +27,18 @@ record SequenceGaps(
    */
   static final long RECOVERY_OFFSET = 1L << 47;
 
+  /** What each further recovery of a restored shard skips in addition: 388 days of that clock. */
+  static final long RECOVERY_STRIDE = 1L << 42;
+
   static final SequenceGaps NONE = new SequenceGaps(List.of(), List.of(), false);
 
   private static final long TIME_ORIGIN_S = Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
   // The highest rate at which sequences keep to the protocol's 48 bits for MAX_ELAPSED_S.
   private static final long SEQUENCES_PER_SECOND = 1L << 17;
   private static final long MAX_ELAPSED_S = TimeUnit.DAYS.toSeconds(60 * 365);
+  // Leaves 10 years of the clock for restores of a recovered shard's backups.
+  private static final long MAX_STRIDE_END =
+      TimeUnit.DAYS.toSeconds(50 * 365) * SEQUENCES_PER_SECOND;
   // Exceeds the recoveries that a lost cluster had after its backup.
   private static final int RESERVED_GAPS_PER_RESTORE = 8;
   // No event has this sequence. It ends the encoded firstSequences if restore gaps follow.
@@ -88,7 +93,12 @@ record SequenceGaps(
    * earlier restore of the same backup.
    */
   SequenceGaps withRestoreGap(long afterSequence, long timeUs) {
-    long offsetS = hasRecoveryOffset() ? RECOVERY_OFFSET / SEQUENCES_PER_SECOND : 0;
+    long offsetS =
+        restoreGaps.stream()
+                .mapToLong(RestoreGap::sequenceCount)
+                .filter(count -> count == RECOVERY_OFFSET || count == RECOVERY_STRIDE)
+                .sum()
+            / SEQUENCES_PER_SECOND;
     long elapsedS =
         Math.clamp(
             TimeUnit.MICROSECONDS.toSeconds(timeUs) - TIME_ORIGIN_S + offsetS,
@@ -109,8 +119,18 @@ record SequenceGaps(
         && lastSequence + RECOVERY_OFFSET < MAX_ELAPSED_S * SEQUENCES_PER_SECOND;
   }
 
-  SequenceGaps withRecoveryOffset(long afterSequence) {
-    return withRange(new RestoreGap(afterSequence, RECOVERY_OFFSET), restoreGapPending);
+  /** Returns how many sequences the next round of recovery skips in addition to its gap. */
+  long getNextRecoveryRange(long lastSequence) {
+    if (needsRecoveryOffset(lastSequence)) {
+      return RECOVERY_OFFSET;
+    }
+    return hasRecoveryOffset() && lastSequence + RECOVERY_STRIDE < MAX_STRIDE_END
+        ? RECOVERY_STRIDE
+        : 0;
+  }
+
+  SequenceGaps withRecoveryRange(long afterSequence, long sequenceCount) {
+    return withRange(new RestoreGap(afterSequence, sequenceCount), restoreGapPending);
   }
 
   private boolean hasRecoveryOffset() {

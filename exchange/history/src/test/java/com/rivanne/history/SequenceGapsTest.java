@@ -37,7 +37,6 @@ class SequenceGapsTest {
   }
 
   @Test
-  @ExpectedToFail("A second recovery skips as many sequences as a restore's clock does in 6 days")
   void shouldNotRecoverIntoTheSequencesOfAnEarlierRestoreThatWasRecoveredTwice() {
     long firstSequence = restoreShard(FIRST_RESTORE, 2).getLastSequence();
 
@@ -48,7 +47,6 @@ class SequenceGapsTest {
   }
 
   @Test
-  @ExpectedToFail("The backup has used the offset, so a recovery skips only 6 days of the clock")
   void shouldNotRestoreABackupOfARecoveredRestoreIntoAnEarlierRestoreThatWasRecovered() {
     ShardHistory first = restoreShard(FIRST_RESTORE, 1);
     ShardHistory later = restoreShard(FIRST_RESTORE, 1);
@@ -60,6 +58,61 @@ class SequenceGapsTest {
 
     assertThat(Math.abs(first.getLastSequence() - later.getLastSequence()))
         .isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
+  @Test
+  void shouldSeparateRestoresWithinAYearForUpToTenRecoveries() {
+    Instant laterTime = FIRST_RESTORE.plus(365, ChronoUnit.DAYS);
+    for (int recoveryCount = 1; recoveryCount <= 10; recoveryCount++) {
+      assertThat(restoreShard(FIRST_RESTORE, recoveryCount).getLastSequence())
+          .isGreaterThan(
+              restoreShard(laterTime, recoveryCount - 1).getLastSequence() + SEQUENCES_PER_HOUR);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A second recovery skips as many sequences as a restore's clock does in 394 days")
+  void shouldNotRecoverIntoTheSequencesOfARestoreThatWasRecoveredTwiceOverAYearEarlier() {
+    long firstSequence = restoreShard(FIRST_RESTORE, 2).getLastSequence();
+
+    long laterSequence =
+        restoreShard(FIRST_RESTORE.plusSeconds(65 * GAP_DURATION_S), 1).getLastSequence();
+
+    assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 30})
+  void shouldSkipBeyondSeveralRecoveriesThatTheSurvivorMissed(int missedCount) {
+    ShardHistory survivor = restoreShard(FIRST_RESTORE, 0);
+
+    survivor.skipSequences(RestoreRounds.markAsRecovery(2 + missedCount));
+
+    assertThat(
+            survivor.getLastSequence() - restoreShard(FIRST_RESTORE, missedCount).getLastSequence())
+        .isGreaterThan(SequenceGaps.SKIPPED_SEQUENCE_COUNT / 2);
+  }
+
+  @Test
+  void shouldSkipOnlyOneGapForASecondRecoveryOfAnEarlierBuild() {
+    ShardHistory history = restoreShard(FIRST_RESTORE, 1);
+    long recoveredSequence = history.getLastSequence();
+
+    history.skipSequences((1L << 61) | 3);
+
+    assertThat(history.getLastSequence() - recoveredSequence)
+        .isEqualTo(EventType.GAP.getSequenceCount());
+  }
+
+  @Test
+  void shouldFollowTheClockWhenABackupOfARestoreWithManyRecoveriesIsRestored() {
+    ShardHistory first = restoreShard(FIRST_RESTORE, 30);
+    ShardHistory later = restoreShard(FIRST_RESTORE, 30);
+
+    applyRestore(first, 32, FIRST_RESTORE.plusSeconds(3600));
+    applyRestore(later, 32, FIRST_RESTORE.plusSeconds(7200));
+
+    assertThat(later.getLastSequence() - first.getLastSequence()).isEqualTo(SEQUENCES_PER_HOUR);
   }
 
   @Test
