@@ -17,6 +17,7 @@ enters that term and resigns, so its successor's cuts pass.
 **A second wrong guess.** At first every replica answered, because a lost leader was taken to have no quorum. An independent test (a model) replaced three
 ledger nodes that were only cut off, with a matching node that missed the replacements. After the healing, the old and the recovered ledger led the same term. No wrong result
 was shown. `StaleCutTest.shouldTellTheFenceOnlyUntilARecoveredLedgerHasSentACut` covers the narrower rule. A shard's leader that misses the replacements and reaches the old majority
-before the recovered ledger's first cut still answers; it cannot tell that from a stopped recovery.
+before the recovered ledger's first cut still answers; it cannot tell that from a stopped recovery, so
+[the leader now needs every replica](day-close-of-a-replaced-ledger.md).
 
 **Cost.** A new settlement message, and one more election in this case.

@@ -53,6 +53,10 @@ final class Leader {
     return confirmedReadRound;
   }
 
+  boolean isReadConfirmedByAll(long round) {
+    return Arrays.stream(senders).allMatch(sender -> sender.getReadRound() >= round);
+  }
+
   List<FollowerStatus> getFollowers() {
     return Arrays.stream(senders).map(LogSender::getStatus).toList();
   }

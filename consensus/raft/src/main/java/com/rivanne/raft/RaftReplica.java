@@ -257,6 +257,12 @@ public final class RaftReplica {
     return leader == null ? 0 : leader.getConfirmedReadRound();
   }
 
+  /** Returns whether this replica leads, and every follower has confirmed {@code round}. */
+  public boolean isReadConfirmedByAll(long round) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isReadConfirmedByAll(round);
+  }
+
   /**
    * Returns the index through which entries may be applied. It starts at the snapshot's index, and
    * can exceed what is durable locally.

@@ -47,7 +47,11 @@ public interface Replica {
   /** Calls back once the state machine reflects every entry committed before this call. */
   void confirmRead(ReadCallback callback);
 
-  /** Makes a leader below {@code minTerm} resign, so that the next is elected in a later term. */
+  /**
+   * Makes a leader below {@code minTerm} resign, so that the next is elected in a later term. Takes
+   * effect only when it is repeated after every other replica has followed this leader since the
+   * first call.
+   */
   void advanceTerm(long minTerm);
 
   /** Offers the suspended entry again; see {@link StateMachine#applyEntry}. */

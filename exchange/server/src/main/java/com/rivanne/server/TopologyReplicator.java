@@ -195,7 +195,10 @@ public final class TopologyReplicator {
     return 2 * ledgerNodeCount > ledgerNodes.size();
   }
 
-  private Map<NodeConfig, Deployment> readDeployments(List<NodeConfig> nodes, Duration timeout)
+  /**
+   * Returns the {@code cluster.toml} of each of {@code nodes} that answers within {@code timeout}.
+   */
+  public Map<NodeConfig, Deployment> readDeployments(List<NodeConfig> nodes, Duration timeout)
       throws IOException {
     Map<NodeConfig, Deployment> deployments = new LinkedHashMap<>();
     for (var response : collectResponses(nodes, TopologyMessage.TEXT_REQUEST, timeout).entrySet()) {

@@ -160,6 +160,33 @@ class RecoveryProcedureTest extends UpFixture {
   }
 
   @Test
+  void shouldNotRecoverWhileASurvivorStillAdmitsTheReplacedMajority() throws Exception {
+    Commands outdated = copyClusterDirectory("outdated");
+    stopNodes("ledger-4", "ledger-5");
+    wipeNodes("ledger-1", "ledger-2", "ledger-3");
+    for (String name : List.of("ledger-4", "ledger-5")) {
+      FileUtils.moveDirectory(
+          getCluster().getNodeDirectory(name).toFile(),
+          new ClusterDirectory(outdated.clusterDirectory()).getNodeDirectory(name).toFile());
+    }
+    PortAllocator ports = new PortAllocator();
+    for (String name : List.of("ledger-1", "ledger-2", "ledger-3")) {
+      commands
+          .runInProcess("replace", name, "--address", ports.allocatePort().listen())
+          .assertExitCode(1);
+    }
+    try {
+      outdated.runInProcess("up ledger-4 ledger-5").assertSuccess();
+      waitForProblem("rivanne recover");
+
+      assertThat(commands.runInProcess("recover --accept-data-loss").assertExitCode(1).stderr())
+          .contains("ledger-4 has missed", "rivanne replace ledger-1");
+    } finally {
+      outdated.runInProcess("down");
+    }
+  }
+
+  @Test
   void shouldWaitForTrustWhenOneNodeIsDeadAndAnotherRestarts() throws Exception {
     stopNodes("matching-1", "matching-2");
     commands.runInProcess("up matching-2").assertSuccess();

@@ -12,12 +12,16 @@ import com.rivanne.transport.WorkerKind;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of one state machine instance. It has no effect once that has stopped. */
 public final class ReplicaHandle implements Replica {
   private static final int STALL_TIMEOUT_IN_ELECTION_TIMEOUTS = 6;
   // One merge or scan can legitimately take many seconds.
   private static final int BULK_STALL_TIMEOUT_FACTOR = 10;
+
+  /** The first call of {@link #advanceTerm} with {@code minTerm} in {@code term}. */
+  private record TermRequest(long term, long minTerm, long readRound) {}
 
   private final LoopBinding binding;
   private final int groupId;
@@ -29,6 +33,7 @@ public final class ReplicaHandle implements Replica {
   private final VoterDisks voterDisks;
   private final WorkerGroup workers;
   private final Executor writer;
+  private @Nullable TermRequest termRequest;
   private boolean proposalsPaused;
   private long appliedIndex;
   private int clusterVersion;
@@ -157,10 +162,16 @@ public final class ReplicaHandle implements Replica {
     // Not at once, because the caller may be a callback of the Raft replica.
     binding.execute(
         () -> {
-          if (isLeader()) {
-            raft.fenceTerms(minTerm);
-            requestFlush.run();
+          if (!isLeader()) {
+            return;
           }
+          TermRequest request = termRequest;
+          if (request == null || request.term() != getTerm() || request.minTerm() < minTerm) {
+            termRequest = new TermRequest(getTerm(), minTerm, raft.requestRead());
+          } else if (raft.isReadConfirmedByAll(request.readRound())) {
+            raft.fenceTerms(minTerm);
+          }
+          requestFlush.run();
         });
   }
 

@@ -99,17 +99,13 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   /**
-   * The shard has seen no recovered ledger. If this leader has a quorum, the recovery has stopped
-   * and the original disks have returned.
+   * The shard has seen no recovered ledger. If every replica follows this leader, the recovery has
+   * stopped and the original disks have returned. A mere majority may be a replaced one that still
+   * runs.
    */
   @Override
   public void onCutRefusal(long minLedgerTerm) {
-    replica.confirmRead(
-        confirmed -> {
-          if (confirmed && !stopped) {
-            replica.advanceTerm(minLedgerTerm);
-          }
-        });
+    replica.advanceTerm(minLedgerTerm);
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class RecoverCommand extends ClusterCommand {
       var recovery =
           new MajorityRecovery(connection.getSession(), CompletableFuture::join, timeout);
       RecoveryPlan plan = recovery.createPlan();
+      ReplacementCheck.checkReplacements(connection, plan);
       checkPlan(plan);
       printPlan(plan);
       if (!confirmed) {

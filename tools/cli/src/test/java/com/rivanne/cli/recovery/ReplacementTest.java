@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.rivanne.cli.Main;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,25 @@ class ReplacementTest {
 
     assertThat(file)
         .hasContent(text.replace(oldAddress + "\"", NEW_ADDRESS + "\"\nincarnation = 2"));
+  }
+
+  @Test
+  void shouldNeedEveryMatchingNodeForARecoveryOnlyIfTheWholeLedgerWasReplaced() throws IOException {
+    List<NodeConfig> ledgerNodes =
+        ClusterFileReader.readDeployment(directory).config().getNodes(Role.LEDGER);
+    for (NodeConfig node : ledgerNodes) {
+      assertThat(
+              ReplacementCheck.findProblems(
+                  ClusterFileReader.readDeployment(directory), ledgerNodes, Map.of()))
+          .isEmpty();
+      new Replacement(node.id(), 1, 7, readPort(node.id())).applyTo(directory);
+    }
+
+    assertThat(
+            ReplacementCheck.findProblems(
+                ClusterFileReader.readDeployment(directory), ledgerNodes, Map.of()))
+        .isNotEmpty()
+        .allMatch(problem -> problem.matches("matching-.* is down .*"));
   }
 
   @Test
