@@ -245,6 +245,46 @@ class ControlScenarioTest {
     assertCancelledAfter20Seconds();
   }
 
+  // After 5 s, the gateway has closed its link, so the paused node never reads the disconnect.
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 2, 7})
+  void shouldContinueTheGracePeriodWhenAResumedNodeLeadsAgain(int closeDelayS) {
+    RivanneClient client = connectToGateway(0, 20);
+    SimulatedNode leader = scenario.getMembers(0).getFirst();
+    scenario.run.schedule(Duration.ofSeconds(2), () -> leader.getHost().pauseProcess());
+    scenario.runFor(Duration.ofSeconds(2 + closeDelayS));
+
+    client.close();
+    scenario.run.schedule(Duration.ofSeconds(7), () -> leader.getHost().resumeProcess());
+
+    scenario.runFor(Duration.ofMillis(19_900));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+    // The election does not count, nor does up to 1 s before each of the two leader changes.
+    scenario.runFor(Duration.ofSeconds(3));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 8000, CANCELLED", "false, 8000, LIVE", "false, 22700, LIVE"})
+  void shouldEndTheGracePeriodOnlyIfAResumedGatewayStillHasTheSession(
+      boolean closeClient, int pauseMs, OrderStatus expectedStatus) {
+    ClientOptions options = createMonitoredOptions(20).withHeartbeatTimeout(Duration.ofMinutes(1));
+    RivanneClient client = connectClient(ports.subList(0, 1), options);
+    submitOrder(client, "monitored");
+    gateways.getFirst().getHost().pauseProcess();
+    if (closeClient) {
+      client.close();
+    }
+
+    scenario.runFor(Duration.ofMillis(pauseMs));
+    gateways.getFirst().getHost().resumeProcess();
+
+    scenario.runFor(Duration.ofMillis(22_750 - pauseMs));
+    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(getStatus("monitored")).isEqualTo(expectedStatus);
+  }
+
   @Test
   void shouldRememberSessionsAndAdditionsWhenEveryNodeRestarts() {
     RivanneClient client = connectClient(ports, MONITORED);

@@ -57,18 +57,23 @@ public final class DisconnectWatcher {
     } else if (presence.getConnectedPeriodMs(sessionId) != 0) {
       deadlineTicks.remove(sessionId);
       unrecordedIds.add(sessionId);
-    } else if (!deadlineTicks.containsKey(sessionId)) {
+    } else if (!presence.mayBeConnectedWithPeriod(sessionId, recordedMs)) {
+      // An unconfirmed connection keeps a period from starting, but does not stop a running one.
       // This loop may have seen a connection that no leader has recorded.
-      setDeadline(
-          sessionId,
-          Math.max(presence.computeDeadlineTick(recordedMs), presence.getDeadlineTick(sessionId)));
+      startPeriodIfAbsent(sessionId, Math.max(recordedMs, presence.computeRemainingMs(sessionId)));
     }
   }
 
-  void setDeadline(long sessionId, long deadlineTick) {
+  void startPeriod(long sessionId, long periodMs) {
     if (sessions.getGracePeriodMs(sessionId) != 0) {
-      deadlineTicks.put(sessionId, deadlineTick);
+      deadlineTicks.put(sessionId, presence.computeDeadlineTick(periodMs));
       unrecordedIds.add(sessionId);
+    }
+  }
+
+  void startPeriodIfAbsent(long sessionId, long periodMs) {
+    if (!deadlineTicks.containsKey(sessionId)) {
+      startPeriod(sessionId, periodMs);
     }
   }
 
@@ -88,15 +93,14 @@ public final class DisconnectWatcher {
     List<Long> dueIds = new ArrayList<>();
     deadlineTicks.forEachLong(
         (sessionId, deadlineTick) -> {
-          if (deadlineTick <= presence.getTick() && dueIds.size() < MAX_SESSIONS_PER_TICK) {
+          if (deadlineTick <= presence.getTick()
+              && dueIds.size() < MAX_SESSIONS_PER_TICK
+              && !presence.mayBeConnected(sessionId)) {
             dueIds.add(sessionId);
           }
         });
     List<Long> expiredIds =
-        dueIds.stream()
-            .filter(id -> presence.getConnectedPeriodMs(id) == 0)
-            .filter(id -> sessions.getGracePeriodMs(id) != 0)
-            .toList();
+        dueIds.stream().filter(id -> sessions.getGracePeriodMs(id) != 0).toList();
     if (expiredIds.isEmpty() || proposeExpiry(expiredIds)) {
       dueIds.forEach(deadlineTicks::remove);
     }

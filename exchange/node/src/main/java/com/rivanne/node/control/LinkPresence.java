@@ -5,26 +5,38 @@ import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.node.control.SessionPresence.SessionLogon;
 import com.rivanne.transport.Connection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cancel-on-disconnect sessions that are connected through one gateway loop. They count only
- * while its link is open and pings. Owned by a matching loop.
+ * while its link is open and pings. After a gap in the pings they are unconfirmed, because their
+ * disconnects may still be unread. Owned by a matching loop.
  */
 public final class LinkPresence {
   // 3 s, or 15 ping intervals.
   static final int MAX_SILENT_TICKS = 30;
 
+  private static final long MAX_SILENCE_NS =
+      MAX_SILENT_TICKS * SessionPresence.TICK_INTERVAL.toNanos();
+  // The first ping can be old, or precede the closes that a resumed gateway has yet to read.
+  private static final int PINGS_PER_CONFIRMATION = 3;
+
   private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
+  private final Set<Long> unconfirmedIds = new HashSet<>();
   private final SessionPresence allLinks;
   private final Connection connection;
   private final GatewayClock gatewayClock = new GatewayClock();
   // Null until the first update.
   private @Nullable GatewayLoop source;
   private int silentTicks;
+  // When the gateway sent its latest ping, by this loop's clock.
+  private long pingTimeNs;
+  private long pingCountSinceGap;
   private boolean closed;
 
   private record GatewayLoop(int nodeId, int loopIndex) {}
@@ -32,19 +44,21 @@ public final class LinkPresence {
   LinkPresence(SessionPresence allLinks, Connection connection) {
     this.connection = connection;
     this.allLinks = allLinks;
+    pingTimeNs = allLinks.getTimeNs();
   }
 
   public void applyUpdate(int gatewayId, PresenceUpdate update) {
-    onPing();
+    silentTicks = 0;
     for (SessionEvent event : update.events()) {
       GracePeriod session = event.period();
-      if (session.periodMs() != PresenceUpdate.DISCONNECTED) {
-        long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
+      long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
+      if (session.periodMs() == PresenceUpdate.DISCONNECTED) {
+        removeSession(session.sessionId(), timeNs);
+      } else {
         var logon = new SessionLogon(session.periodMs(), timeNs);
         logons.put(session.sessionId(), logon);
+        unconfirmedIds.remove(session.sessionId());
         allLinks.onConnect(session.sessionId(), logon);
-      } else if (logons.remove(session.sessionId()) != null) {
-        allLinks.onDisconnect(session.sessionId());
       }
     }
     if (source == null) {
@@ -55,17 +69,15 @@ public final class LinkPresence {
     }
   }
 
-  /** Takes the time of the gateway's monotonic clock at which it sent a ping. */
-  public void addClockSample(long gatewayTimeNs) {
-    gatewayClock.addPing(gatewayTimeNs, allLinks.getTimeNs());
+  /** Takes the time of the gateway's monotonic clock at which it sent the ping. */
+  public void onTimedPing(long gatewayTimeNs) {
+    long nowNs = allLinks.getTimeNs();
+    gatewayClock.addPing(gatewayTimeNs, nowNs);
+    recordPing(gatewayClock.convertTimeNs(gatewayTimeNs, nowNs));
   }
 
   public void onPing() {
-    boolean wasResponsive = isResponsive();
-    silentTicks = 0;
-    if (!wasResponsive) {
-      logons.forEach(allLinks::onConnect);
-    }
+    recordPing(allLinks.getTimeNs());
   }
 
   public void onClose(boolean closedLocally) {
@@ -81,7 +93,15 @@ public final class LinkPresence {
   }
 
   boolean isConnected(long sessionId) {
+    return mayBeConnected(sessionId) && !unconfirmedIds.contains(sessionId);
+  }
+
+  boolean mayBeConnected(long sessionId) {
     return isResponsive() && logons.containsKey(sessionId);
+  }
+
+  long getPeriodMs(long sessionId) {
+    return Objects.requireNonNull(logons.get(sessionId)).periodMs();
   }
 
   /**
@@ -98,8 +118,56 @@ public final class LinkPresence {
   }
 
   void onTick() {
-    if (isResponsive() && ++silentTicks == MAX_SILENT_TICKS) {
-      logons.keySet().forEach(allLinks::onDisconnect);
+    if (!isResponsive()) {
+      return;
+    }
+    silentTicks++;
+    // The time also covers a pause of this loop, in which no tick is counted.
+    if (!isResponsive() || allLinks.getTimeNs() - pingTimeNs > MAX_SILENCE_NS) {
+      markSessionsUnconfirmed();
+    }
+    if (!isResponsive()) {
+      logons.forEach(allLinks::onUnconfirmedDisconnect);
+    }
+  }
+
+  private void recordPing(long timeNs) {
+    silentTicks = 0;
+    pingTimeNs = timeNs;
+    if (++pingCountSinceGap == PINGS_PER_CONFIRMATION) {
+      logons.forEach(
+          (sessionId, logon) -> {
+            if (unconfirmedIds.remove(sessionId)) {
+              allLinks.onConnect(sessionId, logon);
+            }
+          });
+    }
+  }
+
+  private void markSessionsUnconfirmed() {
+    pingCountSinceGap = 0;
+    // A loop that was paused has not observed the silence after which a period starts.
+    long timeNs = allLinks.wasPausedRecently() ? pingTimeNs : allLinks.getTimeNs();
+    logons.forEach(
+        (sessionId, logon) -> {
+          if (unconfirmedIds.add(sessionId)) {
+            allLinks.recordConnectionEnd(sessionId, logon, timeNs);
+          }
+        });
+  }
+
+  private void removeSession(long sessionId, long timeNs) {
+    SessionLogon logon = logons.remove(sessionId);
+    if (logon != null) {
+      reportDisconnect(sessionId, logon, timeNs);
+    }
+  }
+
+  private void reportDisconnect(long sessionId, SessionLogon logon, long timeNs) {
+    if (unconfirmedIds.remove(sessionId)) {
+      allLinks.onUnconfirmedDisconnect(sessionId, logon);
+    } else {
+      allLinks.onDisconnect(sessionId, logon, timeNs);
     }
   }
 
@@ -114,7 +182,8 @@ public final class LinkPresence {
     // After a pause, a session may have moved to a gateway loop whose new link is not yet open.
     if (isResponsive() && !allLinks.wasPausedRecently()) {
       silentTicks = MAX_SILENT_TICKS;
-      logons.keySet().forEach(allLinks::onDisconnect);
+      long nowNs = allLinks.getTimeNs();
+      logons.forEach((sessionId, logon) -> reportDisconnect(sessionId, logon, nowNs));
     }
   }
 

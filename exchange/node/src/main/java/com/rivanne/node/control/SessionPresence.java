@@ -8,11 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * What one matching loop has seen of the cancel-on-disconnect sessions on all gateways, whether or
- * not it leads a shard. Time is counted in ticks, so a pause of this node expires nothing.
+ * not it leads a shard. A leader counts time in ticks, so a pause of this node expires nothing.
  * Loop-owned.
  */
 public final class SessionPresence {
@@ -24,8 +23,8 @@ public final class SessionPresence {
   private final List<LinkPresence> links = new ArrayList<>();
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
   // Of the sessions that have lost a connection within their grace periods.
-  private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
-  // Of the sessions that are connected or have a deadline.
+  private final Map<Long, ConnectionEnd> connectionEnds = new HashMap<>();
+  // Of the sessions that are connected or in connectionEnds.
   private final Map<Long, SessionLogon> latestLogons = new HashMap<>();
   private final EventLoop loop;
   private long tick;
@@ -34,6 +33,9 @@ public final class SessionPresence {
 
   /** A logon at {@code timeNs} of this loop's clock. */
   record SessionLogon(long periodMs, long timeNs) {}
+
+  /** The latest time at which a session was connected, which is kept until {@code evictionTick}. */
+  private record ConnectionEnd(long timeNs, long evictionTick) {}
 
   public SessionPresence(EventLoop loop) {
     this.loop = loop;
@@ -56,15 +58,7 @@ public final class SessionPresence {
     links.forEach(LinkPresence::onTick);
     links.removeIf(LinkPresence::hasEnded);
     tick++;
-    if (!deadlineTicks.isEmpty()) {
-      deadlineTicks.forEachLong(
-          (sessionId, deadlineTick) -> {
-            if (deadlineTick <= tick && !isConnected(sessionId)) {
-              latestLogons.remove(sessionId);
-            }
-          });
-      deadlineTicks.values().removeIf(deadlineTick -> deadlineTick <= tick);
-    }
+    evictConnectionEnds();
     watchers.forEach(DisconnectWatcher::onTick);
   }
 
@@ -77,9 +71,24 @@ public final class SessionPresence {
     return tick + 1 + Math.ceilDiv(periodMs, TICK_INTERVAL.toMillis());
   }
 
-  /** Returns the end of the grace period after a recent disconnect of a session, or 0. */
-  long getDeadlineTick(long sessionId) {
-    return deadlineTicks.get(sessionId);
+  /** Returns what remains of the period after a session's latest connection, or 0 or less. */
+  long computeRemainingMs(long sessionId) {
+    ConnectionEnd end = connectionEnds.get(sessionId);
+    return end == null
+        ? 0
+        : getLatestPeriodMs(sessionId) - Duration.ofNanos(getTimeNs() - end.timeNs()).toMillis();
+  }
+
+  /** Returns whether a session has a connection, even an unconfirmed one. */
+  boolean mayBeConnected(long sessionId) {
+    return links.stream().anyMatch(link -> link.mayBeConnected(sessionId));
+  }
+
+  /** As {@link #mayBeConnected}, for a connection whose period is at most {@code maxPeriodMs}. */
+  boolean mayBeConnectedWithPeriod(long sessionId, long maxPeriodMs) {
+    return links.stream()
+        .anyMatch(
+            link -> link.mayBeConnected(sessionId) && link.getPeriodMs(sessionId) <= maxPeriodMs);
   }
 
   /** Returns the grace period of a session's latest logon, or 0 if it is not connected. */
@@ -117,14 +126,52 @@ public final class SessionPresence {
             logon,
             (known, added) -> known.timeNs() - added.timeNs() > 0 ? known : added);
     links.forEach(link -> link.replaceLogon(sessionId, latest));
-    deadlineTicks.remove(sessionId);
     watchers.forEach(watcher -> watcher.watchSession(sessionId));
   }
 
-  void onDisconnect(long sessionId) {
-    long deadlineTick = computeDeadlineTick(getLatestPeriodMs(sessionId));
-    deadlineTicks.put(sessionId, deadlineTick);
-    watchers.forEach(watcher -> watcher.setDeadline(sessionId, deadlineTick));
+  void onDisconnect(long sessionId, SessionLogon logon, long timeNs) {
+    recordConnectionEnd(sessionId, logon, timeNs);
+    if (!isConnected(sessionId)) {
+      watchers.forEach(watcher -> watcher.startPeriod(sessionId, logon.periodMs()));
+    }
+  }
+
+  /** The connection may have ended long ago, so a running period continues. */
+  void onUnconfirmedDisconnect(long sessionId, SessionLogon logon) {
+    if (!mayBeConnected(sessionId)) {
+      watchers.forEach(watcher -> watcher.startPeriodIfAbsent(sessionId, logon.periodMs()));
+    }
+  }
+
+  /** Records that a session was connected until {@code timeNs} or its logon, whichever is later. */
+  void recordConnectionEnd(long sessionId, SessionLogon logon, long timeNs) {
+    ConnectionEnd known = connectionEnds.get(sessionId);
+    long endNs = selectLaterTimeNs(timeNs, logon.timeNs());
+    connectionEnds.put(
+        sessionId,
+        new ConnectionEnd(
+            known == null ? endNs : selectLaterTimeNs(endNs, known.timeNs()),
+            computeDeadlineTick(logon.periodMs())));
+  }
+
+  private static long selectLaterTimeNs(long firstNs, long secondNs) {
+    return firstNs - secondNs > 0 ? firstNs : secondNs;
+  }
+
+  private void evictConnectionEnds() {
+    for (var iterator = connectionEnds.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<Long, ConnectionEnd> entry = iterator.next();
+      long sessionId = entry.getKey();
+      if (entry.getValue().evictionTick() > tick) {
+        continue;
+      }
+      if (isConnected(sessionId)) {
+        iterator.remove();
+      } else if (!mayBeConnected(sessionId)) {
+        iterator.remove();
+        latestLogons.remove(sessionId);
+      }
+    }
   }
 
   private boolean isConnected(long sessionId) {

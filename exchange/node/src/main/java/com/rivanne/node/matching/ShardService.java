@@ -171,11 +171,12 @@ final class ShardService implements Acceptor {
     private void onPing(ByteReader frame) {
       Ping.checkVersion(frame);
       if (frame.hasRemaining()) {
-        presence.addClockSample(frame.readLong());
+        presence.onTimedPing(frame.readLong());
+      } else {
+        presence.onPing();
       }
       Ping.send(connection);
       ticksSincePing = 0;
-      presence.onPing();
       for (ShardLeader leader : leaders) {
         getChannel(leader).getFeed().announceDroppedFrame();
         leader.getPipeline().checkForFullDisk();
