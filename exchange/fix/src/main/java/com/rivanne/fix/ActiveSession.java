@@ -88,7 +88,7 @@ final class ActiveSession implements FixEngine.Listener {
     messages =
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
-    engine = new FixEngine(logon, messages, this);
+    engine = new FixEngine(logon, messages, this, loop::getTimeNs);
     long nowUs = TimeUnit.NANOSECONDS.toMicros(loop.getTimeNs());
     clock =
         new InitiatorClock(

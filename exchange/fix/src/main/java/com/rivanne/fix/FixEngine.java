@@ -2,7 +2,9 @@ package com.rivanne.fix;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
@@ -62,8 +64,15 @@ final class FixEngine {
 
   private final Session session;
   private final RecentMessages store;
+  private final LongSupplier monotonicClock;
+  private long lastSentNs;
+  private long lastReceivedNs;
 
-  FixEngine(Message logon, RecentMessages store, Listener listener) {
+  /** Heartbeats and their timeouts follow {@code monotonicClock}, which counts nanoseconds. */
+  FixEngine(Message logon, RecentMessages store, Listener listener, LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+    lastSentNs = monotonicClock.getAsLong();
+    lastReceivedNs = lastSentNs;
     this.store = store;
     var id =
         new SessionID(
@@ -75,7 +84,7 @@ final class FixEngine {
             Fields.getText(logon.getHeader(), SenderSubID.FIELD, ""),
             Fields.getText(logon.getHeader(), SenderLocationID.FIELD, ""),
             Long.toString(QUALIFIERS.incrementAndGet()));
-    Callbacks callbacks = new Callbacks(listener, store);
+    Callbacks callbacks = new Callbacks(listener);
     try {
       // Without a log, which would hold tokens and orders. The initiator is told of every error.
       session =
@@ -111,6 +120,8 @@ final class FixEngine {
 
   void processMessage(Message message) {
     DateCache.clearIfFull();
+    restartHeartbeatTimeout();
+    updateSessionTimes();
     try {
       session.next(message);
     } catch (FieldNotFound
@@ -171,15 +182,25 @@ final class FixEngine {
 
   /** Sends a heartbeat or a test request, or disconnects, if one is due. */
   void onTick() {
+    updateSessionTimes();
     runUnchecked(session::next);
   }
 
   void restartHeartbeatTimeout() {
-    EngineInternals.getState(session).setLastReceivedTime(SystemTime.currentTimeMillis());
+    lastReceivedNs = monotonicClock.getAsLong();
   }
 
   void close() {
     runUnchecked(session::close);
+  }
+
+  /** QuickFIX/J subtracts these times from the wall clock, which can step. */
+  private void updateSessionTimes() {
+    long nowNs = monotonicClock.getAsLong();
+    long wallTimeMs = SystemTime.currentTimeMillis();
+    quickfix.SessionState state = EngineInternals.getState(session);
+    state.setLastSentTime(wallTimeMs - TimeUnit.NANOSECONDS.toMillis(nowNs - lastSentNs));
+    state.setLastReceivedTime(wallTimeMs - TimeUnit.NANOSECONDS.toMillis(nowNs - lastReceivedNs));
   }
 
   private static String getCompId(Message message, int tag) {
@@ -213,14 +234,11 @@ final class FixEngine {
     void run() throws IOException;
   }
 
-  private static final class Callbacks extends ApplicationAdapter implements Responder {
+  private final class Callbacks extends ApplicationAdapter implements Responder {
     private final Listener listener;
 
-    private final RecentMessages store;
-
-    Callbacks(Listener listener, RecentMessages store) {
+    Callbacks(Listener listener) {
       this.listener = listener;
-      this.store = store;
     }
 
     /** QuickFIX/J answers an exception of this method with a Reject. */
@@ -256,6 +274,7 @@ final class FixEngine {
 
     @Override
     public boolean send(String message) {
+      lastSentNs = monotonicClock.getAsLong();
       listener.onOutput(message);
       return true;
     }

@@ -4,31 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.SystemTime;
+import quickfix.SystemTimeSource;
 import quickfix.field.SendingTime;
 
 /** Memory and time that QuickFIX/J does not bound by itself. */
+@Isolated("The time source of QuickFIX/J is global")
 class FixEngineTest implements FixEngine.Listener {
   private final RecentMessages store = new RecentMessages(SessionState.INITIAL);
   private FixEngine engine;
   private int requestCount;
+  private long timeNs;
+  private final List<String> sentMessages = new ArrayList<>();
+  private boolean disconnected;
 
   @BeforeEach
   void logOn() throws InvalidMessage {
     Message logon = createMessage("A", "98=0|108=600");
-    engine = new FixEngine(logon, store, this);
+    engine = new FixEngine(logon, store, this, () -> timeNs);
     engine.acceptLogon(logon, 600);
   }
 
   @AfterEach
   void closeEngine() {
+    SystemTime.setTimeSource(null);
     engine.close();
   }
 
@@ -68,16 +80,38 @@ class FixEngineTest implements FixEngine.Listener {
     assertThat(store.hasEvictedFrom(1)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-3600, 3600})
+  void shouldKeepHeartbeatIntervalsWhenTheWallClockSteps(long stepSeconds) {
+    sentMessages.clear();
+    SystemTime.setTimeSource(
+        new FixedClock(SystemTime.getLocalDateTime().plusSeconds(stepSeconds)));
+
+    runTickAt(599);
+    assertThat(sentMessages).isEmpty();
+    runTickAt(601);
+    assertThat(sentMessages).singleElement().asString().contains("35=0");
+    runTickAt(1439);
+    assertThat(sentMessages).hasSize(2).last().asString().contains("35=1");
+    assertThat(disconnected).isFalse();
+    runTickAt(1441);
+    assertThat(disconnected).isTrue();
+  }
+
   @Override
   public void onApplicationMessage(Message message) {
     requestCount++;
   }
 
   @Override
-  public void onOutput(String message) {}
+  public void onOutput(String message) {
+    sentMessages.add(message);
+  }
 
   @Override
-  public void onDisconnect() {}
+  public void onDisconnect() {
+    disconnected = true;
+  }
 
   private Message createMessage(String type, String body) throws InvalidMessage {
     String text =
@@ -86,5 +120,27 @@ class FixEngineTest implements FixEngine.Listener {
     Message message = new Message(text.replace('|', '\u0001'), false);
     message.getHeader().setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime());
     return message;
+  }
+
+  private void runTickAt(long timeSeconds) {
+    timeNs = Duration.ofSeconds(timeSeconds).toNanos();
+    engine.onTick();
+  }
+
+  private record FixedClock(LocalDateTime time) implements SystemTimeSource {
+    @Override
+    public long getTime() {
+      return time.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+
+    @Override
+    public long getTimeFromNanos() {
+      return getTime();
+    }
+
+    @Override
+    public LocalDateTime getNow() {
+      return time;
+    }
   }
 }

@@ -21,7 +21,8 @@ public final class FixLayers implements FixEngine.Listener {
     try {
       Message logon = MessageParser.parseMessage(messages.getFirst());
       SessionOptions options = SessionOptions.parseLogon(logon);
-      FixEngine engine = new FixEngine(logon, new RecentMessages(SessionState.INITIAL), listener);
+      FixEngine engine =
+          new FixEngine(logon, new RecentMessages(SessionState.INITIAL), listener, () -> 0);
       try {
         engine.acceptLogon(logon, options.heartbeatSeconds());
         for (int index = 1; index < messages.size() && !listener.disconnected; index++) {
