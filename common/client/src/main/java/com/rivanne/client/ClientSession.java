@@ -374,7 +374,7 @@ public final class ClientSession {
           onNet(resources.net);
         }
         case PACKED_NETS -> {
-          while (frame.hasRemaining() && link.isLoggedOn()) {
+          while (frame.hasRemaining() && link.shouldContinueFrame()) {
             onNet(PackedNets.readNet(frame, resources.net));
           }
         }
@@ -512,7 +512,7 @@ public final class ClientSession {
 
     private void onPackedReports(ByteReader frame) {
       // The listener may close the session between two elements.
-      while (frame.hasRemaining() && link.isLoggedOn()) {
+      while (frame.hasRemaining() && link.shouldContinueFrame()) {
         if (PackedResults.isResultNext(frame)) {
           PackedResults.readResult(frame, requests);
         } else {

@@ -22,6 +22,7 @@ final class GatewayLink {
   // A gateway drops a cancel-on-disconnect session after 3 s of silence.
   private static final long MAX_MONITORED_HEARTBEAT_INTERVAL_NS =
       TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CLOSE_PROBE_INTERVAL_NS = 2 * SessionGroup.TICK_NS;
   // A return that waits longer for results is abandoned, so a failed shard cannot hold the others.
   private static final long RETURN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
@@ -273,16 +274,43 @@ final class GatewayLink {
   /** Sends a heartbeat that cannot wait for the end of the loop's iteration. */
   void flushDueHeartbeat(long nowNs) {
     if (loggedOn && nowNs - heartbeatSentAtNs >= maxHeartbeatIntervalNs) {
-      writeHeartbeat();
-      heartbeatSentAtNs = nowNs;
-      getConnection().flushFrames();
+      flushHeartbeat(nowNs);
     }
+  }
+
+  /**
+   * Returns whether to deliver the next element of the current frame. A cancel-on-disconnect
+   * session discards the rest once its connection has closed, so that it reconnects within its
+   * grace period.
+   */
+  boolean shouldContinueFrame() {
+    probeForClose();
+    return loggedOn && !(monitored && getConnection().isClosed());
   }
 
   void close() {
     closed = true;
     dropConnection();
     dropStandby();
+  }
+
+  /**
+   * Behind the backlog of a slow listener, only a failed write shows that the gateway has closed.
+   */
+  private void probeForClose() {
+    if (monitored && loggedOn) {
+      long nowNs = resources.loop.getTimeNs();
+      if (nowNs - resources.lastTickNs > CLOSE_PROBE_INTERVAL_NS
+          && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
+        flushHeartbeat(nowNs);
+      }
+    }
+  }
+
+  private void flushHeartbeat(long nowNs) {
+    writeHeartbeat();
+    heartbeatSentAtNs = nowNs;
+    getConnection().flushFrames();
   }
 
   private boolean isGatewaySilent() {
@@ -364,6 +392,7 @@ final class GatewayLink {
       activity.receivedFrame = true;
       frameCount++;
       handler.onFrame(frame);
+      probeForClose();
     }
 
     @Override

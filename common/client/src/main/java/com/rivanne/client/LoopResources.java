@@ -48,6 +48,9 @@ final class LoopResources {
   /** The number of standby connections of {@link GatewayLink} that may still open in this tick. */
   int standbyPermitCount;
 
+  /** When the latest tick started. */
+  long lastTickNs;
+
   /** When the sessions last checked whether a heartbeat is due. */
   long lastHeartbeatCheckNs;
 
@@ -67,7 +70,8 @@ final class LoopResources {
   LoopResources(EventLoop loop, LongConsumer heartbeatFlusher) {
     this.loop = loop;
     this.heartbeatFlusher = heartbeatFlusher;
-    lastHeartbeatCheckNs = loop.getTimeNs();
+    lastTickNs = loop.getTimeNs();
+    lastHeartbeatCheckNs = lastTickNs;
     reconnectingLinks =
         new PacedQueue<>(
             loop,

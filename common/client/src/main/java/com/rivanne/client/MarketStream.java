@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A session's market data subscription across connections. Owned by the session's event loop. */
 final class MarketStream {
@@ -23,6 +24,10 @@ final class MarketStream {
   // By instrument ID, the heartbeat whose answer ends the events of the instrument's earlier
   // subscriptions.
   private long[] startHeartbeats = {};
+  // The rest of a frame whose connection closed. The shard's position already includes it.
+  private @Nullable MarketData deferredData;
+  // The instruments whose events in deferredData belong to their current subscriptions.
+  private final BitSet deferredInstrumentIds = new BitSet();
 
   MarketStream(
       LoopResources resources, GatewayLink link, int shardCount, SessionListener listener) {
@@ -66,16 +71,41 @@ final class MarketStream {
     if (shard >= reportSequences.length) {
       throw new MalformedDataException("unknown shard " + shard);
     }
-    reportSequences[shard] = data.reportSequence();
+    MarketData earlierData = deferredData;
+    if (earlierData != null) {
+      deferredData = null;
+      deliverEvents(earlierData, /* deferred= */ true);
+    }
+    if (deferredData == null) {
+      reportSequences[shard] = data.reportSequence();
+      deliverEvents(data, /* deferred= */ false);
+    }
+  }
+
+  private void deliverEvents(MarketData data, boolean deferred) {
     for (int index = 0; index < data.eventCount() && !link.isClosed(); index++) {
+      if (link.isLoggedOn() && !link.shouldContinueFrame()) {
+        deferredData = data.copyEventsFrom(index);
+        if (!deferred) {
+          deferredInstrumentIds.clear();
+          instrumentIdsByShard[data.shard()].stream()
+              .filter(this::hasStarted)
+              .forEach(deferredInstrumentIds::set);
+        }
+        return;
+      }
       resources.recordEvent();
       int instrumentId = data.getEvent(index, view).getInstrumentId();
-      // Events of a removed instrument can still be in transit, even if it was added again.
-      if (instrumentIdsByShard[shard].get(instrumentId)
-          && link.isHeartbeatAnswered(startHeartbeats[instrumentId])) {
+      if (instrumentIdsByShard[data.shard()].get(instrumentId)
+          && (deferred ? deferredInstrumentIds.get(instrumentId) : hasStarted(instrumentId))) {
         listener.onMarketEvent(view);
       }
     }
+  }
+
+  /** Events of a removed instrument can still be in transit, even if it was added again. */
+  private boolean hasStarted(int instrumentId) {
+    return link.isHeartbeatAnswered(startHeartbeats[instrumentId]);
   }
 
   private void markAddedInstruments(int shard, BitSet selection) {
@@ -84,6 +114,7 @@ final class MarketStream {
     }
     BitSet addedIds = (BitSet) selection.clone();
     addedIds.andNot(instrumentIdsByShard[shard]);
+    deferredInstrumentIds.andNot(addedIds);
     if (!addedIds.isEmpty() && link.isLoggedOn()) {
       long heartbeatNumber = link.writeHeartbeat();
       addedIds.stream().forEach(id -> startHeartbeats[id] = heartbeatNumber);

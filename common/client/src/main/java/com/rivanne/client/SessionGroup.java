@@ -59,6 +59,7 @@ public final class SessionGroup {
 
   private void runTick() {
     long nowNs = resources.loop.getTimeNs();
+    resources.lastTickNs = nowNs;
     resources.lastHeartbeatCheckNs = nowNs;
     resources.probePermitCount = MAX_PROBES_PER_TICK;
     resources.standbyPermitCount = MAX_STANDBYS_PER_TICK;

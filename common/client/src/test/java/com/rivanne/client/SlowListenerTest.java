@@ -2,8 +2,19 @@ package com.rivanne.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.MarketEvent;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.MarketData;
+import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -12,9 +23,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowListenerTest {
   private static final int EVENT_COUNT = 400;
@@ -25,6 +39,9 @@ class SlowListenerTest {
   // Simulated time stands still within an iteration, so the listener advances the client's clock.
   private long listenerTimeMs;
   private final List<Long> flushTimesMs = new ArrayList<>(List.of(0L));
+  private final List<Long> deliveredSequences = new ArrayList<>();
+  private final List<Connection> connections = new ArrayList<>();
+  private final List<ConnectionHandler> handlers = new ArrayList<>();
 
   @Test
   void shouldSendHeartbeatsWhileOneIterationDeliversABacklog() {
@@ -76,6 +93,114 @@ class SlowListenerTest {
     assertHeartbeatsDuringCallbacks();
   }
 
+  @Test
+  void shouldReconnectWithinTheGracePeriodDuringAFrameOfReports() {
+    ByteWriter frame = subscribeToReportBacklog();
+    fixture.venue.getCurrentGateway().killProcess();
+
+    assertReconnectDuringFrame(frame);
+
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
+    assertAllEventsDelivered();
+  }
+
+  @Test
+  void shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades() {
+    MarketDataListener listener =
+        new MarketDataListener() {
+          @Override
+          public void onTrade(Trade trade) {
+            recordSlowCallback(trade.sequence());
+          }
+        };
+    fixture.awaitValue(connectClient().subscribeMarketData(List.of("AAA"), listener));
+    fixture.runForMs(100);
+    fixture.venue.getCurrentGateway().killProcess();
+
+    assertReconnectDuringFrame(encodeTrades(1, EVENT_COUNT - 1));
+
+    fixture.runForMs(100);
+    deliverFrame(encodeTrades(EVENT_COUNT, EVENT_COUNT));
+    assertAllEventsDelivered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The answers to heartbeats wait behind the backlog, so their absence goes unnoticed",
+      withExceptions = AssertionError.class)
+  void shouldLeaveASilentGatewayDuringAFrameOfReports() {
+    ByteWriter frame = subscribeToReportBacklog();
+    fixture.venue.getCurrentGateway().pauseProcess();
+
+    deliverFrame(frame);
+    fixture.runUntil(() -> connections.size() > 1);
+
+    // The grace period starts after 3 s of silence.
+    assertThat(listenerTimeMs)
+        .isLessThan(3_000 + CancelOnDisconnect.DEFAULT.gracePeriod().toMillis());
+  }
+
+  /** Returns the frame with which a gateway would send the whole backlog. */
+  private ByteWriter subscribeToReportBacklog() {
+    ReportListener listener =
+        new ReportListener() {
+          @Override
+          public void onReport(Report report, ReportCursor cursor) {
+            recordSlowCallback(report.fillSequence());
+          }
+        };
+    fixture.awaitValue(
+        connectClient()
+            .subscribe(
+                FakeVenue.FIRMS, Set.of(ReportTopic.FILLS), ReportCursor.BEGINNING, listener));
+    fixture.runForMs(100);
+    fixture.venue.lastReportSequence = EVENT_COUNT;
+    fixture.venue.leaderlessShard = 1;
+    ByteWriter frame = new ByteWriter();
+    frame.writeLong(PackedReport.MESSAGE_HEADER);
+    ExecutionReport fill =
+        new ExecutionReport().setKind(ReportKind.FILL).setOrderId(OrderIds.createOrderId(0, 1));
+    for (long sequence = 1; sequence <= EVENT_COUNT; sequence++) {
+      PackedReport.writeReport(frame, fill.setSequence(sequence).setFillSequence(sequence));
+    }
+    return frame;
+  }
+
+  private static ByteWriter encodeTrades(long firstSequence, long lastSequence) {
+    ByteWriter events = new ByteWriter();
+    for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
+      MarketEvent.appendTo(events, MarketEvent.Kind.TRADE, 0, sequence, Side.BUY, 100, 1, 1);
+    }
+    ByteWriter frame = new ByteWriter();
+    new MessageEncoder().writeMarketData(frame, MarketData.wrap(0, lastSequence, events));
+    return frame;
+  }
+
+  private void recordSlowCallback(long sequence) {
+    deliveredSequences.add(sequence);
+    listenerTimeMs += CALLBACK_MS;
+  }
+
+  private void deliverFrame(ByteWriter frame) {
+    loop.execute(
+        () ->
+            handlers.getLast().onFrame(connections.getLast(), new ByteReader(frame.toByteArray())));
+    fixture.runForMs(1);
+  }
+
+  private void assertReconnectDuringFrame(ByteWriter frame) {
+    int logonCount = fixture.venue.logons.size();
+    deliverFrame(frame);
+    assertThat(deliveredSequences).isNotEmpty();
+    fixture.runUntil(() -> fixture.venue.logons.size() > logonCount);
+    assertThat(listenerTimeMs).isLessThan(CancelOnDisconnect.DEFAULT.gracePeriod().toMillis());
+  }
+
+  private void assertAllEventsDelivered() {
+    assertThat(deliveredSequences)
+        .isEqualTo(LongStream.rangeClosed(1, EVENT_COUNT).boxed().toList());
+  }
+
   private RivanneClient connectClient() {
     var options = ClientOptions.DEFAULT.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
     return fixture.awaitValue(
@@ -101,20 +226,28 @@ class SlowListenerTest {
           Object result = method.invoke(loop, arguments);
           return switch (method.getName()) {
             case "getTimeNs" -> (long) result + TimeUnit.MILLISECONDS.toNanos(listenerTimeMs);
-            case "connect" -> createConnectionProxy(result);
+            case "connect" -> {
+              handlers.add((ConnectionHandler) arguments[1]);
+              connections.add(createConnectionProxy(result));
+              yield connections.getLast();
+            }
             default -> result;
           };
         });
   }
 
   private Connection createConnectionProxy(Object connection) {
+    AtomicBoolean writeFailed = new AtomicBoolean();
     return createProxy(
         Connection.class,
         (_, method, arguments) -> {
           if (method.getName().equals("flushFrames")) {
             flushTimesMs.add(listenerTimeMs);
+            writeFailed.compareAndSet(false, !fixture.venue.getCurrentGateway().isAlive());
           }
-          return method.invoke(connection, arguments);
+          return method.getName().equals("isClosed")
+              ? writeFailed.get()
+              : method.invoke(connection, arguments);
         });
   }
 

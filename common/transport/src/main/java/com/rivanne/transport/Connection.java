@@ -68,6 +68,11 @@ public interface Connection {
    */
   long getQueuedBytes();
 
+  /** Returns true if the connection is known to be closed, even before {@code onClose} has run. */
+  default boolean isClosed() {
+    return false;
+  }
+
   /** Stops or resumes reading from the socket. Frames already read may still be delivered. */
   void setReadingEnabled(boolean enabled);
 

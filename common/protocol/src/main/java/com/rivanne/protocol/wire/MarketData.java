@@ -3,6 +3,7 @@ package com.rivanne.protocol.wire;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.MarketEvent;
+import java.util.Arrays;
 
 /**
  * A batch of one shard's encoded market events. It refers to {@code bytes} without owning them.
@@ -32,6 +33,14 @@ public record MarketData(
   /** Points {@code view} at the event with {@code index}, and returns it. */
   public MarketEvent getEvent(int index, MarketEvent view) {
     return view.wrap(bytes, offset + index * eventBytes, eventBytes);
+  }
+
+  /** Returns a batch that owns a copy of the events from {@code firstIndex} on. */
+  public MarketData copyEventsFrom(int firstIndex) {
+    byte[] copy =
+        Arrays.copyOfRange(
+            bytes, offset + firstIndex * eventBytes, offset + eventCount * eventBytes);
+    return new MarketData(shard, reportSequence, copy, 0, eventCount - firstIndex, eventBytes);
   }
 
   public void copyEventsTo(ByteWriter writer) {

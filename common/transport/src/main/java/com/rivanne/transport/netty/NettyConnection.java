@@ -119,6 +119,11 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   }
 
   @Override
+  public boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  @Override
   public void setReadingEnabled(boolean enabled) {
     readingEnabled = enabled;
     if (state == State.OPEN) {

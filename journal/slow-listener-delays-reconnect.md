@@ -1,0 +1,20 @@
+# A slow listener's backlog delayed the reconnect beyond the grace period
+
+**Found by** an independent test of the clients (a model).
+
+**Symptom.** A rolling restart of the gateways cancelled the orders of a Java client whose listener took 20 ms for each past report.
+
+**Cause.** The gateway's notice and its close waited behind the buffered reports. A failed [heartbeat](slow-listener-heartbeats.md) did
+close the connection, but the client first delivered the rest of the current frame.
+
+**Fix.** While its loop is late, a cancel-on-disconnect session writes a heartbeat every 100 ms between its events. Once a write fails,
+it leaves the frame and reconnects. Reports resume from the cursor, and unanswered requests are sent again. Market data has a position
+only for a whole frame, so the client keeps the rest, and delivers it before the next one.
+
+**Tests.** `SlowListenerTest.shouldReconnectWithinTheGracePeriodDuringAFrameOfReports` and `...OfTrades`.
+
+**Cost.** One clock read for each event of a cancel-on-disconnect session; not measured.
+
+**Still open.** Writes to a paused or cut-off gateway succeed, so the client notices its silence only after the backlog
+(`shouldLeaveASilentGatewayDuringAFrameOfReports`). The backlog of another session in the same `SessionGroup` also delays a reconnect.
+Reading ahead would need unbounded memory, and a second connection on its own thread would keep a hung program's orders live.
