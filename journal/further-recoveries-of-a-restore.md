@@ -13,7 +13,7 @@ of the `SKIP_SEQUENCES` entry selects the rule. It ends at the clock's sequence 
 
 **Cost.** Each such recovery takes 388 days from the time in which that shard's backups restore to distinct sequences. At least 10 years remain.
 
-**Still open.** The collision now needs 394 days between two restores of one backup; `SequenceGapsTest` has it as an expected failure.
+**Still open.** The collision now needs 394 days between two restores of one backup, or more recoveries than that; `SequenceGapsTest` has both as expected failures.
 Restores share no state, so each pair of an hour and a number of recoveries needs its own range. 48 bits hold 2^19 ranges of an
 hour's sequences, which is 60 years of hours for one number of recoveries. Removing the case needs wider sequences in the protocol,
 or a recovery that trusts the clock.

@@ -81,6 +81,17 @@ class SequenceGapsTest {
     assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
   }
 
+  @Test
+  @ExpectedToFail("48 bits leave no room for the stride of so many recoveries")
+  void shouldNotRecoverIntoTheSequencesOfAnEarlierRestoreAfterTwentyRecoveries() {
+    long firstSequence = restoreShard(FIRST_RESTORE, 21).getLastSequence();
+
+    long laterSequence =
+        restoreShard(FIRST_RESTORE.plusSeconds(GAP_DURATION_S), 20).getLastSequence();
+
+    assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 5, 30})
   void shouldSkipBeyondSeveralRecoveriesThatTheSurvivorMissed(int missedCount) {
