@@ -4,6 +4,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.console.AsyncOutputStream;
 import com.rivanne.console.ExitCode;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.operator.OperatorSession;
@@ -89,6 +90,6 @@ public final class GracefulShutdown {
               TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
               isDone.getAsBoolean() ? "" : ", which is incomplete");
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(hook, "handover"));
+    AsyncOutputStream.addShutdownHook("handover", hook);
   }
 }

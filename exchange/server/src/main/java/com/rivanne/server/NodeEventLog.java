@@ -1,5 +1,6 @@
 package com.rivanne.server;
 
+import com.rivanne.console.AsyncOutputStream;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.RateLimiter;
 import java.time.Clock;
@@ -95,7 +96,7 @@ final class NodeEventLog {
             "event-log");
     writer.setDaemon(true);
     writer.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(this::writeEvents, "event-log-exit"));
+    AsyncOutputStream.addShutdownHook("event-log-exit", this::writeEvents);
   }
 
   void offerEvent(NodeEvent event, Object... fields) {

@@ -41,6 +41,18 @@ public final class AsyncOutputStream extends OutputStream {
         .addShutdownHook(new Thread(AsyncOutputStream::drainStandardError, "standard-error-exit"));
   }
 
+  /**
+   * Runs {@code task} at exit, and then drains its output, because shutdown hooks have no order.
+   */
+  public static void addShutdownHook(String threadName, Runnable task) {
+    Runnable hook =
+        () -> {
+          task.run();
+          drainStandardError();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook, threadName));
+  }
+
   /** Call before the process ends. Gives up on a standard error that stays blocked. */
   static void drainStandardError() {
     AsyncOutputStream stream = standardError;
