@@ -3,10 +3,12 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.fix.SharedLimits;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ class FixRandomizedCloseTest {
     var scenario = new CloseScenario(seed);
     try {
       scenario.startCluster();
+      scenario.synchronizeGatewayClocks();
       scenario.startEngine();
       scenario.runAcrossClose();
       scenario.checkOrders();
@@ -88,6 +91,15 @@ class FixRandomizedCloseTest {
 
     CloseScenario(long seed) {
       super(seed);
+    }
+
+    /** After a change of gateway, their difference would widen the creation interval. */
+    void synchronizeGatewayClocks() {
+      long referenceTimeUs = buyer.getGateway().getHost().getEventLoop(0).getWallTimeUs();
+      for (SimulatedNode gateway : cluster.getNodes(Role.GATEWAY)) {
+        long errorUs = referenceTimeUs - gateway.getHost().getEventLoop(0).getWallTimeUs();
+        gateway.getHost().setWallClockError(Duration.of(errorUs, ChronoUnit.MICROS));
+      }
     }
 
     void startEngine() {
