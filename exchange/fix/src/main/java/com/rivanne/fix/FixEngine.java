@@ -52,6 +52,8 @@ final class FixEngine {
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
   // QuickFIX/J has a global table of sessions, and two credentials may use one SenderCompID.
   private static final AtomicLong QUALIFIERS = new AtomicLong();
+  // The rest of a longer interval is a pause of this loop, in which input waits unread.
+  private static final long MAX_TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   interface Listener {
     /** Takes an application message that is valid and next in sequence. */
@@ -65,6 +67,7 @@ final class FixEngine {
   private final Session session;
   private final RecentMessages store;
   private final LongSupplier monotonicClock;
+  private long lastTickNs;
   private long lastSentNs;
   private long lastReceivedNs;
 
@@ -73,6 +76,7 @@ final class FixEngine {
     this.monotonicClock = monotonicClock;
     lastSentNs = monotonicClock.getAsLong();
     lastReceivedNs = lastSentNs;
+    lastTickNs = lastSentNs;
     this.store = store;
     var id =
         new SessionID(
@@ -182,6 +186,10 @@ final class FixEngine {
 
   /** Sends a heartbeat or a test request, or disconnects, if one is due. */
   void onTick() {
+    long nowNs = monotonicClock.getAsLong();
+    long pauseNs = Math.max(0, nowNs - lastTickNs - MAX_TICK_INTERVAL_NS);
+    lastTickNs = nowNs;
+    lastReceivedNs += Math.min(pauseNs, nowNs - lastReceivedNs);
     updateSessionTimes();
     runUnchecked(session::next);
   }

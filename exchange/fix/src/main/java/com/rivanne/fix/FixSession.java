@@ -57,7 +57,7 @@ public final class FixSession {
     } else {
       heldMessages.add(text);
       heldBytes += text.length();
-      if (active != null && !active.canAcceptMessage()) {
+      if (active != null && !(active.canAcceptMessage() && link.isWritable())) {
         active.restartHeartbeatTimeout();
       }
     }
@@ -228,13 +228,16 @@ public final class FixSession {
 
   /** A closed session's requests get until the final timeout to reach their shards. */
   private void releaseResourcesIfIdle(VenueSession session) {
+    if (active != null && active.hasUnsubmittedRequests()) {
+      return;
+    }
     // A stalled shard must not delay cancel-on-disconnect on the others.
-    boolean awaitsResults =
-        session.getOptions().cancelOnDisconnect() == null
-            && session.getSubmitter().hasPendingAttempts();
-    if (session.getStore().isIdle()
-        && !awaitsResults
-        && (active == null || !active.hasUnsubmittedRequests())) {
+    if (session.getOptions().cancelOnDisconnect() != null) {
+      session.closeRequestConnection();
+    } else if (session.getSubmitter().hasPendingAttempts()) {
+      return;
+    }
+    if (session.getStore().isIdle()) {
       releaseResources();
     }
   }
@@ -242,7 +245,7 @@ public final class FixSession {
   /** Applies back-pressure in both directions. */
   private void updateReading() {
     if (venueSession != null) {
-      link.setReadingEnabled(active != null && link.isWritable() && heldBytes < MAX_HELD_BYTES);
+      link.setReadingEnabled(active != null && heldBytes < MAX_HELD_BYTES);
       venueSession.setReportsEnabled(!closed && link.isWritable());
     }
   }

@@ -31,9 +31,9 @@ final class StateStore {
   }
 
   private final EventLoop loop;
-  private final ClientSession client;
   private final String name;
   private final Listener listener;
+  private ClientSession client;
   private long version = SwapCheckpoint.READ_ONLY;
   private @Nullable SwapCheckpoint operation;
   private long sentAtNs;
@@ -45,6 +45,14 @@ final class StateStore {
     this.client = client;
     this.name = name;
     this.listener = listener;
+  }
+
+  /** Continues on {@code newClient}, which repeats the operation in flight. */
+  void setClient(ClientSession newClient) {
+    client = newClient;
+    if (operation != null) {
+      sendOperation(operation);
+    }
   }
 
   boolean isIdle() {

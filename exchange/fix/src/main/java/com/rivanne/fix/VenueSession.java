@@ -125,7 +125,20 @@ final class VenueSession implements StateStore.Listener {
   }
 
   void setReportsEnabled(boolean enabled) {
-    reports.setReadingEnabled(enabled && (relay == null || !relay.isFull()));
+    reports.setReadingEnabled(
+        requests.isClosed() || (enabled && (relay == null || !relay.isFull())));
+  }
+
+  /**
+   * Starts the grace period. The final save continues on the report connection, whose reports are
+   * discarded from now on. Idempotent.
+   */
+  void closeRequestConnection() {
+    if (!requests.isClosed()) {
+      requests.close();
+      reports.setReadingEnabled(true);
+      store.setClient(reports);
+    }
   }
 
   /** Also returns the session's share of the {@link SharedLimits}. Idempotent. */
@@ -309,12 +322,16 @@ final class VenueSession implements StateStore.Listener {
 
     @Override
     public void onReport(ExecutionReport report) {
-      getRelay().onReport(report);
+      if (!requests.isClosed()) {
+        getRelay().onReport(report);
+      }
     }
 
     @Override
     public void onProgress(int shard, long openEpoch) {
-      getRelay().onProgress(shard, openEpoch);
+      if (!requests.isClosed()) {
+        getRelay().onProgress(shard, openEpoch);
+      }
     }
 
     @Override

@@ -87,14 +87,24 @@ class FixEngineTest implements FixEngine.Listener {
     SystemTime.setTimeSource(
         new FixedClock(SystemTime.getLocalDateTime().plusSeconds(stepSeconds)));
 
-    runTickAt(599);
+    runTicksUntil(599);
     assertThat(sentMessages).isEmpty();
-    runTickAt(601);
+    runTicksUntil(601);
     assertThat(sentMessages).singleElement().asString().contains("35=0");
-    runTickAt(1439);
+    runTicksUntil(1439);
     assertThat(sentMessages).hasSize(2).last().asString().contains("35=1");
     assertThat(disconnected).isFalse();
-    runTickAt(1441);
+    runTicksUntil(1441);
+    assertThat(disconnected).isTrue();
+  }
+
+  @Test
+  void shouldNotCountItsOwnPauseAsSilence() {
+    timeNs = Duration.ofHours(1).toNanos();
+
+    runTicksUntil(3600 + 1439);
+    assertThat(disconnected).isFalse();
+    runTicksUntil(3600 + 1441);
     assertThat(disconnected).isTrue();
   }
 
@@ -122,9 +132,11 @@ class FixEngineTest implements FixEngine.Listener {
     return message;
   }
 
-  private void runTickAt(long timeSeconds) {
-    timeNs = Duration.ofSeconds(timeSeconds).toNanos();
-    engine.onTick();
+  private void runTicksUntil(long timeSeconds) {
+    while (timeNs < Duration.ofSeconds(timeSeconds).toNanos()) {
+      timeNs += Duration.ofMillis(100).toNanos();
+      engine.onTick();
+    }
   }
 
   private record FixedClock(LocalDateTime time) implements SystemTimeSource {

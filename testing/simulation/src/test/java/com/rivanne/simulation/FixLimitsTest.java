@@ -3,20 +3,13 @@ package com.rivanne.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
-import java.time.Duration;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Isolated;
-import quickfix.SystemTime;
-import quickfix.SystemTimeSource;
 
 /** What a FIX session can make its gateway retain, and what happens at those limits. */
-@Isolated("replaces the global clock of QuickFIX/J")
 class FixLimitsTest extends FixScenario {
   @Test
   void shouldPauseInputBySizeOfPendingRequests() {
-    var initiator = logOnAndStopShards();
+    var initiator = logOnAndStopShards(600);
     for (int index = 0; index < 200; index++) {
       initiator.sendMessage("35=H|11=a|55=SIM0|54=1|790=" + "x".repeat(3900));
     }
@@ -26,20 +19,37 @@ class FixLimitsTest extends FixScenario {
 
   @Test
   void shouldNotTimeOutSessionWhoseInputIsPaused() {
-    var initiator = logOnAndStopShards();
+    var initiator = logOnAndStopShards(2);
+    initiator.answersTestRequests = false;
+    // The reset waits for a request that cannot finish, and so pauses the input beyond the timeout.
+    initiator.sendMessage("35=D|97=Y|55=SIM0|54=1|40=2|44=10|38=10|11=a");
+    initiator.nextSequence = 1;
+    initiator.sendMessage("35=A|98=0|108=2|141=Y");
     for (int index = 0; index < 4000; index++) {
       initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
     }
     initiator.receiveMessages();
 
-    SystemTime.setTimeSource(new ShiftedClock(Duration.ofHours(1)));
-    try {
-      initiator.receiveMessages();
-    } finally {
-      SystemTime.setTimeSource(null);
-    }
+    runFor(10);
 
     assertThat(initiator.isClosedByGateway()).isFalse();
+  }
+
+  @Test
+  void shouldTimeOutASlowReaderOnlyOnceItIsSilent() {
+    var initiator = new ScriptedInitiator(run, "OTHER", 1);
+    initiator.heartbeatSeconds = 2;
+    assertMessages(initiator.logOn(buyer.getGateway()), "35=A");
+    initiator.stopReading();
+
+    for (int count = 0; count < 8; count++) {
+      assertThat(initiator.isGatewayReading()).isTrue();
+      initiator.exchangeMessage("35=0");
+    }
+    assertThat(initiator.isClosedByGateway()).isFalse();
+
+    runFor(4);
+    assertThat(initiator.isClosedByGateway()).isTrue();
   }
 
   @Test
@@ -58,7 +68,7 @@ class FixLimitsTest extends FixScenario {
 
   @Test
   void shouldReadLogoutBehindRequestsThatCannotFinish() {
-    var initiator = logOnAndStopShards();
+    var initiator = logOnAndStopShards(600);
     for (int index = 0; index < 4000; index++) {
       initiator.sendMessage("35=D|97=Y|55=SIM0|54=1|40=2|44=10|38=10|11=a" + index);
     }
@@ -69,27 +79,11 @@ class FixLimitsTest extends FixScenario {
     assertThat(initiator.isClosedByGateway()).isTrue();
   }
 
-  private ScriptedInitiator logOnAndStopShards() {
+  private ScriptedInitiator logOnAndStopShards(int heartbeatSeconds) {
     var initiator = new ScriptedInitiator(run, "OTHER", 1);
+    initiator.heartbeatSeconds = heartbeatSeconds;
     assertMessages(initiator.logOn(buyer.getGateway()), "35=A");
     cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::killProcess);
     return initiator;
-  }
-
-  private record ShiftedClock(Duration offset) implements SystemTimeSource {
-    @Override
-    public long getTime() {
-      return System.currentTimeMillis() + offset.toMillis();
-    }
-
-    @Override
-    public long getTimeFromNanos() {
-      return offset.plusNanos(System.nanoTime()).toMillis();
-    }
-
-    @Override
-    public LocalDateTime getNow() {
-      return LocalDateTime.now(ZoneOffset.UTC).plus(offset);
-    }
   }
 }

@@ -4,7 +4,9 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -66,6 +68,47 @@ class FixShardOutageTest extends FixScenario {
     assertThat(buyer.received)
         .map(message -> selectFields(message, "11=|150="))
         .contains("11=a|150=0");
+  }
+
+  @Test
+  void shouldCancelOnDisconnectWithoutShardThatStoresSession() {
+    var quoter = new ScriptedInitiator(run, "QUOTER", 1);
+    quoter.logOn(buyer.getGateway(), "7002=100");
+    assertMessages(
+        quoter.exchangeMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + (1 - STATE_SHARD)),
+        "150=0");
+    stopShard(STATE_SHARD);
+    AtomicReference<String> lastExecType = new AtomicReference<>();
+    run.schedule(
+        Duration.ofMillis(500), () -> lastExecType.set(getField(buyer.received.getLast(), 150)));
+
+    quoter.disconnect();
+
+    assertThat(lastExecType).hasValue("4");
+  }
+
+  @Test
+  void shouldFinishTheFinalSaveAfterTheGracePeriodHasStarted() {
+    var quoter = new ScriptedInitiator(run, "QUOTER", 1);
+    SimulatedNode gateway = buyer.getGateway();
+    quoter.logOn(gateway, "7002=60000");
+    var network = run.simulator().getNetwork();
+    // The confirmation of this report starts a save, behind which the final one is queued.
+    quoter.messageObserver =
+        _ ->
+            cluster
+                .getNodes(Role.MATCHING)
+                .forEach(node -> network.blockTraffic(gateway.getId(), node.getId()));
+    assertMessages(
+        quoter.exchangeMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + (1 - STATE_SHARD)),
+        "150=0");
+    quoter.messageObserver = _ -> {};
+    run.schedule(Duration.ofMillis(300), network::healPartitions);
+
+    quoter.disconnect();
+
+    int expectedSequence = quoter.nextExpectedSequence;
+    assertMessages(quoter.logOn(gateway, "7002=60000"), "35=A|34=" + expectedSequence);
   }
 
   private void assertTradesOn(int shard, SimulatedInitiator initiator) {

@@ -26,6 +26,7 @@ final class ScriptedInitiator {
   private static final Duration EXCHANGE_DURATION = Duration.ofMillis(1500);
 
   String beginString = "FIX.4.4";
+  int heartbeatSeconds = 600;
   int nextSequence = 1;
   int nextExpectedSequence = 1;
   boolean answersTestRequests = true;
@@ -49,12 +50,24 @@ final class ScriptedInitiator {
     link = new Link(gateway);
     closedByGateway = false;
     return exchangeMessage(
-        "35=A|98=0|108=600|554=%s|7001=%d|%s"
-            .formatted(SimulatedCluster.TOKEN, firm, String.join("|", fields)));
+        "35=A|98=0|108=%d|554=%s|7001=%d|%s"
+            .formatted(heartbeatSeconds, SimulatedCluster.TOKEN, firm, String.join("|", fields)));
   }
 
   boolean isClosedByGateway() {
     return closedByGateway;
+  }
+
+  /** Makes the gateway's output buffer full. */
+  void stopReading() {
+    answersTestRequests = false;
+    link.writable = false;
+    link.loop.execute(link.acceptor::onWritable);
+    receiveMessages();
+  }
+
+  boolean isGatewayReading() {
+    return link.readingEnabled;
   }
 
   void disconnect() {
@@ -110,6 +123,8 @@ final class ScriptedInitiator {
   private final class Link implements FixLink {
     private final EventLoop loop;
     private FixSession acceptor;
+    private boolean writable = true;
+    private boolean readingEnabled = true;
 
     Link(SimulatedNode gateway) {
       var venue = SimulatedInitiator.createVenue(run, gateway);
@@ -124,11 +139,13 @@ final class ScriptedInitiator {
 
     @Override
     public boolean isWritable() {
-      return true;
+      return writable;
     }
 
     @Override
-    public void setReadingEnabled(boolean enabled) {}
+    public void setReadingEnabled(boolean enabled) {
+      readingEnabled = enabled;
+    }
 
     @Override
     public void close() {
