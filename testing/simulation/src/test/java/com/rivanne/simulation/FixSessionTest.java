@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -246,6 +247,9 @@ class FixSessionTest extends FixScenario {
     closeFirstDay(archives);
     submitSell("s2", "10", 5);
 
+    assertAnswers(buyer, order + "|97=Y", expected);
+    // With a TransactTime after the open, only the flag identifies a repeat.
+    buyer.requestAge = Duration.ZERO;
     assertAnswers(buyer, order + "|97=Y", expected);
   }
 
