@@ -48,7 +48,7 @@ class DiskHealthTest {
 
   @Test
   void shouldCommitWithoutFillingTheDiskOfAMinority() {
-    setFreeBytes(0, 2400);
+    cluster.setFreeBytes(2400, 0);
 
     cluster.commitValues(3000);
 
@@ -56,7 +56,7 @@ class DiskHealthTest {
     assertThat(cluster.getStatus(0).disk()).isEqualTo(DiskCondition.SPACE_LOW);
     assertThat(cluster.machines).noneMatch(machine -> machine.replica.isDiskSpaceLow());
 
-    setFreeBytes(0, Integer.MAX_VALUE);
+    cluster.setFreeBytes(Integer.MAX_VALUE, 0);
 
     cluster.assertReplicasConverge();
     assertThat(cluster.findLeaderIds()).containsExactly(0);
@@ -64,11 +64,11 @@ class DiskHealthTest {
 
   @Test
   void shouldRefuseOrdersWhileBothFollowersLackSpace() {
-    setFreeBytes(1, 9000);
-    setFreeBytes(2, 9000);
+    cluster.setFreeBytes(9000, 1);
+    cluster.setFreeBytes(9000, 2);
     assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
 
-    setFreeBytes(2, Integer.MAX_VALUE);
+    cluster.setFreeBytes(Integer.MAX_VALUE, 2);
 
     assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isFalse();
   }
@@ -76,7 +76,7 @@ class DiskHealthTest {
   @Test
   void shouldRefuseOrdersButCommitWhileOneFollowerIsDownAndTheOtherLacksSpace() {
     cluster.cutPower(1);
-    setFreeBytes(2, 2400);
+    cluster.setFreeBytes(2400, 2);
 
     assertThat(cluster.machines[0].replica.isDiskSpaceLow()).isTrue();
     cluster.commitValues(1);
@@ -84,7 +84,7 @@ class DiskHealthTest {
 
   @Test
   void shouldCommitOnAFollowerThatLacksSpaceWhileOnlyTheLeaderHasLostTheOther() {
-    setFreeBytes(2, 2400);
+    cluster.setFreeBytes(2400, 2);
     cluster.simulator.getNetwork().partitionHosts(0, 1);
     cluster.runUntilStable();
 
@@ -97,7 +97,7 @@ class DiskHealthTest {
   void shouldCommitOnAFollowerThatLacksSpaceWhileTheOtherNeedsASnapshot() {
     cluster.cutPower(1);
     cluster.commitValues(3000);
-    setFreeBytes(2, 2400);
+    cluster.setFreeBytes(2400, 2);
     cluster.startNode(1);
     cluster.hosts[1].stallWorkers(WorkerKind.BACKGROUND);
     cluster.runUntilStable();
@@ -109,7 +109,7 @@ class DiskHealthTest {
 
   @Test
   void shouldDownloadASnapshotOnAFollowerThatLacksSpaceOnceTheLeaderNeedsIt() {
-    setFreeBytes(2, 2400);
+    cluster.setFreeBytes(2400, 2);
     cluster.commitValues(100);
     long appliedIndex = cluster.getStatus(0).appliedIndex();
     assertThat(cluster.getStatus(2).appliedIndex()).isLessThan(appliedIndex);
@@ -123,7 +123,7 @@ class DiskHealthTest {
 
   @Test
   void shouldNotStartADownloadThatWouldFillTheDisk() {
-    setFreeBytes(2, 2400);
+    cluster.setFreeBytes(2400, 2);
     cluster.commitValues(3000);
     cluster.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
 
@@ -131,7 +131,7 @@ class DiskHealthTest {
     cluster.runUntilStable();
 
     assertThat(cluster.getStatus(2).caughtUp()).isFalse();
-    setFreeBytes(2, Integer.MAX_VALUE);
+    cluster.setFreeBytes(Integer.MAX_VALUE, 2);
     cluster.commitValues(1);
   }
 
@@ -150,10 +150,5 @@ class DiskHealthTest {
     cluster.startNode(1);
 
     cluster.assertReplicasConverge();
-  }
-
-  private void setFreeBytes(int nodeId, long freeBytes) {
-    cluster.disks[nodeId].setCapacityBytes(cluster.disks[nodeId].getUsedBytes() + freeBytes);
-    cluster.runUntilStable();
   }
 }

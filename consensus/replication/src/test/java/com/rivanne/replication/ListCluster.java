@@ -89,6 +89,14 @@ final class ListCluster {
     topology = topology.withReplicaNodeIds(nodeIds);
   }
 
+  void setFreeBytes(long freeBytes, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      MemoryDisk disk = disks[nodeId];
+      disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    }
+    runUntilStable();
+  }
+
   void cutPower(int nodeId) {
     hosts[nodeId].cutPower();
     disks[nodeId].losePower();

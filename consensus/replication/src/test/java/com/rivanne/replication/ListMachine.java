@@ -21,6 +21,7 @@ final class ListMachine implements StateMachine {
   boolean suspended;
   // Stands for a changed rule: it is added to every value that is applied.
   int addend;
+  int connectivity;
   private final StorageFile file;
 
   ListMachine(Replica replica, Directory files, ByteReader state) {
@@ -41,6 +42,11 @@ final class ListMachine implements StateMachine {
     writer.writeInt(value);
     Checksums.appendChecksum(writer);
     return writer.toByteArray();
+  }
+
+  @Override
+  public int getConnectivity() {
+    return connectivity;
   }
 
   @Override

@@ -159,12 +159,16 @@ public final class LoopDisk {
     if (spaceLow) {
       return DiskCondition.SPACE_LOW;
     }
-    Submission oldest = unsyncedSubmissions.peek();
-    boolean stalled = oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
-    if (stalled) {
+    if (isStalled()) {
       return DiskCondition.STALLED;
     }
     return memoryLow ? DiskCondition.MEMORY_LOW : DiskCondition.HEALTHY;
+  }
+
+  /** Returns whether a write is overdue, whatever the free space. */
+  public boolean isStalled() {
+    Submission oldest = unsyncedSubmissions.peek();
+    return oldest != null && loop.getTimeNs() - oldest.timeNs() > stallTimeoutNs;
   }
 
   public void setMemoryLow(boolean memoryLow) {

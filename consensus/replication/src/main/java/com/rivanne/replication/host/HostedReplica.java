@@ -23,6 +23,7 @@ import com.rivanne.replication.machine.CompatibilityMonitor;
 import com.rivanne.replication.machine.SnapshotRequests;
 import com.rivanne.replication.machine.StateMachineDriver;
 import com.rivanne.replication.machine.StateMachineLifecycle;
+import com.rivanne.replication.machine.VoterDisks;
 import com.rivanne.replication.peer.ReplicaReport;
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.replicationapi.Topology;
@@ -54,6 +55,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private final LeadershipPolicy leadership;
   private final SnapshotRequests snapshotRequests;
   private final CompatibilityMonitor compatibility;
+  private final VoterDisks voterDisks;
   private final LeaderLog leaderLog = new LeaderLog();
   private Consumer<HostedReplica> flushQueue;
   private boolean flushRequested;
@@ -91,6 +93,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
     lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
+    voterDisks = new VoterDisks(binding, raft);
     policy = context.factory().getGroupPolicy();
     leadership =
         new LeadershipPolicy(
@@ -226,10 +229,16 @@ final class HostedReplica implements ApplyScheduler.Applier {
     if (driver != null) {
       filterBytes = driver.getMachine().estimateFilterBytes();
     }
+    boolean diskHealthy = getDiskCondition() == DiskCondition.HEALTHY;
     boolean healthy =
         !binding.getContext().leadershipFlags().isAvoidingLeadership()
             && isCaughtUp()
-            && getDiskCondition() == DiskCondition.HEALTHY;
+            && (diskHealthy || canLeadWithoutReserve());
+    if (healthy && !diskHealthy) {
+      raft.getMembership().voterIds().stream()
+          .filter(voterDisks::isHealthy)
+          .forEach(leadership::requestLeader);
+    }
     boolean loopCaughtUp = loopBacklogBytes <= MAX_CAUGHT_UP_BACKLOG_BYTES;
     leadership.checkLeadership(
         new LeadershipPolicy.LocalCondition(
@@ -240,7 +249,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             binding.getContext().leadershipFlags().areLeadersBalanced()));
     leaderLog.logChange(binding.getContext().getCluster(), groupId, raft);
     leading = raft.isLeader();
-    ready = healthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
+    ready = healthy && diskHealthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
     if (moveTarget != null && getTimeNs() - moveDeadlineNs > 0) {
       setMoveTarget(null);
     }
@@ -379,7 +388,9 @@ final class HostedReplica implements ApplyScheduler.Applier {
     if (groupId < cluster.getMovableGroupCount()) {
       List<Integer> nodeIds = cluster.getReplicaNodeIds(groupId);
       raft.requestPlacement(new Placement(cluster.revision(), nodeIds));
-      leadership.setPreferredLeader(nodeIds.getFirst());
+      int preferredId = nodeIds.getFirst();
+      leadership.setPreferredLeader(
+          voterDisks.isHealthy(preferredId) ? preferredId : RaftReplica.NO_LEADER);
     }
   }
 
@@ -415,9 +426,19 @@ final class HostedReplica implements ApplyScheduler.Applier {
     return workerStalled ? DiskCondition.STALLED : shared;
   }
 
+  /**
+   * A group without a healthy majority refuses orders under any leader. It must still be able to
+   * change its leader and its members, so there a lack of disk space or heap excludes no replica.
+   */
+  private boolean canLeadWithoutReserve() {
+    return !binding.getContext().disk().isStalled()
+        && !workerStalled
+        && !voterDisks.hasHealthyMajority();
+  }
+
   /** Returns whether the disk is almost exhausted and the leader does not need this replica. */
   boolean isSavingSpace() {
-    if (!binding.getContext().disk().isReserveExhausted()) {
+    if (raft.isLeader() || !binding.getContext().disk().isReserveExhausted()) {
       return false;
     }
     ReplicaReport report = compatibility.findReport(raft.getLeaderId());

@@ -9,11 +9,11 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's view of the disks of its group's voters. Owned by the event loop. */
-final class VoterDisks {
+public final class VoterDisks {
   private final LoopBinding binding;
   private final RaftReplica raft;
 
-  VoterDisks(LoopBinding binding, RaftReplica raft) {
+  public VoterDisks(LoopBinding binding, RaftReplica raft) {
     this.binding = binding;
     this.raft = raft;
   }
@@ -53,6 +53,15 @@ final class VoterDisks {
       }
     }
     return 2 * writableCount > voterIds.size();
+  }
+
+  /** Returns whether a writable majority remains without the voters that lack heap. */
+  public boolean hasHealthyMajority() {
+    return hasWritableMajority(this::isHealthy);
+  }
+
+  public boolean isHealthy(int nodeId) {
+    return findCondition(nodeId) == DiskCondition.HEALTHY;
   }
 
   private boolean isWritable(int nodeId) {
