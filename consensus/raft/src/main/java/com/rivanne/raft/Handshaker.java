@@ -21,14 +21,15 @@ final class Handshaker {
   private final LocalState local;
   // The peers whose known boot has shown that it knows the local boot.
   private final BitSet confirmedIds = new BitSet();
+  // The nodes that have reported their membership since the local boot started.
+  private final BitSet reportedIds = new BitSet();
   private @Nullable Tally answers;
   private int ticksSinceRequest;
 
   Handshaker(RaftConfig config, LocalState local) {
     this.config = config;
     this.local = local;
-    Tally tally = new Tally(config, local);
-    answers = tally.hasQuorum() ? null : tally;
+    answers = new Tally(config, local);
   }
 
   /** Returns whether the replica may vote, campaign and acknowledge. */
@@ -46,6 +47,28 @@ final class Handshaker {
     answers = null;
   }
 
+  /** Returns whether this call completed the handshake. */
+  boolean completeAsSoleVoter() {
+    if (answers == null || !local.getMembership().hasSoleVoter(config.localId()) || !answers.hasQuorum() || !listAwaitedTargetIds().isEmpty()) {
+      return false;
+    }
+    answers = null;
+    return true;
+  }
+
+  /**
+   * Returns the nodes of the target whose membership a sole voter has yet to receive. Its quorum
+   * contains no other replica that could reveal that the stored membership is outdated.
+   */
+  List<Integer> listAwaitedTargetIds() {
+    if (isComplete() || !local.getMembership().hasSoleVoter(config.localId())) {
+      return List.of();
+    }
+    return local.getTarget().nodeIds().stream()
+        .filter(nodeId -> nodeId != config.localId() && !reportedIds.get(nodeId))
+        .toList();
+  }
+
   void onTick() {
     if (++ticksSinceRequest >= config.heartbeatTicks()) {
       requestAnswers();
@@ -54,7 +77,9 @@ final class Handshaker {
 
   void requestAnswers() {
     ticksSinceRequest = 0;
-    local.getPeerIds().forEach(this::requestAnswer);
+    Stream.concat(local.getPeerIds().stream(), listAwaitedTargetIds().stream())
+        .distinct()
+        .forEach(this::requestAnswer);
   }
 
   /** Asks for a newer membership, also on the target's nodes, in case all known peers have left. */
@@ -75,6 +100,16 @@ final class Handshaker {
   boolean onHandshake(int peerId, Message message, Handshake handshake) {
     mergeRetiredBoots(peerId, handshake);
     boolean isForLocalBoot = message.receiverBootId() == local.getLocalBootId();
+    if (isForLocalBoot) {
+      reportedIds.set(peerId);
+    }
+    if (local.getMembership().hasSoleVoter(config.localId())) {
+      completeAsSoleVoter();
+      if (message.senderBootId() == 0) {
+        // The sender has no replica, and would answer a reply with another removal notice.
+        return false;
+      }
+    }
     boolean wasKnown = message.senderBootId() == local.getBootId(peerId);
     boolean isNewBoot =
         !wasKnown
@@ -116,7 +151,7 @@ final class Handshaker {
     if (answers != null) {
       answers.recordAnswer(peerId, handshake.attestation());
       answers.discardOutdatedAnswers();
-      if (answers.hasQuorum()) {
+      if (answers.hasQuorum() && listAwaitedTargetIds().isEmpty()) {
         answers = null;
         local.markAdmitted();
       }

@@ -56,6 +56,10 @@ public record Membership(
     return voterIds.contains(nodeId);
   }
 
+  public boolean hasSoleVoter(int nodeId) {
+    return voterIds.size() == 1 && isVoter(nodeId);
+  }
+
   public boolean isMember(int nodeId) {
     return isVoter(nodeId) || learnerIds.contains(nodeId);
   }

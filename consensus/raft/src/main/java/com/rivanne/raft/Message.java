@@ -15,11 +15,13 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
 
   /**
    * Returns a handshake that only conveys the {@code tombstone} of a deleted replica. It names no
-   * boot, so it counts toward no quorum.
+   * boot of the sender, so it counts toward no quorum.
+   *
+   * @param receiverBootId the boot of the sole voter whose handshake it answers, or else 0
    */
-  public static Message createRemovalNotice(Membership tombstone) {
+  public static Message createRemovalNotice(Membership tombstone, long receiverBootId) {
     var attestation = new Attestation(Trust.DAMAGED, Map.of(), RetiredBoots.NONE, tombstone);
-    return new Message(0, 0, tombstone.term(), new Handshake(0, false, attestation));
+    return new Message(0, receiverBootId, tombstone.term(), new Handshake(0, false, attestation));
   }
 
   /**

@@ -138,10 +138,14 @@ public final class RaftReplica {
 
   /**
    * Has this replica, whenever it leads, change the voters to {@code placement}, unless the group
-   * knows that revision or a later one. Later leaders finish a change that has started.
+   * knows that revision or a later one. Later leaders finish a change that has started. Call it
+   * before any other input, because a sole voter's handshake needs the nodes of {@code placement}.
    */
   public void requestPlacement(Placement placement) {
     local.requestPlacement(placement);
+    if (started && handshaker.completeAsSoleVoter()) {
+      roles.onHandshakeComplete();
+    }
   }
 
   /**
@@ -309,8 +313,13 @@ public final class RaftReplica {
         getTerm(),
         getTrust(),
         findWaitReason(answers),
-        answers == null ? listSilentFollowerIds() : answers.getAwaitedIds(),
+        answers == null ? listSilentFollowerIds() : listAwaitedIds(answers),
         getMembership());
+  }
+
+  private List<Integer> listAwaitedIds(Tally answers) {
+    List<Integer> targetIds = handshaker.listAwaitedTargetIds();
+    return targetIds.isEmpty() ? answers.getAwaitedIds() : targetIds;
   }
 
   private List<Integer> listSilentFollowerIds() {
@@ -345,7 +354,7 @@ public final class RaftReplica {
       writes.resetLog(log.getBaseIndex(), log.getLastTerm());
     }
     handshaker.requestAnswers();
-    if (handshaker.isComplete()) {
+    if (handshaker.completeAsSoleVoter()) {
       roles.onHandshakeComplete();
     }
   }

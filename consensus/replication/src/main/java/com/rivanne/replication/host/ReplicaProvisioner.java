@@ -71,9 +71,16 @@ final class ReplicaProvisioner {
       Message message,
       Consumer<StoredReplica> onCreated) {
     Membership membership = message.findMembership();
-    if (membership == null
-        || !membership.isMember(context.nodeId())
-        || groupId >= context.getCluster().getMovableGroupCount()) {
+    if (membership == null || groupId >= context.getCluster().getMovableGroupCount()) {
+      return;
+    }
+    if (!membership.isMember(context.nodeId())) {
+      // A restarted sole voter waits for every node of its target, with or without a replica.
+      if (membership.hasSoleVoter(peerId) && !claimedGroupIds.contains(groupId)) {
+        Membership known = tombstoneByGroupId.getOrDefault(groupId, membership);
+        sendMessage(
+            context, peerId, groupId, Message.createRemovalNotice(known, message.senderBootId()));
+      }
       return;
     }
     Membership tombstone = tombstoneByGroupId.get(groupId);
@@ -81,7 +88,7 @@ final class ReplicaProvisioner {
       // Version 0 is the guess of a replica that lost its log. An outdated tombstone could exclude
       // that replica, and make it delete its files.
       if (membership.version() > 0 && !claimedGroupIds.contains(groupId)) {
-        sendRemovalNotice(context, peerId, groupId, tombstone);
+        sendMessage(context, peerId, groupId, Message.createRemovalNotice(tombstone, 0));
       }
       return;
     }
@@ -135,11 +142,10 @@ final class ReplicaProvisioner {
         });
   }
 
-  private static void sendRemovalNotice(
-      LoopContext context, int peerId, int groupId, Membership tombstone) {
+  private static void sendMessage(LoopContext context, int peerId, int groupId, Message message) {
     PeerNetwork.Route route = context.network().openRoute(peerId);
     if (route != null) {
-      route.sendMessage(groupId, Message.createRemovalNotice(tombstone));
+      route.sendMessage(groupId, message);
     }
   }
 
