@@ -22,6 +22,8 @@ final class ListMachine implements StateMachine {
   // Stands for a changed rule: it is added to every value that is applied.
   int addend;
   int connectivity;
+  // Zeros that are appended to the state of each snapshot.
+  int statePaddingBytes;
   private final StorageFile file;
 
   ListMachine(Replica replica, Directory files, ByteReader state) {
@@ -83,6 +85,7 @@ final class ListMachine implements StateMachine {
     int valueCount = values.size();
     return state -> {
       state.writeVarInt(valueCount);
+      state.writeBytes(new byte[statePaddingBytes]);
       file.sync();
       var retained = new RetainedFile(FILE_NAME, (long) valueCount * RECORD_BYTES);
       return new CapturedSnapshot.Files(List.of(retained), List.of());

@@ -140,6 +140,17 @@ public final class SnapshotStore {
     return false;
   }
 
+  /** Returns the length of each retained file. A state machine may be using the files. */
+  public Map<String, Long> getFileLengths() {
+    return filesDirectory.listFiles().stream()
+        .collect(Collectors.toMap(name -> name, name -> getFileLength(filesDirectory, name)));
+  }
+
+  /** Returns the length of the stored snapshot's file, or 0 if there is none. */
+  public long getSnapshotBytes() {
+    return getFileLength(directory, FILE_NAME);
+  }
+
   /**
    * Durably deletes the snapshot, and a quarantined one. The retained files stay until {@link
    * #restoreFiles}.
@@ -209,6 +220,15 @@ public final class SnapshotStore {
     try (StorageFile file = openOrCreateFile(extent.fileName())) {
       return ExtentWriter.writeExtent(
           file, extent, copy.readBytes(copy.getRemaining()), filesDirectory.getBlockBytes());
+    }
+  }
+
+  private static long getFileLength(Directory parent, String name) {
+    try (StorageFile file = parent.openFile(name)) {
+      return file.getLength();
+    } catch (CorruptDataException e) {
+      // The file is missing.
+      return 0;
     }
   }
 

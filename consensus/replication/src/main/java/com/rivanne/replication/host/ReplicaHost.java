@@ -79,7 +79,7 @@ public final class ReplicaHost {
     for (StoredReplica stored : node.takeReplicas(loopIndex)) {
       startReplica(stored);
     }
-    snapshots = new SnapshotScheduler(node.getLog(), disk, config.snapshotLogBytes(), replicas);
+    snapshots = new SnapshotScheduler(node.getLog(), context, replicas);
     new Scrubber(context, replicas).startScrubbing();
     if (loopIndex == 0) {
       new LogScrubber(context, node.getLog(), nodeReplicas).startScrubbing();

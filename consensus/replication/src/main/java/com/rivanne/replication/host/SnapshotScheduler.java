@@ -2,6 +2,7 @@ package com.rivanne.replication.host;
 
 import com.rivanne.replication.disk.LoopDisk;
 import com.rivanne.replication.loop.ApplyScheduler;
+import com.rivanne.replication.loop.LoopContext;
 import com.rivanne.replication.snapshot.SnapshotDownload;
 import com.rivanne.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -32,14 +33,16 @@ public final class SnapshotScheduler {
   // The live list of the loop's replicas. Rotated at every call, so that no replica starves.
   private final List<HostedReplica> replicas;
 
+  private final SpaceReclaimer reclaimer;
   private boolean hasStartedSave;
 
   SnapshotScheduler(
-      WriteAheadLog log, LoopDisk disk, long snapshotLogBytes, List<HostedReplica> replicas) {
+      WriteAheadLog log, LoopContext context, List<HostedReplica> replicas) {
     this.log = log;
-    this.disk = disk;
-    this.snapshotLogBytes = snapshotLogBytes;
+    this.disk = context.disk();
+    this.snapshotLogBytes = context.config().snapshotLogBytes();
     this.replicas = replicas;
+    reclaimer = new SpaceReclaimer(context, replicas);
   }
 
   /** Called periodically. Starts at most one snapshot. */
@@ -47,6 +50,7 @@ public final class SnapshotScheduler {
     Collections.rotate(replicas, 1);
     startSave();
     startLogRewrites();
+    reclaimer.probeReplicas();
     startDownloads();
   }
 
@@ -107,7 +111,7 @@ public final class SnapshotScheduler {
       if (download == null) {
         continue;
       }
-      if (replica.isSavingSpace() || download.exceedsFreeSpace()) {
+      if ((replica.isSavingSpace() && !reclaimer.isReclaiming(replica)) || download.exceedsFreeSpace()) {
         download.endAttempt();
       } else {
         downloads.add(download);

@@ -339,7 +339,7 @@ public final class StateMachineLifecycle {
             binding.getContext(),
             groupId,
             minIndex,
-            raft::getMembership,
+            raft,
             installer,
             fileWorker,
             snapshot -> onSnapshotInstalled(reason, snapshot));

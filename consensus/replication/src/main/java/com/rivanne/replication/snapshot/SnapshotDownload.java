@@ -1,8 +1,8 @@
 package com.rivanne.replication.snapshot;
 
-import com.rivanne.raft.Membership;
+import com.rivanne.raft.RaftReplica;
+import com.rivanne.raft.Trust;
 import com.rivanne.replication.loop.LoopContext;
-import com.rivanne.replicationapi.ReplicationServiceId;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
@@ -24,7 +24,7 @@ public final class SnapshotDownload {
   private final LoopContext context;
   private final int groupId;
   private final long minIndex;
-  private final Supplier<Membership> membership;
+  private final RaftReplica raft;
   private final SnapshotInstaller installer;
   private final Executor fileWorker;
   private final Consumer<Snapshot> onComplete;
@@ -45,14 +45,14 @@ public final class SnapshotDownload {
       LoopContext context,
       int groupId,
       long minIndex,
-      Supplier<Membership> membership,
+      RaftReplica raft,
       SnapshotInstaller installer,
       Executor fileWorker,
       Consumer<Snapshot> onComplete) {
     this.context = context;
     this.groupId = groupId;
     this.minIndex = minIndex;
-    this.membership = membership;
+    this.raft = raft;
     this.installer = installer;
     this.fileWorker = fileWorker;
     this.onComplete = onComplete;
@@ -77,12 +77,26 @@ public final class SnapshotDownload {
     return !storing && attemptsSinceProgress > listPeerIds().size();
   }
 
-  /** Returns whether the reserve is exhausted, and the rest of the target would fill the disk. */
+  /** Makes the next attempt ask for a newer snapshot. No attempt may be active. */
+  public void discardTarget() {
+    progress = null;
+    missingBytes = 0;
+  }
+
+  /**
+   * Returns whether the rest of the target would fill the disk. Extents are written in small steps,
+   * so they wait only once the reserve is exhausted. The write of the state cannot be interrupted.
+   */
   public boolean exceedsFreeSpace() {
-    return context.disk().isReserveExhausted() && missingBytes > context.disk().getUsableBytes();
+    boolean hasAllExtents = progress != null && progress.missingExtents().isEmpty();
+    return (hasAllExtents || context.disk().isReserveExhausted()) && missingBytes > context.disk().getUsableBytes();
   }
 
   public void startAttempt() {
+    if (progress != null && progress.missingExtents().isEmpty()) {
+      saveTarget(progress.target());
+      return;
+    }
     Topology cluster = context.getCluster();
     List<Integer> peerIds =
         listPeerIds().stream().filter(id -> cluster.findNode(id).isPresent()).toList();
@@ -92,15 +106,13 @@ public final class SnapshotDownload {
     int peerId = peerIds.get(nextPeerIndex % peerIds.size());
     source =
         new SnapshotSource(
-            context, groupId, cluster.getEndpoint(peerId, groupId, ReplicationServiceId.SNAPSHOT));
+            context, groupId, peerId);
     nextPeerIndex = (nextPeerIndex + 1) % peerIds.size();
     int failedRoundCount = attemptsSinceProgress++ / peerIds.size();
     if (progress != null && failedRoundCount % 2 == 0) {
       fetchExtents(source, progress);
     } else {
-      source.fetchSnapshot(
-          minIndex,
-          snapshot -> runDiskStep(new Progress(snapshot), () -> installer.beginInstall(snapshot)));
+      source.fetchSnapshot(minIndex, this::beginInstall);
     }
   }
 
@@ -117,6 +129,26 @@ public final class SnapshotDownload {
     }
   }
 
+  private void beginInstall(Snapshot snapshot) {
+    long usableBytes = context.disk().getUsableBytes();
+    // A majority without this replica has committed the snapshot's index, so no quorum needs the
+    // local files. That is unknown if the log is damaged.
+    boolean mayDeleteFiles = snapshot.index() > raft.getLastIndex() && raft.getTrust() != Trust.DAMAGED;
+    runDiskStep(new Progress(snapshot), () -> installer.beginInstall(snapshot, usableBytes, mayDeleteFiles));
+  }
+
+  private void saveTarget(Snapshot target) {
+    if (exceedsFreeSpace()) {
+      return;
+    }
+    storing = true;
+    fileWorker.execute(
+        () -> {
+          installer.saveTarget();
+          context.loop().execute(() -> onComplete.accept(target));
+        });
+  }
+
   private void fetchExtents(SnapshotSource peer, Progress current) {
     if (exceedsFreeSpace()) {
       endAttempt();
@@ -128,7 +160,7 @@ public final class SnapshotDownload {
   }
 
   private List<Integer> listPeerIds() {
-    return membership.get().getPeerIds(context.nodeId());
+    return raft.getMembership().getPeerIds(context.nodeId());
   }
 
   private void runDiskStep(Progress previous, Supplier<List<Extent>> diskStep) {
@@ -149,12 +181,12 @@ public final class SnapshotDownload {
 
   private void onDiskStepComplete(Progress previous, List<Extent> missingExtents) {
     storing = false;
+    progress = new Progress(previous.target(), missingExtents);
     if (missingExtents.isEmpty()) {
       endAttempt();
-      onComplete.accept(previous.target());
+      saveTarget(previous.target());
       return;
     }
-    progress = new Progress(previous.target(), missingExtents);
     int mismatchIndex = previous.missingExtents().indexOf(missingExtents.getFirst());
     if (!previous.missingExtents().isEmpty() && mismatchIndex != 0) {
       attemptsSinceProgress = 0;

@@ -2,14 +2,16 @@ package com.rivanne.replication.snapshot;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.Extent;
+import com.rivanne.storage.ManifestEntry;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ public final class SnapshotInstaller {
   private final Queue<Extent> missingExtents = new ArrayDeque<>();
   // The extents of the target that have not been looked at.
   private final Queue<Extent> remainingExtents = new ArrayDeque<>();
+  private final Map<String, Long> fileLengths = new HashMap<>();
+  private List<ManifestEntry> targetFiles = List.of();
   // The target, unless it is the stored snapshot.
   private @Nullable Snapshot unsavedTarget;
 
@@ -40,17 +44,36 @@ public final class SnapshotInstaller {
 
   /** Targets the stored snapshot. Returns the first extents to fetch, or none if all are intact. */
   List<Extent> beginRepair(Snapshot stored) {
-    remainingExtents.addAll(stored.listExtents());
+    setTarget(stored);
     return findMissingExtents();
   }
 
-  /** Targets a peer's snapshot. Returns the first extents to fetch, or none if it is installed. */
-  List<Extent> beginInstall(Snapshot received) {
+  /**
+   * Targets a peer's snapshot. Returns the first extents to fetch, or none if all are stored.
+   *
+   * @param mayDeleteFiles whether to delete the files that {@code received} does not list, if it
+   *     fits into {@code usableBytes} only without them. That invalidates the stored snapshot.
+   */
+  List<Extent> beginInstall(Snapshot received, long usableBytes, boolean mayDeleteFiles) {
     unsavedTarget = received;
-    missingExtents.clear();
-    remainingExtents.clear();
-    remainingExtents.addAll(received.listExtents());
+    setTarget(received);
+    SpaceEstimate estimate = estimateSpace();
+    if (mayDeleteFiles
+        && estimate.requiredBytes() > usableBytes
+        && estimate.fitsWithoutObsoleteFiles(usableBytes)) {
+      Set<String> obsoleteNames = estimate.obsoleteFileLengths().keySet();
+      obsoleteNames.forEach(store.getFilesDirectory()::deleteFile);
+      fileLengths.keySet().removeAll(obsoleteNames);
+      verifiedExtents.removeIf(extent -> obsoleteNames.contains(extent.fileName()));
+    }
     return findMissingExtents();
+  }
+
+  /** Replaces the stored snapshot with the target, of which no extent may be missing. */
+  void saveTarget() {
+    if (unsavedTarget != null) {
+      store.installSnapshot(unsavedTarget);
+    }
   }
 
   /**
@@ -62,17 +85,29 @@ public final class SnapshotInstaller {
       if (!store.writeExtent(missingExtents.element(), copy)) {
         break;
       }
-      verifiedExtents.add(missingExtents.remove());
+      Extent extent = missingExtents.remove();
+      verifiedExtents.add(extent);
+      fileLengths.merge(extent.fileName(), extent.position() + extent.length(), Math::max);
     }
     return findMissingExtents();
   }
 
-  /** Returns an upper bound of the bytes that the target still needs on the disk. */
+  /** Returns the bytes that the target's files and state still need on the disk. */
   long countMissingBytes() {
-    return Stream.concat(missingExtents.stream(), remainingExtents.stream())
-        .filter(extent -> !verifiedExtents.contains(extent))
-        .mapToLong(Extent::length)
-        .sum();
+    return estimateSpace().requiredBytes();
+  }
+
+  private SpaceEstimate estimateSpace() {
+    int stateBytes = unsavedTarget == null ? 0 : unsavedTarget.state().length;
+    return SpaceEstimate.fromManifest(targetFiles, stateBytes, fileLengths);
+  }
+
+  private void setTarget(Snapshot target) {
+    targetFiles = target.files();
+    fileLengths.putAll(store.getFileLengths());
+    missingExtents.clear();
+    remainingExtents.clear();
+    remainingExtents.addAll(target.listExtents());
   }
 
   private List<Extent> findMissingExtents() {
@@ -80,9 +115,6 @@ public final class SnapshotInstaller {
       Extent extent = remainingExtents.remove();
       boolean isStored = verifiedExtents.contains(extent) || store.hasExtent(extent);
       (isStored ? verifiedExtents : missingExtents).add(extent);
-    }
-    if (missingExtents.isEmpty() && unsavedTarget != null) {
-      store.installSnapshot(unsavedTarget);
     }
     return List.copyOf(missingExtents);
   }

@@ -4,7 +4,9 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replicationapi.ReplicationServiceId;
 import com.rivanne.storage.Extent;
+import com.rivanne.storage.ManifestEntry;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One connection to a peer's {@code SnapshotUpload}, with one throttled fetch at a time. A fetch is
@@ -48,11 +51,12 @@ final class SnapshotSource implements ConnectionHandler {
   private long progressTimeNs;
   private boolean closed;
 
-  SnapshotSource(LoopContext context, int groupId, Endpoint.Service peer) {
+  SnapshotSource(LoopContext context, int groupId, int peerId) {
     this.context = context;
     this.loop = context.loop();
     this.groupId = groupId;
     byteLimiter = new RateLimiter(MAX_BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
+    Endpoint.Service peer = context.getCluster().getEndpoint(peerId, groupId, ReplicationServiceId.SNAPSHOT);
     connection = loop.connect(peer, this);
   }
 
@@ -75,6 +79,15 @@ final class SnapshotSource implements ConnectionHandler {
 
   /** Fetches the state and manifest of a snapshot at {@code minIndex} or later. */
   void fetchSnapshot(long minIndex, Consumer<Snapshot> callback) {
+    openSnapshot(minIndex, /* includesState= */ true, (snapshot, _) -> callback.accept(snapshot));
+  }
+
+  /** Fetches only the manifest and the encoded size of a snapshot at {@code minIndex} or later. */
+  void fetchManifest(long minIndex, ObjIntConsumer<List<ManifestEntry>> callback) {
+    openSnapshot(minIndex, /* includesState= */ false, (snapshot, totalBytes) -> callback.accept(snapshot.files(), totalBytes));
+  }
+
+  private void openSnapshot(long minIndex, boolean includesState, ObjIntConsumer<Snapshot> callback) {
     sendRequest(
         new SnapshotMessage.Open(groupId, minIndex),
         response -> {
@@ -83,10 +96,12 @@ final class SnapshotSource implements ConnectionHandler {
               || stateBytes >= totalBytes) {
             throw createResponseError(response);
           }
+          int skippedBytes = includesState ? 0 : stateBytes;
+          int fetchedBytes = totalBytes - skippedBytes;
           queueReads(
-              SnapshotMessage.ReadSnapshot::new,
-              totalBytes,
-              () -> callback.accept(decodeSnapshot(stateBytes, totalBytes, minIndex)));
+              (offset, length) -> new SnapshotMessage.ReadSnapshot(skippedBytes + offset, length),
+              fetchedBytes,
+              () -> callback.accept(decodeSnapshot(stateBytes - skippedBytes, fetchedBytes, minIndex), totalBytes));
           startFetch();
         });
   }

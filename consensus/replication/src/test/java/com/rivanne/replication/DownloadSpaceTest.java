@@ -1,0 +1,99 @@
+package com.rivanne.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.StorageFile;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 2 lacks disk space. Its reserve is exhausted below 2,500 free bytes. */
+class DownloadSpaceTest {
+  private static final String OBSOLETE_FILE_NAME = "archived-day";
+
+  private final ListCluster cluster = new ListCluster();
+
+  @ParameterizedTest
+  @ValueSource(ints = {2400, 40_000})
+  void shouldNotWriteAStateThatExceedsTheFreeSpace(int freeBytes) {
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(freeBytes);
+    cluster.commitValues(100);
+    cluster.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
+
+    cluster.cutPower(1);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(2).caughtUp()).isFalse();
+    setFreeBytes(Integer.MAX_VALUE);
+    cluster.commitValues(1);
+  }
+
+  /** 1,000 values fit only after the deletion of the obsolete file. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 1000})
+  void shouldDownloadASnapshotThatFreesSpace(int valueCount) {
+    createObsoleteFile(50_000);
+    setFreeBytes(2400);
+    cluster.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
+    cluster.simulator.getNetwork().isolateHost(2);
+    cluster.commitValues(valueCount);
+
+    cluster.simulator.getNetwork().healPartitions();
+
+    cluster.runUntil(() -> !getFilesDirectory().hasFile(OBSOLETE_FILE_NAME));
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
+  void shouldRecoverFromACrashAfterDeletingAnObsoleteFile() {
+    createObsoleteFile(50_000);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(2400);
+    cluster.commitValues(1000);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runUntil(() -> !getFilesDirectory().hasFile(OBSOLETE_FILE_NAME));
+    assertThat(cluster.getStatus(2).caughtUp()).isFalse();
+
+    cluster.cutPower(2);
+    cluster.startNode(2);
+
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
+  void shouldKeepSavingSpaceIfASnapshotNeedsMoreThanItFrees() {
+    createObsoleteFile(100);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(2400);
+    cluster.commitValues(100);
+
+    cluster.simulator.getNetwork().healPartitions();
+    for (int round = 0; round < 3; round++) {
+      cluster.runUntilStable();
+    }
+
+    assertThat(cluster.machines[2].values).isEmpty();
+    assertThat(getFilesDirectory().hasFile(OBSOLETE_FILE_NAME)).isTrue();
+  }
+
+  private void createObsoleteFile(int length) {
+    try (StorageFile file = getFilesDirectory().createFile(OBSOLETE_FILE_NAME)) {
+      file.write(0, new byte[length], 0, length);
+    }
+  }
+
+  private Directory getFilesDirectory() {
+    return cluster.disks[2].getRoot().openSubdirectory("shard-0").openSubdirectory("files");
+  }
+
+  private void setFreeBytes(long freeBytes) {
+    cluster.disks[2].setCapacityBytes(cluster.disks[2].getUsedBytes() + freeBytes);
+    cluster.runUntilStable();
+  }
+}
