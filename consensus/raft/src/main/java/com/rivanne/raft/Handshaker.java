@@ -49,7 +49,10 @@ final class Handshaker {
 
   /** Returns whether this call completed the handshake. */
   boolean completeAsSoleVoter() {
-    if (answers == null || !local.getMembership().hasSoleVoter(config.localId()) || !answers.hasQuorum() || !listAwaitedTargetIds().isEmpty()) {
+    if (answers == null
+        || !local.getMembership().hasSoleVoter(config.localId())
+        || !answers.hasQuorum()
+        || !listAwaitedTargetIds().isEmpty()) {
       return false;
     }
     answers = null;

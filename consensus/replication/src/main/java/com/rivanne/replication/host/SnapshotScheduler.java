@@ -36,8 +36,7 @@ public final class SnapshotScheduler {
   private final SpaceReclaimer reclaimer;
   private boolean hasStartedSave;
 
-  SnapshotScheduler(
-      WriteAheadLog log, LoopContext context, List<HostedReplica> replicas) {
+  SnapshotScheduler(WriteAheadLog log, LoopContext context, List<HostedReplica> replicas) {
     this.log = log;
     this.disk = context.disk();
     this.snapshotLogBytes = context.config().snapshotLogBytes();
@@ -111,7 +110,8 @@ public final class SnapshotScheduler {
       if (download == null) {
         continue;
       }
-      if ((replica.isSavingSpace() && !reclaimer.isReclaiming(replica)) || download.exceedsFreeSpace()) {
+      if ((replica.isSavingSpace() && !reclaimer.isReclaiming(replica))
+          || download.exceedsFreeSpace()) {
         download.endAttempt();
       } else {
         downloads.add(download);

@@ -89,7 +89,8 @@ public final class SnapshotDownload {
    */
   public boolean exceedsFreeSpace() {
     boolean hasAllExtents = progress != null && progress.missingExtents().isEmpty();
-    return (hasAllExtents || context.disk().isReserveExhausted()) && missingBytes > context.disk().getUsableBytes();
+    return (hasAllExtents || context.disk().isReserveExhausted())
+        && missingBytes > context.disk().getUsableBytes();
   }
 
   public void startAttempt() {
@@ -104,9 +105,7 @@ public final class SnapshotDownload {
       return;
     }
     int peerId = peerIds.get(nextPeerIndex % peerIds.size());
-    source =
-        new SnapshotSource(
-            context, groupId, peerId);
+    source = new SnapshotSource(context, groupId, peerId);
     nextPeerIndex = (nextPeerIndex + 1) % peerIds.size();
     int failedRoundCount = attemptsSinceProgress++ / peerIds.size();
     if (progress != null && failedRoundCount % 2 == 0) {
@@ -133,8 +132,11 @@ public final class SnapshotDownload {
     long usableBytes = context.disk().getUsableBytes();
     // A majority without this replica has committed the snapshot's index, so no quorum needs the
     // local files. That is unknown if the log is damaged.
-    boolean mayDeleteFiles = snapshot.index() > raft.getLastIndex() && raft.getTrust() != Trust.DAMAGED;
-    runDiskStep(new Progress(snapshot), () -> installer.beginInstall(snapshot, usableBytes, mayDeleteFiles));
+    boolean mayDeleteFiles =
+        snapshot.index() > raft.getLastIndex() && raft.getTrust() != Trust.DAMAGED;
+    runDiskStep(
+        new Progress(snapshot),
+        () -> installer.beginInstall(snapshot, usableBytes, mayDeleteFiles));
   }
 
   private void saveTarget(Snapshot target) {

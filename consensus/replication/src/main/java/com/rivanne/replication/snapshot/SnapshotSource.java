@@ -56,7 +56,8 @@ final class SnapshotSource implements ConnectionHandler {
     this.loop = context.loop();
     this.groupId = groupId;
     byteLimiter = new RateLimiter(MAX_BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
-    Endpoint.Service peer = context.getCluster().getEndpoint(peerId, groupId, ReplicationServiceId.SNAPSHOT);
+    Endpoint.Service peer =
+        context.getCluster().getEndpoint(peerId, groupId, ReplicationServiceId.SNAPSHOT);
     connection = loop.connect(peer, this);
   }
 
@@ -84,10 +85,14 @@ final class SnapshotSource implements ConnectionHandler {
 
   /** Fetches only the manifest and the encoded size of a snapshot at {@code minIndex} or later. */
   void fetchManifest(long minIndex, ObjIntConsumer<List<ManifestEntry>> callback) {
-    openSnapshot(minIndex, /* includesState= */ false, (snapshot, totalBytes) -> callback.accept(snapshot.files(), totalBytes));
+    openSnapshot(
+        minIndex,
+        /* includesState= */ false,
+        (snapshot, totalBytes) -> callback.accept(snapshot.files(), totalBytes));
   }
 
-  private void openSnapshot(long minIndex, boolean includesState, ObjIntConsumer<Snapshot> callback) {
+  private void openSnapshot(
+      long minIndex, boolean includesState, ObjIntConsumer<Snapshot> callback) {
     sendRequest(
         new SnapshotMessage.Open(groupId, minIndex),
         response -> {
@@ -101,7 +106,10 @@ final class SnapshotSource implements ConnectionHandler {
           queueReads(
               (offset, length) -> new SnapshotMessage.ReadSnapshot(skippedBytes + offset, length),
               fetchedBytes,
-              () -> callback.accept(decodeSnapshot(stateBytes - skippedBytes, fetchedBytes, minIndex), totalBytes));
+              () ->
+                  callback.accept(
+                      decodeSnapshot(stateBytes - skippedBytes, fetchedBytes, minIndex),
+                      totalBytes));
           startFetch();
         });
   }
