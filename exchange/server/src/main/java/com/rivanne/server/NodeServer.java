@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,6 +118,13 @@ public final class NodeServer {
         // The directory may be a copy, whose process would retire that of the running successor.
         successorCheck.requireNoOtherProcess();
       }
+      if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
+          && !resolver.getDeployment().storage().trustRestartedDisk()) {
+        // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
+        waitUntil(
+            () -> topology.fetchTopology(STATUS_TIMEOUT),
+            "a majority of the ledger nodes confirms the revision of cluster.toml");
+      }
       startRole(host, resolver, node, peers);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
@@ -137,19 +145,24 @@ public final class NodeServer {
 
   private void waitForConfirmation(SuccessorCheck check, NodeAddresses addresses)
       throws IOException, InterruptedException {
+    waitUntil(
+        check::isConfirmedByPeers,
+        "another node reaches this process at " + addresses.nodePort().advertised());
+    IncarnationGuard.recordIncarnation(directory, nodeName, addresses);
+  }
+
+  private void waitUntil(BooleanSupplier condition, String description)
+      throws InterruptedException {
     Long ownerProcessId = options.ownerProcessId();
-    for (int attempt = 0; !check.isConfirmedByPeers(); attempt++) {
+    for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
       if (attempt == 0) {
-        LOGGER.warn(
-            "Waiting until another node reaches this process at {}",
-            addresses.nodePort().advertised());
+        LOGGER.warn("Waiting until {}", description);
       }
       if (ownerProcessId != null && ProcessHandle.of(ownerProcessId).isEmpty()) {
         Runtime.getRuntime().halt(ExitCode.SUCCESS);
       }
       Thread.sleep(CONFIRMATION_INTERVAL);
     }
-    IncarnationGuard.recordIncarnation(directory, nodeName, addresses);
   }
 
   private boolean shouldWarmUp(WarmUpPolicy policy) {

@@ -2,6 +2,7 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.deployment.ClusterDirectory;
@@ -83,6 +84,26 @@ class TopologyPublicationTest extends UpFixture {
     assertThat(outdated.root().resolve("bundles/matching-2/cluster.toml"))
         .content()
         .contains(address.toString(), "incarnation = 1");
+  }
+
+  @Test
+  void shouldStartASoleReplicaOnlyWithAConfirmedRevision() throws Exception {
+    commands.runInProcess("init --shards 1 --gateways 1 --firms 10").assertSuccess();
+    ClusterDirectory cluster = new ClusterDirectory(commands.clusterDirectory());
+    Deployment original = ClusterFileReader.readDeployment(cluster);
+    ClusterConfig config = original.config();
+    var node = original.getNode("matching-1");
+    Deployment reduced =
+        original.withConfig(config.withTopology(1, config.nodes(), List.of(List.of(node.id()))));
+    TopologyEditor.storeTopology(cluster, reduced);
+
+    new NodeProcesses(cluster).startNode(node, reduced, List.of(), List.of());
+
+    Polling.waitForValue(
+        "matching-1 waits for the ledger nodes",
+        () -> contentOf(cluster.getLogFile(node.name()).toFile()),
+        log -> log.contains("Waiting until a majority of the ledger nodes"));
+    commands.runInProcess("up").assertSuccess();
   }
 
   private ClusterDirectory copyClusterDirectory(String name) throws IOException {
