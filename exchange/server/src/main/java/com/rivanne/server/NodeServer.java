@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
+  private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(2);
   private static final long FILE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(1);
   private static final long WARM_UP_HEAP_BYTES = 1L << 30;
@@ -122,7 +123,7 @@ public final class NodeServer {
           && !resolver.getDeployment().storage().trustRestartedDisk()) {
         // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
         waitUntil(
-            () -> topology.fetchTopology(STATUS_TIMEOUT),
+            () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
             "a majority of the ledger nodes confirms the revision of cluster.toml");
       }
       startRole(host, resolver, node, peers);
