@@ -96,6 +96,7 @@ class TopologyPublicationTest extends UpFixture {
     Deployment reduced =
         original.withConfig(config.withTopology(1, config.nodes(), List.of(List.of(node.id()))));
     TopologyEditor.storeTopology(cluster, reduced);
+    commands.runInProcess("format").assertSuccess();
 
     new NodeProcesses(cluster).startNode(node, reduced, List.of(), List.of());
 
