@@ -90,12 +90,12 @@ class TopologyPublicationTest extends UpFixture {
   void shouldStartASoleReplicaOnlyWithAConfirmedRevision() throws Exception {
     commands.runInProcess("init --shards 1 --gateways 1 --firms 10").assertSuccess();
     ClusterDirectory cluster = new ClusterDirectory(commands.clusterDirectory());
-    Deployment original = ClusterFileReader.readDeployment(cluster);
-    ClusterConfig config = original.config();
-    var node = original.getNode("matching-1");
-    Deployment reduced =
-        original.withConfig(config.withTopology(1, config.nodes(), List.of(List.of(node.id()))));
-    TopologyEditor.storeTopology(cluster, reduced);
+    String text = Files.readString(cluster.getConfigFile());
+    Files.writeString(
+        cluster.getConfigFile(),
+        text.replaceAll("replicas = \\[.*?]", "replicas = [\"matching-1\"]"));
+    Deployment reduced = ClusterFileReader.readDeployment(cluster);
+    var node = reduced.getNode("matching-1");
     commands.runInProcess("format").assertSuccess();
 
     new NodeProcesses(cluster).startNode(node, reduced, List.of(), List.of());
