@@ -101,6 +101,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             context.getCluster().getGroupName(groupId),
             policy,
             context.getElectionTimeoutNs());
+    followPlacement();
   }
 
   int getGroupId() {

@@ -134,10 +134,6 @@ public final class ReplicaHost {
     var replica = new HostedReplica(context, stored, this::markReplica);
     addReplica(replica);
     nodeReplicas.addReplica(replica);
-    if (replica.getRaft().getMembership().hasSoleVoter(context.nodeId())) {
-      // Passes the placement to Raft, whose first input would otherwise complete the handshake.
-      replica.checkHealth(/* loopBacklogBytes= */ 0);
-    }
   }
 
   private void deleteReplica(HostedReplica replica) {
