@@ -13,3 +13,5 @@ local log, so that a majority holds the data without this replica. After a crash
 **Tests.** `DownloadSpaceTest.shouldDownloadASnapshotThatFreesSpace` and `shouldKeepSavingSpaceIfASnapshotNeedsMoreThanItFrees`.
 
 **Cost.** While a follower saves space, its leader reads its snapshot about every 10 s, and first replaces a stale one.
+In one of two runs with a state of 70 to 80 MB and a 1 GiB heap, the leader exited; its log was not captured. Lack of heap is
+the suspected cause, so an upload now serves the state without copying it. The one run after that change had no exit.

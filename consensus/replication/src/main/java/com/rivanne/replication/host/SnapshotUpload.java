@@ -16,7 +16,6 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
-import java.util.Arrays;
 import java.util.concurrent.Executor;
 
 /**
@@ -29,7 +28,9 @@ final class SnapshotUpload implements ConnectionHandler {
   private final Executor worker;
   private final NodeReplicas replicas;
   private final PeerNetwork network;
-  private byte[] encodedSnapshot = {};
+  // Served as one range. They are not concatenated, because the state may be large.
+  private byte[] state = {};
+  private byte[] metadata = {};
   private int unansweredCount;
 
   SnapshotUpload(LoopContext context, NodeReplicas replicas) {
@@ -53,9 +54,8 @@ final class SnapshotUpload implements ConnectionHandler {
         replica.getExecutor().execute(() -> replica.getSnapshotRequests().refreshSnapshot(open));
       }
       case SnapshotMessage.ReadSnapshot(int position, int length) -> {
-        checkRange(position, length, encodedSnapshot.length);
-        byte[] bytes = Arrays.copyOfRange(encodedSnapshot, position, position + length);
-        sendResponse(connection, new SnapshotMessage.Chunk(bytes));
+        checkRange(position, length, (long) state.length + metadata.length);
+        sendResponse(connection, new SnapshotMessage.Chunk(readSnapshot(position, length)));
       }
       case SnapshotMessage.ReadFile read -> {
         checkRange(read.position(), read.length(), Long.MAX_VALUE);
@@ -87,18 +87,29 @@ final class SnapshotUpload implements ConnectionHandler {
       return;
     }
     ByteWriter writer = new ByteWriter();
-    writer.writeBytes(snapshot.state());
     snapshot.writeMetadata(writer);
     byte[] encoded = writer.toByteArray();
-    var response = new SnapshotMessage.Opened(snapshot.state().length, encoded.length);
+    int stateBytes = snapshot.state().length;
+    var response =
+        new SnapshotMessage.Opened(stateBytes, Math.addExact(stateBytes, encoded.length));
     replica
         .getExecutor()
         .execute(() -> replica.getLifecycle().getLogRetention().retainLogAfter(snapshot.index()));
     loop.execute(
         () -> {
-          encodedSnapshot = encoded;
+          state = snapshot.state();
+          metadata = encoded;
           sendResponse(connection, response);
         });
+  }
+
+  private byte[] readSnapshot(int position, int length) {
+    byte[] bytes = new byte[length];
+    int statePosition = Math.min(position, state.length);
+    int stateLength = Math.min(length, state.length - statePosition);
+    System.arraycopy(state, statePosition, bytes, 0, stateLength);
+    System.arraycopy(metadata, position - statePosition, bytes, stateLength, length - stateLength);
+    return bytes;
   }
 
   private void readFile(
