@@ -45,7 +45,11 @@ record SequenceGaps(
   private static final long EXTENSION_MARKER = 0;
 
   /** The {@code sequenceCount} sequences after {@code afterSequence}. */
-  record RestoreGap(long afterSequence, long sequenceCount) {}
+  record RestoreGap(long afterSequence, long sequenceCount) {
+    boolean isOfRecovery() {
+      return sequenceCount == RECOVERY_OFFSET || sequenceCount == RECOVERY_STRIDE;
+    }
+  }
 
   static SequenceGaps readFrom(ByteReader state) {
     List<Long> sequences = ListCodec.readList(state, ByteReader::readVarLong);
@@ -95,8 +99,8 @@ record SequenceGaps(
   SequenceGaps withRestoreGap(long afterSequence, long timeUs) {
     long offsetS =
         restoreGaps.stream()
+                .filter(RestoreGap::isOfRecovery)
                 .mapToLong(RestoreGap::sequenceCount)
-                .filter(count -> count == RECOVERY_OFFSET || count == RECOVERY_STRIDE)
                 .sum()
             / SEQUENCES_PER_SECOND;
     long elapsedS =
@@ -104,7 +108,8 @@ record SequenceGaps(
             TimeUnit.MICROSECONDS.toSeconds(timeUs) - TIME_ORIGIN_S + offsetS,
             offsetS,
             MAX_ELAPSED_S);
-    long gapCount = firstSequences.size() + (restoreGaps.size() + 1L) * RESERVED_GAPS_PER_RESTORE;
+    long restoreCount = restoreGaps.stream().filter(gap -> !gap.isOfRecovery()).count() + 1;
+    long gapCount = firstSequences.size() + restoreCount * RESERVED_GAPS_PER_RESTORE;
     long endSequence = gapCount * SKIPPED_SEQUENCE_COUNT + elapsedS * SEQUENCES_PER_SECOND;
     return withRange(
         new RestoreGap(afterSequence, Math.max(0, endSequence - afterSequence)), false);

@@ -70,6 +70,17 @@ class SequenceGapsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void shouldRestoreBelowARecoveryThatFollowedTheBackup(int earlierRecoveryCount) {
+    long lostSequence = restoreShard(FIRST_RESTORE, earlierRecoveryCount + 1).getLastSequence();
+    ShardHistory restored = restoreShard(FIRST_RESTORE, earlierRecoveryCount);
+
+    applyRestore(restored, 2 + earlierRecoveryCount, FIRST_RESTORE.plus(330, ChronoUnit.DAYS));
+
+    assertThat(restored.getLastSequence() + SEQUENCES_PER_HOUR).isLessThan(lostSequence);
+  }
+
   @Test
   @ExpectedToFail("A second recovery skips as many sequences as a restore's clock does in 394 days")
   void shouldNotRecoverIntoTheSequencesOfARestoreThatWasRecoveredTwiceOverAYearEarlier() {
