@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes run as one node, and each peer is connected to one of them at a time. */
 class DuplicateProcessTest {
@@ -43,6 +44,19 @@ class DuplicateProcessTest {
     assertOriginalCompletesNoQuorum();
   }
 
+  @Test
+  void shouldKeepASingleProcessAfterAMajorityIsTrusted() {
+    assertProcessSurvivesTrust(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The sequences of retired boots restart at 0 after a trusted start",
+      withExceptions = RetiredBootException.class)
+  void shouldKeepASingleProcessAfterACrashLoopAndATrustedStart() {
+    assertProcessSurvivesTrust(RetiredBoots.MAX_BOOTS_PER_NODE + 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 0", "5, 0", "3, 2"})
   void shouldStaySafeUnderRandomFaults(int size, int spareCount) {
@@ -53,6 +67,26 @@ class DuplicateProcessTest {
             .sum();
 
     assertThat(retirementCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Node 4 keeps its memory of node 0's boots while the others restart without it. */
+  private static void assertProcessSurvivesTrust(int restartCount) {
+    TestGroup ledger = TestGroup.startGroup(5);
+    for (int round = 0; round < restartCount; round++) {
+      ledger.getNode(0).restartProcess();
+      ledger.runUntilStable();
+    }
+    ledger.isolateNodes(4);
+    IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
+    IntStream.range(0, 4).forEach(id -> ledger.getReplica(id).trustDisk());
+    ledger.runUntilStable();
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+
+    ledger.healNetwork();
+    ledger.runUntilStable();
+
+    assertThat(ledger.getNode(0).isUp()).isTrue();
   }
 
   private static int runSeed(int size, int spareCount, long seed) {
