@@ -19,3 +19,5 @@ already needed now takes `-Drivanne.trustClocks=true`.
 
 **What remains.** Times after a jump forward of most clocks stay unconfirmed until the leader's node restarts, even if the jump was a correction.
 So do all times of an earlier release, until the first seal after the upgrade. Clocks that go back into such a span take the shard's time with them.
+`WallClockScenarioTest.shouldNotSetARightTimeBackAfterSlowClocksWereCorrected` is expected to fail for that, and
+`shouldReturnToRealTimeIfClocksWereAheadAtStart` for the cost above.

@@ -6,5 +6,10 @@ import java.util.OptionalLong;
 @FunctionalInterface
 public interface DayStartSource {
   /** Returns an event loop's time that does not precede that open, or none if it is not known. */
-  OptionalLong findDayStartNs(int shard, int day);
+  default OptionalLong findDayStartNs(int shard, int day) {
+    return findDayStartNs(shard, day, /* earliest= */ false);
+  }
+
+  /** As above, or with {@code earliest} the lower bound, which differs only after a clock fault. */
+  OptionalLong findDayStartNs(int shard, int day, boolean earliest);
 }

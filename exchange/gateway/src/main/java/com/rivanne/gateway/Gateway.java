@@ -144,8 +144,13 @@ public final class Gateway {
    * {@code day}, if this gateway ran on that day and it is recent. Thread-safe.
    */
   public OptionalLong findDayStartNs(int shard, int day) {
+    return findDayStartNs(shard, day, /* earliest= */ false);
+  }
+
+  /** As above, or with {@code earliest} the first time at which it may have opened {@code day}. */
+  public OptionalLong findDayStartNs(int shard, int day, boolean earliest) {
     return Arrays.stream(listings)
-        .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day))
+        .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day, earliest))
         .min();
   }
 

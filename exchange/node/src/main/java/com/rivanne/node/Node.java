@@ -117,7 +117,11 @@ public final class Node {
                         Objects.requireNonNull(clock));
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
-                    replicas, role::getOpenEpoch, role::collectActivity, role::isLedgerUnreachable);
+                    replicas,
+                    role::getOpenEpoch,
+                    role::collectActivity,
+                    role::isLedgerUnreachable,
+                    role::getFrozenShards);
               }
               case LEDGER -> {
                 var role =
@@ -125,7 +129,7 @@ public final class Node {
                         host, loopIndex, cluster, node, settings.ledger(), initialCredentials);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
-                    replicas, _ -> role.getSettledEpoch(), _ -> {}, () -> false);
+                    replicas, _ -> role.getSettledEpoch(), _ -> {}, () -> false, List::of);
               }
               case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });

@@ -39,7 +39,8 @@ class StatusWatcherTest {
                   unreachableShards,
                   false,
                   0,
-                  activity),
+                  activity,
+                  List.of()),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

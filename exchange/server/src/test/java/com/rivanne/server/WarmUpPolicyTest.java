@@ -74,7 +74,8 @@ class WarmUpPolicyTest {
     activity.recordBatch(1, answerCount, 0);
     var status =
         new NodeStatus(
-            1, 1, started, false, 0, List.of(), List.of(), List.of(), false, 0, activity);
+            1, 1, started, false, 0, List.of(), List.of(), List.of(), false, 0, activity,
+            List.of());
     return new NodeReport(node, status, "");
   }
 

@@ -23,4 +23,24 @@ class MatchingStatusTest {
     scenario.run.simulator().getNetwork().healPartitions();
     scenario.waitUntil(() -> scenario.describeProblems().isEmpty());
   }
+
+  @Test
+  void shouldNameShardsWhoseTimeIsAheadOfTheClocks() {
+    Scenario scenario = new Scenario(1);
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(3));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.getHost().setWallClockError(Duration.ofHours(-1)));
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .singleElement()
+        .asString()
+        .startsWith("the time of shards 0-")
+        .endsWith("-Drivanne.trustClocks=true");
+    assertThat(scenario.describeProblems()).as("problems for whose end 'up' waits").isEmpty();
+
+    nodes.forEach(node -> node.getHost().setWallClockError(Duration.ZERO));
+    scenario.waitUntil(() -> scenario.collectStatus().describeAllProblems().isEmpty());
+  }
 }

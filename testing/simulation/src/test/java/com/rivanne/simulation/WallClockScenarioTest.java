@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times of a shard's reports while wall clocks are wrong, and afterwards. */
 class WallClockScenarioTest {
@@ -137,6 +138,34 @@ class WallClockScenarioTest {
     restartAllNodes(Duration.ZERO);
 
     assertThat(submitOrderAtRealTime("corrected")).isBefore(futureTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Clocks that are ahead at a node's start confirm a false time",
+      withExceptions = AssertionError.class)
+  void shouldReturnToRealTimeIfClocksWereAheadAtStart() {
+    restartAllNodes(Duration.ofDays(1));
+    submitOrder("during");
+
+    restartAllNodes(Duration.ZERO);
+
+    submitOrderAtRealTime("corrected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Times after a jump forward are unconfirmed, even if it was a correction",
+      withExceptions = AssertionError.class)
+  void shouldNotSetARightTimeBackAfterSlowClocksWereCorrected() {
+    restartAllNodes(Duration.ofSeconds(-40));
+    setAllClockErrors(Duration.ZERO);
+    scenario.runFor(Duration.ofSeconds(60));
+    Instant rightTime = submitOrderAtRealTime("before");
+
+    setAllClockErrors(Duration.ofSeconds(-40));
+
+    assertThat(submitOrder("during")).isAfterOrEqualTo(rightTime);
   }
 
   private void restartAllNodes(Duration clockError) {

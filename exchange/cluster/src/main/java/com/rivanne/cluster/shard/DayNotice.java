@@ -12,10 +12,17 @@ import com.rivanne.transport.Connection;
  * @param archivedSequence reports through this sequence can no longer be read
  * @param ageUs how long ago every shard had opened {@code tradingDay}, at least
  * @param shardDay the day that this shard has opened
- * @param shardAgeUs how long ago it opened that day
+ * @param shardAgeUs how long ago it opened that day, at least
+ * @param uncertaintyUs by how much that age may exceed {@code shardAgeUs}; omitted on the wire if 0
  */
 public record DayNotice(
-    int shard, int tradingDay, long archivedSequence, long ageUs, int shardDay, long shardAgeUs) {
+    int shard,
+    int tradingDay,
+    long archivedSequence,
+    long ageUs,
+    int shardDay,
+    long shardAgeUs,
+    long uncertaintyUs) {
   public static DayNotice readFrom(ByteReader frame) {
     return new DayNotice(
         frame.readVarInt(),
@@ -23,7 +30,8 @@ public record DayNotice(
         frame.readVarLong(),
         frame.readVarLong(),
         frame.readVarInt(),
-        frame.readVarLong());
+        frame.readVarLong(),
+        frame.hasRemaining() ? frame.readVarLong() : 0);
   }
 
   public void send(Connection connection) {
@@ -34,6 +42,9 @@ public record DayNotice(
     frame.writeVarLong(ageUs);
     frame.writeVarInt(shardDay);
     frame.writeVarLong(shardAgeUs);
+    if (uncertaintyUs != 0) {
+      frame.writeVarLong(uncertaintyUs);
+    }
     connection.endFrame();
   }
 }

@@ -16,6 +16,8 @@ import java.util.List;
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
  * @param ledgerUnreachable whether a gateway's polls of the ledger's leader go unanswered, or a
  *     matching node receives no cuts from it
+ * @param frozenShards the shards whose time is far ahead of the clocks; omitted on the wire if
+ *     empty
  */
 public record NodeStatus(
     long processId,
@@ -28,7 +30,8 @@ public record NodeStatus(
     List<Integer> unreachableShards,
     boolean ledgerUnreachable,
     long uptimeMs,
-    Activity activity) {
+    Activity activity,
+    List<Integer> frozenShards) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -42,7 +45,8 @@ public record NodeStatus(
         ListCodec.readList(reader, ByteReader::readVarInt),
         reader.readBoolean(),
         reader.readVarLong(),
-        Activity.readFrom(reader));
+        Activity.readFrom(reader),
+        reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -57,6 +61,9 @@ public record NodeStatus(
     writer.writeBoolean(ledgerUnreachable);
     writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
+    if (!frozenShards.isEmpty()) {
+      ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
+    }
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

@@ -18,7 +18,7 @@ public final class DayStarts {
 
   private record ShardDay(int shard, int day) {}
 
-  private record Start(long timeNs, long firstNoticeTimeNs) {}
+  private record Start(long timeNs, long earliestTimeNs, long firstNoticeTimeNs) {}
 
   private final Map<ShardDay, Start> starts = new ConcurrentHashMap<>();
 
@@ -27,21 +27,29 @@ public final class DayStarts {
    * start later, never earlier, so a faster one corrects it. Call from one thread.
    */
   public boolean addNotice(DayNotice notice, long nowNs) {
-    addStart(new ShardDay(ALL_SHARDS, notice.tradingDay()), notice.ageUs(), nowNs);
-    return addStart(new ShardDay(notice.shard(), notice.shardDay()), notice.shardAgeUs(), nowNs);
+    addStart(new ShardDay(ALL_SHARDS, notice.tradingDay()), notice.ageUs(), 0, nowNs);
+    return addStart(
+        new ShardDay(notice.shard(), notice.shardDay()),
+        notice.shardAgeUs(),
+        notice.uncertaintyUs(),
+        nowNs);
   }
 
-  /** Returns the known times, at most two, at which {@code shard} had opened {@code day}. */
-  public LongStream listStartsNs(int shard, int day) {
+  /**
+   * Returns the known times, at most two, at which {@code shard} had opened {@code day}, or with
+   * {@code earliest} may have.
+   */
+  public LongStream listStartsNs(int shard, int day, boolean earliest) {
     return Stream.of(new ShardDay(shard, day), new ShardDay(ALL_SHARDS, day))
         .map(starts::get)
         .filter(Objects::nonNull)
-        .mapToLong(Start::timeNs);
+        .mapToLong(earliest ? Start::earliestTimeNs : Start::timeNs);
   }
 
-  private boolean addStart(ShardDay key, long ageUs, long nowNs) {
+  private boolean addStart(ShardDay key, long ageUs, long uncertaintyUs, long nowNs) {
     long timeNs = nowNs - TimeUnit.MICROSECONDS.toNanos(ageUs);
-    Start known = starts.putIfAbsent(key, new Start(timeNs, nowNs));
+    long earliestTimeNs = timeNs - TimeUnit.MICROSECONDS.toNanos(uncertaintyUs);
+    Start known = starts.putIfAbsent(key, new Start(timeNs, earliestTimeNs, nowNs));
     if (known == null) {
       starts
           .keySet()
@@ -49,7 +57,7 @@ public final class DayStarts {
               old -> old.shard() == key.shard() && old.day() <= key.day() - RETAINED_DAY_COUNT);
     } else if (timeNs < known.timeNs()
         && nowNs - known.firstNoticeTimeNs() < CORRECTION_PERIOD_NS) {
-      starts.put(key, new Start(timeNs, known.firstNoticeTimeNs()));
+      starts.put(key, new Start(timeNs, earliestTimeNs, known.firstNoticeTimeNs()));
     }
     return known == null;
   }

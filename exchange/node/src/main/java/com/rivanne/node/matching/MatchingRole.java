@@ -23,6 +23,8 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.MovableExecutor;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,18 @@ public final class MatchingRole implements StateMachineFactory {
 
   public boolean isLedgerUnreachable() {
     return context.sealer().isLedgerUnreachable();
+  }
+
+  /** Returns the shards whose time is far ahead of the one that most nodes' clocks show. */
+  public List<Integer> getFrozenShards() {
+    long timeUs = context.getStampTimeUs();
+    if (!context.clock().isConfirmed(timeUs, context.loop())) {
+      return List.of();
+    }
+    return context.startedShards().entrySet().stream()
+        .filter(entry -> entry.getValue().isFarAheadOf(timeUs))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the open epoch of this node's replica of {@code shard}, or 0 if it is not started. */

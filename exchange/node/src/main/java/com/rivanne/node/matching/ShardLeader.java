@@ -45,6 +45,7 @@ final class ShardLeader {
       Replica replica,
       long tenure,
       ShardState state,
+      OpenTracker opens,
       ShardConfig shardConfig) {
     EventLoop loop = context.loop();
     MatchingConfig config = context.config();
@@ -81,7 +82,7 @@ final class ShardLeader {
     this.timeCorrector = new TimeCorrector(loop, context.clock(), replica, state);
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
-    this.dayPublisher = new DayPublisher(context::getStampTimeUs, shard, state);
+    this.dayPublisher = new DayPublisher(context, opens, shard, state);
     state.getHistory().setLiveSink(feeds);
     timeCorrector.checkTime();
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
@@ -172,7 +173,7 @@ final class ShardLeader {
       commands.onEntryApplied(index, entryTerm);
     }
     if (!awaited) {
-      dayPublisher.publishChanges();
+      dayPublisher.publishChanges(entryTerm == term);
       // A close of the day discards the searches that held requests wait for.
       pipeline.getAdmission().requestResume();
     }

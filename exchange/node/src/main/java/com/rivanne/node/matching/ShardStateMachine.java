@@ -30,6 +30,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   private final MovableExecutor executor;
   private final Replica replica;
   private final ShardState state;
+  private final OpenTracker opens;
   // The context of the event loop that owns this shard now.
   private MatchingContext context;
   private @Nullable ShardLeader leader;
@@ -42,6 +43,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     this.executor = executor;
     this.replica = replica;
     this.state = state;
+    opens = new OpenTracker(state);
   }
 
   /** Gateways see a move as a change of leader, and send their unanswered batches again. */
@@ -78,6 +80,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
         leader == null
             ? state.applyEntry(payload, ResultListener.DISCARD)
             : leader.applyEntry(index, term, payload);
+    opens.recordOpens(context, /* isOwnProposal= */ false);
     if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
       context.sealer().onShardChange(this);
     }
@@ -93,7 +96,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
       ShardConfig shardConfig =
           ShardConfig.forShard(context.cluster(), replica.getGroupId(), context.config().limits());
       lastTenure = LeadershipNotice.getNextTenure(replica.getTerm(), lastTenure);
-      leader = new ShardLeader(context, replica, lastTenure, state, shardConfig);
+      leader = new ShardLeader(context, replica, lastTenure, state, opens, shardConfig);
       context.shardService().addLeader(leader);
       context
           .operatorServices()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** Reports the replicas of one event loop. */
 public final class ReplicaStatusSource implements StatusSource {
@@ -19,13 +20,16 @@ public final class ReplicaStatusSource implements StatusSource {
   private final IntToLongFunction epochByGroupId;
   private final Consumer<Activity> activityCollector;
   private final BooleanSupplier ledgerUnreachable;
+  private final Supplier<List<Integer>> frozenShards;
 
   /** {@code epochByGroupId} supplies {@link GroupStatus#epoch()}. */
   public ReplicaStatusSource(
       ReplicaHost replicas,
       IntToLongFunction epochByGroupId,
       Consumer<Activity> activityCollector,
-      BooleanSupplier ledgerUnreachable) {
+      BooleanSupplier ledgerUnreachable,
+      Supplier<List<Integer>> frozenShards) {
+    this.frozenShards = frozenShards;
     this.ledgerUnreachable = ledgerUnreachable;
     this.activityCollector = activityCollector;
     this.replicas = replicas;
@@ -46,6 +50,11 @@ public final class ReplicaStatusSource implements StatusSource {
   @Override
   public boolean isLedgerUnreachable() {
     return ledgerUnreachable.getAsBoolean();
+  }
+
+  @Override
+  public List<Integer> getFrozenShards() {
+    return frozenShards.get();
   }
 
   @Override

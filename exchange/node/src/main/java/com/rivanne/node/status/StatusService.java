@@ -70,6 +70,7 @@ public final class StatusService {
   private final class Session implements ConnectionHandler {
     private final Map<Integer, GroupStatus> groups = new TreeMap<>();
     private final Set<Integer> unreachableShards = new TreeSet<>();
+    private final Set<Integer> frozenShards = new TreeSet<>();
     private Activity activity = new Activity(0);
     private boolean started;
     private boolean closedToClients;
@@ -91,6 +92,7 @@ public final class StatusService {
       started = true;
       ledgerUnreachable = false;
       groups.clear();
+      frozenShards.clear();
       unreachableShards.clear();
       activity = new Activity(shardCount);
       visitLoop(0, request, connection);
@@ -110,6 +112,7 @@ public final class StatusService {
         }
         source.getGroups().forEach(group -> groups.put(group.groupId(), group));
         unreachableShards.addAll(source.getUnreachableShards());
+        frozenShards.addAll(source.getFrozenShards());
         source.collectActivity(activity);
         started &= source.isStarted();
         closedToClients = source.isClosedToClients();
@@ -145,7 +148,8 @@ public final class StatusService {
               List.copyOf(unreachableShards),
               ledgerUnreachable,
               TimeUnit.NANOSECONDS.toMillis(loops.getFirst().getTimeNs() - startTimeNs),
-              activity)
+              activity,
+              List.copyOf(frozenShards))
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

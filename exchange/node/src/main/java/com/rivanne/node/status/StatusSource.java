@@ -14,6 +14,10 @@ public interface StatusSource {
     return List.of();
   }
 
+  default List<Integer> getFrozenShards() {
+    return List.of();
+  }
+
   /** Returns the day that a gateway's loop announces to its clients. */
   default int getTradingDay() {
     return 0;

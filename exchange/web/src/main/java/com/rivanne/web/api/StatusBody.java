@@ -71,7 +71,7 @@ record StatusBody(
         status.findLagEpochs(),
         status.isSettlementStalled(),
         status.getBlockingShards(),
-        status.describeProblems(),
+        status.describeAllProblems(),
         status.getNodes().stream().map(StatusBody::describeNode).toList(),
         status.getShards().stream().map(shard -> describeShard(shard, total)).toList(),
         status.getLedger().findLeaderName(),

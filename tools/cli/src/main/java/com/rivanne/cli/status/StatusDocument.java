@@ -49,7 +49,7 @@ record StatusDocument(
         status.findLagEpochs(),
         status.isSettlementStalled(),
         status.getBlockingShards(),
-        status.describeProblems(),
+        status.describeAllProblems(),
         status.getNodes().stream().map(report -> describeNode(report, directory)).toList(),
         status.getShards().stream().map(StatusDocument::describeShard).toList(),
         new Ledger(

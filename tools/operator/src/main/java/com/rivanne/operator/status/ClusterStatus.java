@@ -119,6 +119,11 @@ public final class ClusterStatus {
     return new Diagnosis(this).describeProblems();
   }
 
+  /** As {@link #describeProblems}, with those for whose end no command waits. */
+  public List<String> describeAllProblems() {
+    return new Diagnosis(this).describeAllProblems();
+  }
+
   /** Returns the problem of nodes whose release cannot run with this one, if there are any. */
   public Optional<String> findReleaseConflict() {
     return CompatibilityDiagnosis.findReleaseConflict(nodes);

@@ -51,6 +51,25 @@ final class Diagnosis {
     return problems;
   }
 
+  List<String> describeAllProblems() {
+    describeProblems();
+    List<Integer> frozenShards =
+        shards.stream().filter(this::isFrozen).map(GroupView::groupId).toList();
+    if (!frozenShards.isEmpty()) {
+      problems.add(
+          "the time of "
+              + formatShards(frozenShards)
+              + " is ahead of the nodes' clocks and does not advance; correct the clocks, or if they"
+              + " are right, restart the matching nodes once with -Drivanne.trustClocks=true");
+    }
+    return problems;
+  }
+
+  private boolean isFrozen(GroupView shard) {
+    List<NodeConfig> leaders = shard.findMembers(GroupStatus::leading);
+    return !filterNodes(leaders, node -> node.frozenShards().contains(shard.groupId())).isEmpty();
+  }
+
   private void checkNode(NodeReport report) {
     String name = report.node().name();
     switch (report.getState()) {

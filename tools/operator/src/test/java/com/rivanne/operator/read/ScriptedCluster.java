@@ -214,7 +214,8 @@ public final class ScriptedCluster {
               List.of(),
               false,
               0,
-              new Activity(0))
+              new Activity(0),
+              List.of())
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

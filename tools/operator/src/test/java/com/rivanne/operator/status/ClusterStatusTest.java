@@ -230,7 +230,8 @@ class ClusterStatusTest {
             List.of(),
             false,
             uptimeMs,
-            activity)
+            activity,
+            List.of())
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -238,7 +239,7 @@ class ClusterStatusTest {
   private static NodeStatus createStartingNode() {
     Activity activity = new Activity(CONFIG.getShardCount());
     return new NodeStatus(
-        1, 2, false, false, 0, List.of(), List.of(), List.of(), false, 0, activity);
+        1, 2, false, false, 0, List.of(), List.of(), List.of(), false, 0, activity, List.of());
   }
 
   private ClusterStatus createStatus() {
