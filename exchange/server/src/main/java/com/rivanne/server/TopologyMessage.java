@@ -16,6 +16,7 @@ import com.rivanne.deployment.NodeAddresses;
  */
 record TopologyMessage(int revision, int incarnationHash, String text, String error) {
   private static final int VERSION = 2;
+  private static final int STORAGE_FAILURE_HASH = -2;
 
   /**
    * A request that every node answers with its text, because no {@code incarnationHash} is
@@ -26,6 +27,15 @@ record TopologyMessage(int revision, int incarnationHash, String text, String er
   static TopologyMessage fromDeployment(Deployment deployment, String text) {
     int hash = deployment.addresses().stream().map(NodeAddresses::incarnation).toList().hashCode();
     return new TopologyMessage(deployment.config().revision(), hash & Integer.MAX_VALUE, text, "");
+  }
+
+  /** Returns the response of a node whose disk failed, which is no objection to the request. */
+  static TopologyMessage fromStorageFailure(Exception failure) {
+    return new TopologyMessage(0, STORAGE_FAILURE_HASH, "", String.valueOf(failure.getMessage()));
+  }
+
+  boolean isStorageFailure() {
+    return incarnationHash == STORAGE_FAILURE_HASH;
   }
 
   static TopologyMessage readFrom(ByteReader reader) {

@@ -24,6 +24,7 @@ import com.rivanne.transport.WorkerKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -157,9 +159,11 @@ public final class TopologyReplicator {
 
   /**
    * Stores {@code deployment} on every node that answers, and here only once a majority of the
-   * ledger nodes has it.
+   * ledger nodes has it. A node whose disk fails counts as one that does not answer.
+   *
+   * @return the error of each node whose disk failed
    */
-  public void publishTopology(Deployment deployment) throws IOException {
+  public List<String> publishTopology(Deployment deployment) throws IOException {
     var request =
         TopologyMessage.fromDeployment(
             deployment, TopologyEditor.formatRevision(directory, deployment));
@@ -169,12 +173,16 @@ public final class TopologyReplicator {
             .filter(node -> resolver.getConfig().findNode(node.id()).isPresent())
             .toList();
     Map<NodeConfig, TopologyMessage> responses = collectResponses(nodes, request, STORE_TIMEOUT);
+    List<String> storageErrors = new ArrayList<>();
     responses.forEach(
         (node, response) -> {
-          if (!response.error().isEmpty()) {
+          if (response.isStorageFailure()) {
+            storageErrors.add(node.name() + " cannot store the revision: " + response.error());
+          } else if (!response.error().isEmpty()) {
             throw new CommandException(node.name() + ": " + response.error());
           }
         });
+    responses.values().removeIf(TopologyMessage::isStorageFailure);
     long storedCount = ledgerNodes.stream().filter(responses::containsKey).count();
     if (!isMajority(storedCount)) {
       throw new CommandException(
@@ -182,9 +190,11 @@ public final class TopologyReplicator {
               + storedCount
               + " of "
               + ledgerNodes.size()
-              + ") has stored the change, which may still take effect; run the command again");
+              + ") has stored the change, which may still take effect; run the command again"
+              + storageErrors.stream().map(error -> "; " + error).collect(Collectors.joining()));
     }
     storeTopology(deployment);
+    return storageErrors;
   }
 
   private static List<String> listMatchingNames(Deployment deployment) {
@@ -285,7 +295,9 @@ public final class TopologyReplicator {
               || summary.incarnationHash() != request.incarnationHash()
           ? TopologyMessage.fromDeployment(current, Files.readString(directory.getConfigFile()))
           : summary;
-    } catch (IOException | InputException | MalformedDataException | StorageException exception) {
+    } catch (IOException | StorageException exception) {
+      return TopologyMessage.fromStorageFailure(exception);
+    } catch (InputException | MalformedDataException exception) {
       return new TopologyMessage(0, 0, "", String.valueOf(exception.getMessage()));
     }
   }

@@ -80,7 +80,8 @@ public final class TopologyChange {
         .getTopology()
         .publishTopology(
             changed.withConfig(
-                config.withTopology(revision, config.nodes(), config.shardReplicas())));
+                config.withTopology(revision, config.nodes(), config.shardReplicas())))
+        .forEach(error -> progress.println("warning: " + error));
     progress.printf(
         "Published revision %d, which moves %d %s%n",
         revision, moveCount, moveCount == 1 ? "replica" : "replicas");
