@@ -28,13 +28,13 @@ final class NodeMetrics {
   private static final double NANOSECONDS_PER_SECOND = 1e9;
 
   private final Supplier<NodeCredential> certificate;
-  private final Path dataDirectory;
+  private final FreeSpaceReader freeSpace;
   private final Supplier<FixMetrics> fix;
 
   NodeMetrics(Supplier<NodeCredential> certificate, Path dataDirectory, Supplier<FixMetrics> fix) {
     this.fix = fix;
     this.certificate = certificate;
-    this.dataDirectory = dataDirectory;
+    freeSpace = new FreeSpaceReader(dataDirectory.toFile()::getUsableSpace);
   }
 
   /** Initialized by the first scrape, so that it does not delay a node's start. */
@@ -61,11 +61,15 @@ final class NodeMetrics {
     addExpiry(metrics, "node", certificate.get().certificate());
     addExpiry(metrics, "authority", certificate.get().authority());
     if (node.role() != Role.GATEWAY) {
-      metrics.addGauge(
-          "disk_free_bytes",
-          "Usable space of the data directory.",
-          Labels.EMPTY,
-          dataDirectory.toFile().getUsableSpace());
+      freeSpace
+          .readFreeBytes()
+          .ifPresent(
+              freeBytes ->
+                  metrics.addGauge(
+                      "disk_free_bytes",
+                      "Usable space of the data directory.",
+                      Labels.EMPTY,
+                      freeBytes));
     }
     NodeStatus status = report.status();
     if (status != null) {
