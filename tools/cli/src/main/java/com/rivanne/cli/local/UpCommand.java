@@ -53,7 +53,7 @@ public final class UpCommand extends ClusterCommand {
     Deployment deployment = setup.initializeFiles(planOptions);
     List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
     getErr().println("Starting the nodes in " + directory.root());
-    setup.formatNodes(deployment, deployment.addLocalNodes(nodes));
+    setup.formatLocalNodes(deployment, nodes);
     LayoutGuard.checkLayout(directory);
 
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
