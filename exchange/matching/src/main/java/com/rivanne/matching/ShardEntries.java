@@ -70,6 +70,9 @@ public final class ShardEntries {
   /** A flag of a batch: a mass cancel for every instrument bounds only the IDs of its own kind. */
   static final int SEPARATE_ID_BOUNDS = 32;
 
+  /** A flag of a batch: {@link IdReuseDays} tracks its requests. */
+  static final int TRACK_ID_REUSE = 64;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -135,6 +138,7 @@ public final class ShardEntries {
     entry.writeByte(
         REFUSE_UNOPENED
             | SEPARATE_ID_BOUNDS
+            | TRACK_ID_REUSE
             | USE_UP_OWN_ID
             | HISTORY_FIRST
             | HOLD_UNDECIDABLE

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 4;
+  private static final int SNAPSHOT_VERSION = 5;
   // More than one wrong clock can add to the time.
   private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
@@ -115,6 +115,9 @@ public final class ShardState {
       }
       if (snapshotVersion >= 4) {
         confirmedTimeUs = snapshot.readVarLong();
+      }
+      if (snapshotVersion >= 5) {
+        days.getIdReuseDays().restoreState(snapshot);
       }
     }
     bookPreloader =
@@ -293,6 +296,7 @@ public final class ShardState {
     Consumer<ByteWriter> capturedIdBounds =
         history.getDays().getInstrumentIdBounds().captureState();
     Consumer<ByteWriter> capturedRevocations = revocations.captureState();
+    Consumer<ByteWriter> capturedIdReuseDays = days.getIdReuseDays().captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     long capturedConfirmedTimeUs = confirmedTimeUs;
@@ -321,6 +325,7 @@ public final class ShardState {
       }
       capturedIdBounds.accept(writer);
       writer.writeVarLong(capturedConfirmedTimeUs);
+      capturedIdReuseDays.accept(writer);
       return files;
     };
   }
@@ -379,6 +384,9 @@ public final class ShardState {
         .getDays()
         .getInstrumentIdBounds()
         .setEnabled((flags & ShardEntries.SEPARATE_ID_BOUNDS) != 0);
+    boolean tracksReuse =
+        (flags & ShardEntries.TRACK_ID_REUSE) != 0 && clusterVersion >= ClusterVersions.V4;
+    days.getIdReuseDays().startBatch(tracksReuse, days.getOpenDay());
     long fillEpoch = entry.readVarLong();
     // The causal cut: an order sent in response to a fill must not settle before that fill. If the
     // window stops the seal short, the window is full and the order is refused.
@@ -423,6 +431,9 @@ public final class ShardState {
         advanceStream(record, inOrder);
       }
       return true;
+    }
+    if (referenceError == Reason.NONE && refusal == Reason.NONE) {
+      days.trackIdReuse(request);
     }
     if (referenceError != Reason.NONE) {
       if ((flags & ShardEntries.REFUSE_UNOPENED) != 0

@@ -30,6 +30,7 @@ public final class TradingDays {
   private final ShardHistory history;
   private final BulkCanceller canceller;
   private final PrematureRequests prematureRequests = new PrematureRequests();
+  private final IdReuseDays idReuseDays = new IdReuseDays();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
   // The shard's time when it opened openDay, and when it learned that the venue's day was open.
@@ -86,6 +87,12 @@ public final class TradingDays {
         lookup == Lookup.FOUND
             && (!outdated || history.getFoundSendDay() <= request.getTradingDay());
     if (clusterVersion >= ClusterVersions.V4 && request.getDaySource() != DaySource.CALLER) {
+      // No archived day had the ID, so it cannot have executed this request.
+      if (lookup == Lookup.FOUND
+          && (repeated || undated)
+          && idReuseDays.hasOnlyNewIds(request.getFirm(), history.getFoundDay())) {
+        return Reason.NONE;
+      }
       if ((repeated && isFirstResult(lookup)) || !mightConcernArchivedId(request, outdated)) {
         return Reason.NONE;
       }
@@ -112,6 +119,23 @@ public final class TradingDays {
   void limitOpenTimes(long timeUs) {
     openTimeUs = Math.min(openTimeUs, timeUs);
     venueOpenTimeUs = Math.min(venueOpenTimeUs, timeUs);
+  }
+
+  /** Call before {@code request} uses its own ID or uses up its original ID. */
+  void trackIdReuse(OrderRequest request) {
+    // Any other request uses an ID only if neither a retained nor an archived day had it.
+    if (request.getDaySource() == DaySource.CALLER
+        || (firstRetainedDay > 0
+            && request.hasOriginalId()
+            && history
+                .getDays()
+                .mightHaveArchivedId(request, request.getOriginalClientOrderId()))) {
+      idReuseDays.addReuse(request.getFirm(), openDay);
+    }
+  }
+
+  IdReuseDays getIdReuseDays() {
+    return idReuseDays;
   }
 
   PrematureRequests getPrematureRequests() {

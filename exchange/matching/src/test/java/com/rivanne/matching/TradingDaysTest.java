@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TradingDaysTest {
   private TestShard shard = new TestShard();
@@ -391,6 +393,56 @@ class TradingDaysTest {
         uses.add(new Use(id, day, answer));
       }
     }
+  }
+
+  @Test
+  void shouldKeepRejectionsOfTheOpenDayForIdsThatNoArchivedDayHad() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitUndated(createCancel("2", "1"));
+    submitUndated(createOrder("3").setQuantity(9));
+    shard.restartFromSnapshot();
+    archiveThrough(1);
+
+    for (DaySource source : List.of(DaySource.UNKNOWN, DaySource.SESSION)) {
+      assertThat(submitRequest(createOrder("1").setTradingDay(2, source)))
+          .isEqualTo(new Answer(Reason.CANCELLED_BEFORE_ARRIVAL, 0, 2));
+      assertThat(submitRequest(createOrder("3").setTradingDay(2, source)))
+          .isEqualTo(new Answer(Reason.DUPLICATE_CLIENT_ORDER_ID, 0, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void shouldNotRejectAnArchivedOrderWhoseIdIsSentAgain(boolean namesDay, boolean archivesFirst) {
+    assertAccepted(submitUndated(createOrder("1")), 1);
+    assertAccepted(submitUndated(createOrder("2")), 1);
+    closeDay();
+    archiveThrough(archivesFirst ? 1 : 0);
+    DaySource source = namesDay ? DaySource.CALLER : DaySource.UNKNOWN;
+    submitRequest(createCancel("3", "1").setTradingDay(2, source));
+    submitRequest(createOrder("2").setQuantity(9).setTradingDay(2, source));
+    shard.restartFromSnapshot();
+    archiveThrough(1);
+
+    for (String id : List.of("1", "2")) {
+      assertThat(submitUndated(createOrder(id)))
+          .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A request that names its day is not compared with earlier days",
+      withExceptions = AssertionError.class)
+  void shouldKeepARejectionOfTheOpenDayAfterTheFirmHasNamedADay() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitNamed(createOrder("3").setQuantity(9), 2);
+    Answer rejection = submitUndated(createOrder("3"));
+    archiveThrough(1);
+
+    assertThat(submitUndated(createOrder("3"))).isEqualTo(rejection);
   }
 
   private static OrderRequest createOrder(String id) {
