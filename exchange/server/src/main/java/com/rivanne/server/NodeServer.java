@@ -10,6 +10,7 @@ import com.rivanne.console.ExitCode;
 import com.rivanne.console.FatalErrors;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileResolver;
+import com.rivanne.deployment.DeferredFormats;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.IncarnationGuard;
 import com.rivanne.deployment.LayoutGuard;
@@ -77,11 +78,7 @@ public final class NodeServer {
   public void runNode() throws IOException, InterruptedException {
     ClusterFileResolver resolver = new ClusterFileResolver(directory);
     NodeConfig node = resolver.getDeployment().getNode(nodeName);
-    if (directory.isUnformatted()) {
-      throw new CommandException(
-          "run 'rivanne format' first if the cluster is new; to join a running one, delete "
-              + directory.getUnformattedMarkerFile());
-    }
+    requireFormatted(resolver.getDeployment(), node);
     LayoutGuard.checkLayout(directory);
     // A second of CPU time, which is not worth it where nodes share their CPUs.
     if (options.pinLoops() && node.role() != Role.LEDGER) {
@@ -164,6 +161,21 @@ public final class NodeServer {
       }
       Thread.sleep(CONFIRMATION_INTERVAL);
     }
+  }
+
+  private void requireFormatted(Deployment deployment, NodeConfig node) throws IOException {
+    String advice = "' first if the cluster is new; to join a running one, delete ";
+    if (directory.isUnformatted()) {
+      throw new CommandException(
+          "run 'rivanne format" + advice + directory.getUnformattedMarkerFile());
+    }
+    var deferredFormats = new DeferredFormats(directory, deployment);
+    if (deferredFormats.containsNode(node)) {
+      throw new CommandException(
+          "run 'rivanne format " + nodeName + advice + deferredFormats.getMarkerFile(node));
+    }
+    // A marker for another address would apply again if that edit of the address were undone.
+    deferredFormats.removeNode(node);
   }
 
   private boolean shouldWarmUp(WarmUpPolicy policy) {
