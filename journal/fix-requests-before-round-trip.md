@@ -21,5 +21,6 @@ for the day's announcement, and closing the internal connection abandoned the re
 It showed that a first version of the fix lost a request that was older than a Logon whose answer the engine had not awaited.
 
 **Cost.** The answer to a Logout, and with it cancel-on-disconnect, waits up to 1 s while requests are pending. An engine that sends before the Logon's
-answer and then leaves or bursts can still double an order that it created within the Logon's transit time before the open.
+answer and then leaves or bursts can still double an order that it created within the Logon's transit time before the open;
+[a later fix](fix-order-behind-delayed-logon.md) covers a part of that.
 A request whose interval still contains the open at a disconnect is not executed, and a reset discards its resend.

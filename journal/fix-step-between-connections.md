@@ -17,4 +17,5 @@ under a reused ID then gets `unknown` if it was created within that difference o
 `FixRandomizedCloseTest` showed that, with 2.1 s between the gateways, so that test now synchronizes their clocks.
 
 **Still open.** A repeat on a session that first logs on after the step has the same bytes as a new request from a correct clock, so the session cannot tell them apart.
-A test that is expected to fail shows it. A step also stays hidden if the next gateway's clock is behind by as much.
+A test that is expected to fail shows it. A step also stays hidden if the next gateway's clock is behind by as much:
+`FixDayOpenTest.shouldNotExecuteRepeatAfterBothClocksStepBack` is expected to fail, and no fix of that has been tried.

@@ -3,6 +3,7 @@ package com.rivanne.fix;
 import com.rivanne.client.ClientSession;
 import com.rivanne.fix.InitiatorClock.RequestTimes;
 import com.rivanne.fix.OrderSubmitter.ResultCallback;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -210,13 +211,22 @@ final class DayStamper {
     boolean mayPrecedeOpen = precedesOpen(shard, creationTime.minUs());
     DayRange range = findDays(waiting, creationTime);
     int day = range.earliestDay();
-    boolean undated = (mayPrecedeOpen && day == openDay) || request.isUndatedResend();
+    // A resend carries no day before its stored one, also if it repeats an earlier day's request.
+    boolean mayPrecedeClosedDay =
+        day > 1 && day < openDay && !hasOpenedBy(shard, day, creationTime.minUs());
+    boolean undated =
+        (mayPrecedeOpen && day == openDay) || mayPrecedeClosedDay || request.isUndatedResend();
     waiting.order().setTradingDay(day, undated ? DaySource.SESSION : DaySource.CALLER);
     RequestTimes times = waiting.times();
     UnaryOperator<ResultCallback> resultMask;
     if (containsOpen(shard, creationTime) && !request.isUndatedResend()) {
       // The shard does not execute it if an earlier day has used its ID.
       resultMask = new DayRange(1, openDay - 1)::maskResult;
+    } else if (mayPrecedeClosedDay
+        && !request.isUndatedResend()
+        && mayHaveOpenedBy(shard, day, creationTime.maxUs())) {
+      resultMask =
+          callback -> new DayRange(1, day - 1).maskResult(range.maskAmbiguousResult(callback));
     } else if (undated || mayPrecedeOpen) {
       resultMask = range::maskAmbiguousResult;
     } else {
@@ -277,10 +287,17 @@ final class DayStamper {
     return startNs.isPresent() && timeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong());
   }
 
+  private boolean mayHaveOpenedBy(int shard, int day, long timeUs) {
+    return venue.dayStarts().findDayStartNs(shard, day).isEmpty()
+        || hasOpenedBy(shard, day, timeUs);
+  }
+
   private TimeInterval computeCreationTime(WaitingRequest waiting) {
+    Action action = waiting.order().getAction();
+    boolean canTrade = action != Action.CANCEL && action != Action.MASS_CANCEL;
     return canAwaitHeartbeat()
         ? clock.computeCreationTime(waiting.times(), loop.getTimeNs())
-        : clock.estimateCreationTime(waiting.times(), loop.getTimeNs());
+        : clock.estimateCreationTime(waiting.times(), canTrade, loop.getTimeNs());
   }
 
   private boolean containsOpen(int shard, TimeInterval time) {

@@ -147,11 +147,14 @@ final class InitiatorClock {
   }
 
   /** As {@link #computeCreationTime}, but narrowed by the {@link LogonExchange}. */
-  TimeInterval estimateCreationTime(RequestTimes times, long nowNs) {
+  TimeInterval estimateCreationTime(RequestTimes times, boolean canTrade, long nowNs) {
+    long maxOffsetUs = getOffset(TimeUnit.NANOSECONDS.toMicros(nowNs)).maxUs();
     return logonExchange == null
         ? computeCreationTime(times, nowNs)
         : convertCreationTime(
-            times, logonExchange.estimateMinOffsetUs(times.creationTime()), nowNs);
+            times,
+            logonExchange.estimateMinOffsetUs(times.creationTime(), maxOffsetUs, canTrade),
+            nowNs);
   }
 
   private TimeInterval convertCreationTime(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * the event loop.
  */
 final class LogonExchange {
-  // Assumed for a Logon whose answer the initiator provably did not await.
+  // Assumed for cancels behind a Logon whose answer the initiator provably did not await.
   private static final long MAX_TRANSIT_US = TimeUnit.SECONDS.toMicros(3);
 
   private final TimeInterval logonSendTime;
@@ -33,14 +33,18 @@ final class LogonExchange {
 
   /**
    * Returns a lower bound of the {@link InitiatorClock}'s offset at {@code creationTime}, or
-   * Long.MIN_VALUE.
+   * Long.MIN_VALUE. {@code maxOffsetUs} is the upper bound from all of the connection's messages. A
+   * request that {@code canTrade} gets no bound if the initiator provably did not await the answer.
    */
-  long estimateMinOffsetUs(TimeInterval creationTime) {
+  long estimateMinOffsetUs(TimeInterval creationTime, long maxOffsetUs, boolean canTrade) {
     if (nextSendTime == null) {
       return Long.MIN_VALUE;
     }
     long offsetUs = answerTimeUs - nextSendTime.maxUs();
-    boolean pipelined = offsetUs > arrivalTimeUs - logonSendTime.minUs();
+    boolean pipelined = offsetUs > Math.min(maxOffsetUs, arrivalTimeUs - logonSendTime.minUs());
+    if (pipelined && canTrade) {
+      return Long.MIN_VALUE;
+    }
     // A request that is newer than the Logon cannot have been sent on an earlier connection.
     if (pipelined && creationTime.maxUs() <= logonSendTime.minUs()) {
       offsetUs = arrivalTimeUs - MAX_TRANSIT_US - logonSendTime.maxUs();

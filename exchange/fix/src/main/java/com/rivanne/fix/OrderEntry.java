@@ -147,7 +147,10 @@ final class OrderEntry implements ReportRelay.Gate {
                 parser.parseMassCancel(message));
         case MsgType.ORDER_STATUS_REQUEST -> {
           OpenRequest open = answers.openRequest(request, parser.parseReference(message));
-          findNamedOrder(open, result -> answers.sendStatus(open, result));
+          runAfterNamedRequest(
+              open,
+              () ->
+                  lookup.findOrderStatus(open.order(), result -> answers.sendStatus(open, result)));
         }
         case MsgType.ORDER_MASS_STATUS_REQUEST -> listOrders(request, message);
         default -> throw new UnsupportedMessageType();

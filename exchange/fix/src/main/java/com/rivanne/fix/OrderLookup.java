@@ -8,6 +8,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,18 +50,43 @@ final class OrderLookup {
     submitQuery(
         reference,
         createQuery(reference, reference.key()),
-        result ->
-            callback.accept(
-                addDayNote(
-                    result,
-                    result.matches().stream()
-                        .filter(
-                            match ->
-                                match.status() == OrderStatus.REJECTED
-                                    && match.reason() != Reason.TIMEOUT)
-                        .map(match -> new Result(match.reason(), null))
-                        .findFirst()
-                        .orElseGet(() -> selectOrder(reference, result)))));
+        result -> callback.accept(selectRejectionOrOrder(reference, result)));
+  }
+
+  /** As {@link #findOrder}, but an ID that a cancel used up yields to an earlier day's order. */
+  void findOrderStatus(OrderReference reference, Consumer<Result> callback) {
+    submitQuery(
+        reference,
+        createQuery(reference, reference.key()),
+        result -> callback.accept(selectRejectionOrOrder(reference, removeUsedUpId(result))));
+  }
+
+  private static QueryResult removeUsedUpId(QueryResult result) {
+    int orderDay =
+        result.matches().stream()
+            .filter(match -> match.details() != null)
+            .mapToInt(QueryResult.Match::tradingDay)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    List<QueryResult.Match> matches =
+        result.matches().stream()
+            .filter(
+                match ->
+                    match.reason() != Reason.CANCELLED_BEFORE_ARRIVAL
+                        || match.tradingDay() <= orderDay)
+            .toList();
+    return new QueryResult(result.queryId(), result.reason(), matches, result.archivedDay());
+  }
+
+  private Result selectRejectionOrOrder(OrderReference reference, QueryResult result) {
+    return addDayNote(
+        result,
+        result.matches().stream()
+            .filter(
+                match -> match.status() == OrderStatus.REJECTED && match.reason() != Reason.TIMEOUT)
+            .map(match -> new Result(match.reason(), null))
+            .findFirst()
+            .orElseGet(() -> selectOrder(reference, result)));
   }
 
   void findOrderById(OrderReference reference, long orderId, Consumer<Result> callback) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests under the previous day's IDs that precede the connection's next round trip. */
 class FixNewDayLogonTest extends FixScenario {
@@ -81,7 +82,9 @@ class FixNewDayLogonTest extends FixScenario {
     }
     runFor(5);
 
-    assertThat(countMessages("11=a|150=0")).isOne();
+    assertThat(countMessages("11=a|150=0")).isEqualTo(pipelined ? 0 : 1);
+    assertThat(countMessages("379=a|58=unknown: trading_day_required"))
+        .isEqualTo(pipelined ? 1 : 0);
   }
 
   @Test
@@ -96,6 +99,41 @@ class FixNewDayLogonTest extends FixScenario {
     buyer.requestAge = Duration.ofMillis(50);
 
     assertAnswers(buyer, ORDER + "a", "150=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1100})
+  void shouldNotExecuteRepeatBehindDelayedLogon(int burstSize) {
+    assertDelayedRepeatIsNotExecuted(Duration.ZERO, burstSize, true);
+    assertThat(countMessages("379=b|58=unknown: trading_day_required")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("the pause makes the repeat look like a reaction to the Logon's answer")
+  void shouldNotExecuteRepeatSentAfterPauseBehindDelayedLogon() {
+    assertDelayedRepeatIsNotExecuted(Duration.ofMillis(500), 0, false);
+  }
+
+  /** An order executes on another session, and its copy arrives after the close. */
+  private void assertDelayedRepeatIsNotExecuted(
+      Duration pauseAfterLogon, int burstSize, boolean sendsLogout) {
+    disconnectBuyer();
+    buyer.setOutputDelay(Duration.ofSeconds(4));
+    logOnWithReset(true);
+    run.simulator().runFor(pauseAfterLogon);
+    buyer.sendMessage(ORDER + "b");
+    for (int index = 0; index < burstSize; index++) {
+      buyer.sendMessage(ORDER + index);
+    }
+    buyer.endConnection(sendsLogout);
+    observer.sendMessage(ORDER + "b");
+    waitUntil(() -> !observer.received.isEmpty());
+    closeFirstDay(false);
+
+    assertThat(observer.received)
+        .map(message -> selectFields(message, "11=|150="))
+        .filteredOn(fields -> fields.startsWith("11=b|"))
+        .containsExactly("11=b|150=0", "11=b|150=C");
   }
 
   private void closeDayWhileDisconnected() {

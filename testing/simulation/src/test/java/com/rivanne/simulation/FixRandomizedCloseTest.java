@@ -169,10 +169,14 @@ class FixRandomizedCloseTest {
 
     private void reconnectEngine() {
       boolean losesMessages = random.nextInt(3) == 0;
-      if (losesMessages || run.getTimeNs() < resendEndNs) {
+      boolean mayLoseAnyOrder = losesMessages || run.getTimeNs() < resendEndNs;
+      boolean lacksRoundTrip =
+          engine.sendsBeforeLogonAnswer && run.getTimeNs() < logonTimeNs + MAX_LOGON_TRANSIT_NS;
+      if (mayLoseAnyOrder || lacksRoundTrip) {
         long lossStartNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
         orders.stream()
             .filter(order -> order.creationTimeNs >= lossStartNs)
+            .filter(order -> mayLoseAnyOrder || Integer.parseInt(order.id) < REUSABLE_ID_COUNT)
             .filter(order -> order.expectation == Expectation.EXECUTION)
             .forEach(order -> order.expectation = Expectation.EXECUTION_OR_ANSWER);
       }
@@ -214,6 +218,7 @@ class FixRandomizedCloseTest {
     }
 
     private void sendNewOrders(int count) {
+      boolean pipelinedBurst = engine.sendsBeforeLogonAnswer && count == BURST_SIZE;
       for (int index = 0; index < count; index++) {
         long ageNs = engine.session.isLoggedOn() ? choices.drawDuration(0.1, 50).toNanos() : 0;
         long creationTimeNs = run.getTimeNs() - ageNs;
@@ -227,7 +232,7 @@ class FixRandomizedCloseTest {
         }
         if (engine.session.isLogonSent()
             && run.getTimeNs() >= overloadEndNs
-            && (!reusesId || isClearlyAfterOpen(creationTimeNs))) {
+            && (!reusesId || (!pipelinedBurst && isClearlyAfterOpen(creationTimeNs)))) {
           order.expectation = Expectation.EXECUTION;
         }
         orders.add(order);
