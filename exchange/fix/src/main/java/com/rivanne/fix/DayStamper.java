@@ -242,7 +242,7 @@ final class DayStamper {
     int openDay = getOpenDay(shard);
     // An earlier connection can have received it on an earlier day only if it existed then.
     if (!request.resent()
-        || !precedesOpen(shard, Math.max(creationTime.minUs(), creationTime.maxUs()))) {
+        || mayFollowOpen(shard, Math.max(creationTime.minUs(), creationTime.maxUs()))) {
       return DayRange.ofDay(Math.max(request.tradingDay(), openDay));
     }
     return new DayRange(
@@ -273,7 +273,7 @@ final class DayStamper {
           nowNs,
           () -> {
             if (venue.dayStarts().findDayStartNs(shard, day + 1).isEmpty()
-                || hasOpenedBy(shard, day + 1, maxCreationTimeUs)) {
+                || followsEarliestOpen(shard, day + 1, maxCreationTimeUs)) {
               callback.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
             } else {
               callback.onResult(reason, orderId, resultDay);
@@ -283,13 +283,20 @@ final class DayStamper {
   }
 
   private boolean hasOpenedBy(int shard, int day, long timeUs) {
-    OptionalLong startNs = venue.dayStarts().findDayStartNs(shard, day);
+    return isAtOrAfter(timeUs, venue.dayStarts().findDayStartNs(shard, day));
+  }
+
+  private boolean followsEarliestOpen(int shard, int day, long timeUs) {
+    return isAtOrAfter(timeUs, venue.dayStarts().findDayStartNs(shard, day, /* earliest= */ true));
+  }
+
+  private static boolean isAtOrAfter(long timeUs, OptionalLong startNs) {
     return startNs.isPresent() && timeUs >= TimeUnit.NANOSECONDS.toMicros(startNs.getAsLong());
   }
 
   private boolean mayHaveOpenedBy(int shard, int day, long timeUs) {
     return venue.dayStarts().findDayStartNs(shard, day).isEmpty()
-        || hasOpenedBy(shard, day, timeUs);
+        || followsEarliestOpen(shard, day, timeUs);
   }
 
   private TimeInterval computeCreationTime(WaitingRequest waiting) {
@@ -301,7 +308,11 @@ final class DayStamper {
   }
 
   private boolean containsOpen(int shard, TimeInterval time) {
-    return precedesOpen(shard, time.minUs()) && !precedesOpen(shard, time.maxUs());
+    return precedesOpen(shard, time.minUs()) && mayFollowOpen(shard, time.maxUs());
+  }
+
+  private boolean mayFollowOpen(int shard, long timeUs) {
+    return !precedesOpen(shard, timeUs) || followsEarliestOpen(shard, getOpenDay(shard), timeUs);
   }
 
   private int getOpenDay(int shard) {
@@ -355,7 +366,8 @@ final class DayStamper {
       if (hasOpenedBy(shard, day, creationTimeUs)) {
         return new DayRange(day, latestDay);
       }
-      if (venue.dayStarts().findDayStartNs(shard, day).isPresent()) {
+      if (venue.dayStarts().findDayStartNs(shard, day).isPresent()
+          && !followsEarliestOpen(shard, day, creationTimeUs)) {
         latestDay = day - 1;
       }
     }

@@ -32,6 +32,7 @@ import java.util.List;
  *       | 13 settledEpoch:varint daySchedule
  *       | 14 minLedgerTerm:varint
  *       | 15 confirmedTimeUs:varint entry
+ *       | 16 day:varint shiftUs:i64
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -92,7 +93,8 @@ public final class ShardEntries {
     SET_GRACE_PERIODS,
     CATCH_UP,
     FENCE_CUTS,
-    CONFIRMED_TIME
+    CONFIRMED_TIME,
+    SET_OPEN_SHIFT
   }
 
   private ShardEntries() {}
@@ -208,6 +210,14 @@ public final class ShardEntries {
   public static byte[] encodeResetTime(long timeUs) {
     ByteWriter entry = beginEntry(Type.RESET_TIME, 0);
     entry.writeVarLong(timeUs);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry that sets {@link TradingDays#getOpenShiftUs}, if {@code day} is open. */
+  public static byte[] encodeSetOpenShift(int day, long shiftUs) {
+    ByteWriter entry = beginEntry(Type.SET_OPEN_SHIFT, 0);
+    entry.writeVarInt(day);
+    entry.writeLong(shiftUs);
     return entry.toByteArray();
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 5;
+  private static final int SNAPSHOT_VERSION = 6;
   // More than one wrong clock can add to the time.
   private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
@@ -118,6 +118,9 @@ public final class ShardState {
       }
       if (snapshotVersion >= 5) {
         days.getIdReuseDays().restoreState(snapshot);
+      }
+      if (snapshotVersion >= 6) {
+        days.setOpenShift(days.getOpenDay(), snapshot.readLong());
       }
     }
     bookPreloader =
@@ -226,6 +229,7 @@ public final class ShardState {
         }
       }
       case RESET_TIME -> resetTime(entry.readVarLong());
+      case SET_OPEN_SHIFT -> days.setOpenShift(entry.readVarInt(), entry.readLong());
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom).forEach(sessions::updateSession);
       case CATCH_UP -> {
@@ -299,6 +303,7 @@ public final class ShardState {
     Consumer<ByteWriter> capturedIdReuseDays = days.getIdReuseDays().captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
+    long capturedOpenShiftUs = days.getOpenShiftUs();
     long capturedConfirmedTimeUs = confirmedTimeUs;
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
@@ -326,6 +331,7 @@ public final class ShardState {
       capturedIdBounds.accept(writer);
       writer.writeVarLong(capturedConfirmedTimeUs);
       capturedIdReuseDays.accept(writer);
+      writer.writeLong(capturedOpenShiftUs);
       return files;
     };
   }

@@ -36,6 +36,7 @@ public final class TradingDays {
   // The shard's time when it opened openDay, and when it learned that the venue's day was open.
   private long openTimeUs;
   private long venueOpenTimeUs;
+  private long openShiftUs;
   private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
@@ -59,6 +60,17 @@ public final class TradingDays {
   /** Returns the time after which no request was applied on a day before {@link #getOpenDay}. */
   public long getOpenTimeUs() {
     return openTimeUs;
+  }
+
+  /** Returns what a leader's monotonic clock adds to {@link #getOpenTimeUs} after a clock fault. */
+  public long getOpenShiftUs() {
+    return openShiftUs;
+  }
+
+  void setOpenShift(int day, long shiftUs) {
+    if (day == openDay) {
+      openShiftUs = shiftUs;
+    }
   }
 
   /** Returns a time at which every shard had opened {@link #getVenueDay}. */
@@ -259,6 +271,7 @@ public final class TradingDays {
     }
     history.getDays().endDay(schedule.closingDay(), schedule.closeEpoch());
     openDay = schedule.closingDay() + 1;
+    openShiftUs = 0;
     openTimeUs = history.getTimeUs();
     return true;
   }

@@ -2,6 +2,7 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.matching.ShardState;
+import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,10 @@ final class DayPublisher {
       notice = createNotice();
       connections.forEach(notice::send);
     }
+  }
+
+  void proposeOpenShift(Replica replica) {
+    opens.proposeShift(context, replica);
   }
 
   private DayNotice createNotice() {

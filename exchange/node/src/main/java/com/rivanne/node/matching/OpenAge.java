@@ -33,23 +33,36 @@ final class OpenAge {
     openedLocally = isOwnProposal;
   }
 
-  Bounds computeBounds(long openTimeUs, Reading now) {
+  /** Returns the open's time by the monotonic clock, minus {@code openTimeUs}. */
+  long computeShiftUs(long openTimeUs, Reading now) {
+    return now.wallTimeUs() - firstAgeUs - computeElapsedUs(now) - openTimeUs;
+  }
+
+  boolean isOpenedLocally() {
+    return openedLocally;
+  }
+
+  /** {@code storedShiftUs} is a result of {@link #computeShiftUs}, possibly of another process. */
+  Bounds computeBounds(long openTimeUs, long storedShiftUs, Reading now) {
     if (openTimeUs == Timestamps.NONE) {
       return new Bounds(0, 0);
     }
-    long elapsedUs =
-        TimeUnit.NANOSECONDS.toMicros(now.monotonicTimeNs() - firstReading.monotonicTimeNs());
+    long elapsedUs = computeElapsedUs(now);
     long wallAgeUs = computeWallAgeUs(openTimeUs, now);
+    long shiftedAgeUs = computeWallAgeUs(openTimeUs + storedShiftUs, now);
+    long minUs = Math.min(wallAgeUs, shiftedAgeUs);
+    long maxUs = Math.max(wallAgeUs, shiftedAgeUs);
     long monotonicAgeUs = firstAgeUs + elapsedUs;
-    Bounds bounds =
-        Math.abs(wallAgeUs - monotonicAgeUs) < MIN_STEP_US
-            ? new Bounds(wallAgeUs, wallAgeUs)
-            : new Bounds(
-                Math.clamp(wallAgeUs, elapsedUs, monotonicAgeUs),
-                Math.max(wallAgeUs, monotonicAgeUs));
-    return !openedLocally && (firstReading.shardAhead() || now.shardAhead())
-        ? new Bounds(bounds.minUs(), Math.max(bounds.maxUs(), UNBOUNDED_US))
-        : bounds;
+    if (Math.abs(wallAgeUs - monotonicAgeUs) >= MIN_STEP_US) {
+      minUs = Math.clamp(minUs, elapsedUs, monotonicAgeUs);
+      maxUs = Math.max(maxUs, monotonicAgeUs);
+    }
+    boolean unbounded = !openedLocally && (firstReading.shardAhead() || now.shardAhead());
+    return new Bounds(minUs, unbounded ? Math.max(maxUs, UNBOUNDED_US) : maxUs);
+  }
+
+  private long computeElapsedUs(Reading now) {
+    return TimeUnit.NANOSECONDS.toMicros(now.monotonicTimeNs() - firstReading.monotonicTimeNs());
   }
 
   private static long computeWallAgeUs(long openTimeUs, Reading now) {

@@ -1,16 +1,24 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.DayNotice;
+import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.matching.TradingDays;
+import com.rivanne.replication.Replica;
+import java.util.concurrent.TimeUnit;
 
 /** Tracks the ages of a replica's opens, also while it follows. Owned by the shard's event loop. */
 final class OpenTracker {
+  private static final long MIN_SHIFT_CHANGE_US = TimeUnit.MILLISECONDS.toMicros(100);
+  private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final ShardState state;
   private final OpenAge shardAge = new OpenAge();
   private final OpenAge venueAge = new OpenAge();
+  private long nextProposalTimeNs;
 
-  OpenTracker(ShardState state) {
+  OpenTracker(ShardState state, long nowNs) {
+    nextProposalTimeNs = nowNs;
     this.state = state;
   }
 
@@ -27,16 +35,41 @@ final class OpenTracker {
     }
   }
 
+  /** Replicates a step of the clock since the open, so that it outlives this leader's process. */
+  void proposeShift(MatchingContext context, Replica replica) {
+    TradingDays days = state.getDays();
+    long storedShiftUs = days.getOpenShiftUs();
+    if (shardAge.getDay() <= 1
+        || context.loop().getTimeNs() - nextProposalTimeNs < 0
+        // A replica that has replayed the open may not have seen the stored step.
+        || (storedShiftUs != 0 && !shardAge.isOpenedLocally())) {
+      return;
+    }
+    OpenAge.Reading now = readClocks(context);
+    long shiftUs = shardAge.computeShiftUs(days.getOpenTimeUs(), now);
+    if (Math.abs(shiftUs - storedShiftUs) >= MIN_SHIFT_CHANGE_US
+        && context.clock().isConfirmed(now.wallTimeUs(), context.loop())) {
+      replica.proposeEntry(ShardEntries.encodeSetOpenShift(shardAge.getDay(), shiftUs));
+      nextProposalTimeNs = now.monotonicTimeNs() + RETRY_DELAY_NS;
+    }
+  }
+
   DayNotice createNotice(MatchingContext context, int shard) {
     recordOpens(context, /* isOwnProposal= */ false);
     TradingDays days = state.getDays();
     OpenAge.Reading now = readClocks(context);
-    OpenAge.Bounds shardBounds = shardAge.computeBounds(days.getOpenTimeUs(), now);
+    OpenAge.Bounds shardBounds =
+        shardAge.computeBounds(days.getOpenTimeUs(), days.getOpenShiftUs(), now);
+    // The venue's open has no stored shift, so after a step only 0 is a lower bound.
+    long venueAgeUs =
+        days.getOpenShiftUs() == 0
+            ? venueAge.computeBounds(days.getVenueOpenTimeUs(), 0, now).minUs()
+            : 0;
     return new DayNotice(
         shard,
         days.getVenueDay(),
         state.getHistory().getDays().getArchivedSequence(),
-        venueAge.computeBounds(days.getVenueOpenTimeUs(), now).minUs(),
+        venueAgeUs,
         days.getOpenDay(),
         shardBounds.minUs(),
         shardBounds.maxUs() - shardBounds.minUs());

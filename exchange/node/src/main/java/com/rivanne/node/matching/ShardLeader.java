@@ -136,6 +136,7 @@ final class ShardLeader {
   void checkTime() {
     if (isCurrent()) {
       timeCorrector.checkTime();
+      dayPublisher.proposeOpenShift(replica);
     }
   }
 

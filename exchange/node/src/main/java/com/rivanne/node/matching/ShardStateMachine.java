@@ -43,7 +43,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     this.executor = executor;
     this.replica = replica;
     this.state = state;
-    opens = new OpenTracker(state);
+    opens = new OpenTracker(state, context.loop().getTimeNs());
   }
 
   /** Gateways see a move as a change of leader, and send their unanswered batches again. */

@@ -1,0 +1,126 @@
+package com.rivanne.simulation;
+
+import com.rivanne.cluster.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A ClOrdID of day 1 at a gateway that starts on day 2, after a fault of the nodes' clocks. */
+class FixVenueClockTest extends FixScenario {
+  private static final String ORDER = "35=D|11=a0|55=SIM0|54=1|40=2|44=10|38=10";
+  private static final String UNKNOWN = "35=j|58=unknown: trading_day_required";
+
+  @Test
+  void shouldNotExecuteRepeatAfterSlowClocksAreCorrected() {
+    long creationTimeNs = closeDayWithSlowClocks();
+    restartNodes(cluster.getNodes(Role.GATEWAY));
+
+    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  }
+
+  @Test
+  void shouldNotExecuteRepeatAfterSlowClocksAreCorrectedAndAllNodesRestart() {
+    long creationTimeNs = closeDayWithSlowClocks();
+    restartNodes(cluster.getNodes());
+
+    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  }
+
+  @Test
+  void shouldExecuteNewOrderWhileShardTimeIsAhead() {
+    long creationTimeNs = closeDayWithShardTimeAhead();
+    restartNodes(cluster.getNodes(Role.GATEWAY));
+
+    assertAnswerToOrder(creationTimeNs, "150=0");
+  }
+
+  @Test
+  void shouldAnswerUnknownIfAllNodesRestartWhileShardTimeIsAhead() {
+    long creationTimeNs = closeDayWithShardTimeAhead();
+    restartNodes(cluster.getNodes());
+
+    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  }
+
+  @Test
+  void shouldAnswerUnknownIfAllNodesRestartAfterClocksReachShardTime() {
+    long creationTimeNs = closeDayWithShardTimeAhead();
+    runFor(120);
+    restartNodes(cluster.getNodes());
+
+    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A step forward while the nodes are down looks like a longer downtime",
+      withExceptions = AssertionError.class)
+  void shouldNotExecuteRepeatIfSlowClocksAreCorrectedWhileAllNodesAreDown() {
+    restartNodes(cluster.getNodes(), Duration.ofSeconds(-30));
+    runFor(30);
+    long creationTimeNs = submitOrderAndCloseDay();
+    restartNodes(cluster.getNodes());
+
+    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  }
+
+  @Test
+  void shouldGiveFirstOutcomeToRepeatAfterRestartWithRightClocks() {
+    long creationTimeNs = submitOrderAndCloseDay();
+    restartNodes(cluster.getNodes());
+
+    assertAnswerToOrder(creationTimeNs, "150=I|39=C");
+  }
+
+  /** Returns the creation time of the order of day 1. */
+  private long closeDayWithSlowClocks() {
+    setClockErrors(Duration.ofSeconds(-90));
+    runFor(10);
+    long creationTimeNs = submitOrderAndCloseDay();
+    setClockErrors(Duration.ZERO);
+    runFor(3);
+    return creationTimeNs;
+  }
+
+  /** Returns a time of day 2. */
+  private long closeDayWithShardTimeAhead() {
+    restartNodes(cluster.getNodes(), Duration.ofMinutes(2));
+    restartNodes(cluster.getNodes());
+    submitOrderAndCloseDay();
+    long timeNs = run.getTimeNs();
+    runFor(2);
+    return timeNs;
+  }
+
+  private long submitOrderAndCloseDay() {
+    long creationTimeNs = run.getTimeNs();
+    assertAnswers(logOn("FIRST", "RIVANNE", Map.of(7001, "1")), ORDER, "150=0");
+    closeFirstDay(false);
+    return creationTimeNs;
+  }
+
+  private void assertAnswerToOrder(long creationTimeNs, String expectedAnswer) {
+    SimulatedInitiator initiator = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    initiator.requestAge = Duration.ofNanos(run.getTimeNs() - creationTimeNs);
+    assertAnswers(initiator, ORDER, expectedAnswer);
+  }
+
+  private void setClockErrors(Duration error) {
+    for (Role role : List.of(Role.MATCHING, Role.LEDGER)) {
+      cluster.getNodes(role).forEach(node -> node.getHost().setWallClockError(error));
+    }
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes) {
+    restartNodes(nodes, Duration.ZERO);
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes, Duration clockError) {
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(SimulatedNode::restartProcess);
+    setClockErrors(clockError);
+    runFor(10);
+  }
+}
