@@ -272,6 +272,40 @@ Start with the [baseline](baseline.md).
 - [A logon that a node read late replaced the grace period of a later one](delayed-logon.md)
 - [A closed link delayed cancel-on-disconnect after its gateway had reconnected](replaced-link-delays-cancel.md)
 - [`replay` denied a symbol that was added while it ran](replay-denies-added-symbol.md)
+- [`day archive` freed nothing on a follower that saved space](archive-on-a-full-follower.md)
+- [A restart restored the grace period of an earlier connection](closed-later-logon.md)
+- [Shards accepted the day close of a replaced ledger](day-close-of-a-replaced-ledger.md)
+- [A clock fault moved the day's open](day-open-after-a-clock-fault.md)
+- [A delayed attempt executed after its request was rejected](delayed-attempt-after-an-addition.md)
+- [The state of a downloaded snapshot filled the disk](download-without-space-for-its-state.md)
+- [Open: a single process exits as a duplicate after a crash loop and `trust`](false-retirement.md)
+- [A gateway timed out FIX sessions whose Heartbeats it had not read](fix-false-silence.md)
+- [A FIX session's final save delayed cancel-on-disconnect](fix-final-save-delays-cancel.md)
+- [A step of a gateway's clock ended healthy FIX sessions](fix-heartbeats-wall-clock.md)
+- [A FIX order that executed twice behind a delayed Logon](fix-order-behind-delayed-logon.md)
+- [FIX orders for a new symbol NA or NONE](fix-placeholder-symbols.md)
+- [A FIX repeat that became a new request after a second close](fix-repeat-resent-after-second-close.md)
+- [FIX requests that vanished or got `unknown` early in a day](fix-requests-before-round-trip.md)
+- [A filled order whose FIX status was "rejected" after a cancel on the next day](fix-status-after-next-day-cancel.md)
+- [A FIX repeat that traded twice after a clock step between connections](fix-step-between-connections.md)
+- [The first `up` left proxied nodes unformatted for good](format-of-proxied-nodes.md)
+- [Restores 6 days apart shared IDs after further recoveries](further-recoveries-of-a-restore.md)
+- [A stopping node lost its last log line](last-line-at-exit.md)
+- [No node started after the edit that `firm add` asked for](layout-with-an-appended-instrument.md)
+- [A group of full nodes could change neither its leader nor its members](leadership-without-a-reserve.md)
+- [`/metrics` hung on a stalled file system](metrics-on-a-stalled-file-system.md)
+- [A disk from when a shard had one replica elected itself](old-disk-of-a-sole-voter.md)
+- [Archiving turned the open day's rejections into `unknown`](rejections-after-an-archiving.md)
+- [A full leader never repaired its corrupt file](repair-on-a-full-leader.md)
+- [A right time fell when nodes started with slow clocks](restart-with-slow-clocks.md)
+- [A restore reached the IDs of a lost recovery too early](restore-below-a-lost-recovery.md)
+- [A resumed node or gateway restarted a running grace period](resumed-node-restarts-grace-period.md)
+- [A slow listener's backlog delayed the reconnect beyond the grace period](slow-listener-delays-reconnect.md)
+- [`status` missed a matching node that was cut off from the ledger](status-matching-node-without-ledger.md)
+- [`status` did not name a shard whose time stood still](status-of-a-frozen-time.md)
+- [One full disk failed every topology command](topology-change-with-a-full-disk.md)
+- [Two processes of one node both completed quorums](two-processes-of-one-node.md)
+- [A replica that moved away left `snapshot.unowned` behind](unowned-snapshot-after-a-move.md)
 
 ## Past runs
 
