@@ -9,7 +9,6 @@ import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,14 +23,11 @@ import java.util.stream.Collectors;
  */
 public final class LayoutGuard {
   private static final Pattern REVISION_CONSTRAINT = Pattern.compile(".* in revision (\\d+)");
-  private static final Pattern INSTRUMENT_CONSTRAINT = Pattern.compile("instrument (\\d+) is .*");
 
   private LayoutGuard() {}
 
   /**
    * Checks the configuration against the constraints recorded earlier, and records any new ones.
-   * Instrument rows that were appended after the first call are not recorded, because the shards
-   * may lack them.
    */
   public static void checkLayout(ClusterDirectory directory) throws IOException {
     Path file = directory.getLayoutFile();
@@ -54,46 +50,10 @@ public final class LayoutGuard {
                       directory.getInstrumentFile().getFileName()));
         }
       }
-      Set<String> recordedSet = new HashSet<>(recordedConstraints);
-      if (!recordedSet.isEmpty()) {
-        constraints.removeIf(
-            constraint -> !recordedSet.contains(constraint) && parseInstrumentId(constraint) >= 0);
-      }
-      if (!constraints.equals(recordedSet)) {
-        writeConstraints(file, constraints);
+      if (!constraints.equals(Set.copyOf(recordedConstraints))) {
+        DurableFiles.writeFile(file, String.join("\n", constraints) + "\n");
       }
     }
-  }
-
-  /**
-   * Replaces the recorded rows after the initial instruments with {@code additions}, which the
-   * shards have confirmed. The caller holds the lock of {@code directory}.
-   */
-  static void recordAdditions(ClusterDirectory directory, List<InstrumentConfig> additions)
-      throws IOException {
-    Path file = directory.getLayoutFile();
-    if (additions.isEmpty() || !FileStatus.exists(file)) {
-      return;
-    }
-    Set<String> constraints = new LinkedHashSet<>(Files.readAllLines(file));
-    constraints.removeIf(constraint -> parseInstrumentId(constraint) >= additions.getFirst().id());
-    additions.forEach(instrument -> constraints.add(formatInstrument(instrument)));
-    writeConstraints(file, constraints);
-  }
-
-  private static void writeConstraints(Path file, Set<String> constraints) throws IOException {
-    DurableFiles.writeFile(file, String.join("\n", constraints) + "\n");
-  }
-
-  /** Returns -1 if {@code constraint} is not about an instrument. */
-  private static int parseInstrumentId(String constraint) {
-    Matcher matcher = INSTRUMENT_CONSTRAINT.matcher(constraint);
-    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
-  }
-
-  private static String formatInstrument(InstrumentConfig instrument) {
-    return "instrument %s is %s on shard %s"
-        .formatted(instrument.id(), instrument.symbol(), instrument.shard());
   }
 
   private static Set<String> listConstraints(ClusterConfig config) {
@@ -110,7 +70,9 @@ public final class LayoutGuard {
       constraints.add("shard " + shard + " is on " + formatReplicas(config, shard) + scope);
     }
     for (InstrumentConfig instrument : config.instruments()) {
-      constraints.add(formatInstrument(instrument));
+      constraints.add(
+          "instrument %s is %s on shard %s"
+              .formatted(instrument.id(), instrument.symbol(), instrument.shard()));
     }
     return constraints;
   }

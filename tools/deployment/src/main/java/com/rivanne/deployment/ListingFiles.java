@@ -19,9 +19,6 @@ public final class ListingFiles {
             directory.getInstrumentFile(),
             InstrumentFile.formatInstruments(extended.instruments()));
       }
-      if (extended.instruments().size() >= listing.getInstrumentIdLimit()) {
-        LayoutGuard.recordAdditions(directory, listing.instruments());
-      }
       if (extended.firmCount() > recorded.firmCount()) {
         String text =
             ClusterFileEdits.replaceValue(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
-import com.rivanne.cluster.control.Listing;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.Machine;
 import java.io.IOException;
@@ -65,36 +64,6 @@ class LayoutGuardTest {
       assertThatThrownBy(() -> LayoutGuard.checkLayout(directory))
           .hasMessageContaining("in revision 1; undo the edit");
     }
-  }
-
-  @Test
-  void shouldAcceptTheRemovalOfAnAppendedRowButNotOfAnInitialRow() throws IOException {
-    ClusterFileWriter.writeDeployment(directory, deployment);
-    checkSymbols("ACME");
-    checkSymbols("ACME", "PLANNED");
-    checkSymbols("ACME");
-
-    assertThatThrownBy(() -> checkSymbols("PLANNED")).hasMessageContaining("instrument 0 is ACME");
-  }
-
-  @Test
-  void shouldReplaceRecordedRowsWithTheAdditionsOfTheShards() throws IOException {
-    ClusterFileWriter.writeDeployment(directory, deployment);
-    checkSymbols("ACME", "PLANNED", "LATER");
-    ClusterFileWriter.writeDeployment(directory, deployment);
-
-    ListingFiles.recordListing(
-        directory, new Listing(0, List.of(new InstrumentConfig(1, "BOLT", 100, 0))));
-
-    LayoutGuard.checkLayout(directory);
-    assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
-  }
-
-  private void checkSymbols(String... symbols) throws IOException {
-    Files.writeString(
-        directory.getInstrumentFile(),
-        "symbol,tick_size\n" + String.join(",0.01\n", symbols) + ",0.01\n");
-    LayoutGuard.checkLayout(directory);
   }
 
   private void writePlacement(int revision, List<Integer> nodeIds) throws IOException {
