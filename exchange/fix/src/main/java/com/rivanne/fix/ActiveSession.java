@@ -137,6 +137,22 @@ final class ActiveSession implements FixEngine.Listener {
     return orderEntry.hasUnsubmittedRequests();
   }
 
+  /** Returns Integer.MAX_VALUE if every request is accepted or answered. */
+  int getOldestPendingSequence() {
+    return orderEntry.getOldestPendingSequence();
+  }
+
+  /** Notes that no further message can arrive. */
+  void endInput() {
+    orderEntry.endInput();
+  }
+
+  /** Ends a wait for pending requests or the listing early, with the effect of its timeout. */
+  void endInputPause() {
+    orderEntry.endPause();
+    listingBarrier.endPause();
+  }
+
   /**
    * Returns false while the last message is not yet processed, or too many requests are pending.
    */

@@ -19,10 +19,13 @@ public final class FixSession {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LOGON_TIMEOUT_TICKS = 80;
   private static final int FINAL_SAVE_TIMEOUT_TICKS = 10;
+  // With the final timeout, no longer than a connection can remain after a takeover.
+  private static final int DRAIN_TIMEOUT_TICKS = 40;
+  private static final int CANCEL_ON_DISCONNECT_DRAIN_TIMEOUT_TICKS = 10;
   private static final int MAX_HELD_BYTES = 64 << 10;
 
   private final Venue venue;
-  private final FixLink link;
+  private final DetachableLink link;
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
   // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
@@ -35,19 +38,22 @@ public final class FixSession {
   private @Nullable ActiveSession active;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
   private int heldBytes;
+  // The ticks since the connection closed with held input, and the oldest request at the last one.
+  private int drainTickCount;
+  private int oldestPendingSequence;
   private boolean closed;
   private boolean loggedOn;
   private String logoutText = "disconnected";
 
   public FixSession(Venue venue, FixLink link) {
     this.venue = venue;
-    this.link = link;
+    this.link = new DetachableLink(venue.loop(), link, this::onWritable);
     resumeTask = new DeferredTask(venue.loop(), this::processHeldMessages);
     timer = venue.loop().scheduleRepeating(TICK_NS, this::onTick);
   }
 
   public void onMessage(String text) {
-    if (closed) {
+    if (closed || link.isDetached()) {
       return;
     }
     if (venueSession == null) {
@@ -85,20 +91,49 @@ public final class FixSession {
   }
 
   /**
-   * Notes that the connection has closed, after processing any input that waits for the listing.
-   * Idempotent.
+   * Notes that the connection has closed. The session ends behind its held input, so that none of
+   * it executes after cancel-on-disconnect. Idempotent.
    */
   public void close() {
-    if (!closed
-        && active != null
-        && venueSession != null
-        && venueSession.getListingBarrier().isPausingInput()) {
-      venueSession.getListingBarrier().endPause();
-      while (!closed && active.canAcceptMessage() && !heldMessages.isEmpty()) {
-        processHeldMessage(active);
+    if (link.isDetached()) {
+      return;
+    }
+    if (closed || !loggedOn || heldMessages.isEmpty()) {
+      closeSession();
+    } else {
+      link.detachConnection();
+      processHeldMessages();
+    }
+  }
+
+  /** The next Logon asks again for any input that the timeout leaves unprocessed. */
+  private void checkDrainTimeout(VenueSession session) {
+    boolean cancelsOnDisconnect = session.getOptions().cancelOnDisconnect() != null;
+    int timeoutTicks =
+        cancelsOnDisconnect ? CANCEL_ON_DISCONNECT_DRAIN_TIMEOUT_TICKS : DRAIN_TIMEOUT_TICKS;
+    if (++drainTickCount > timeoutTicks) {
+      closeSession();
+    } else if (cancelsOnDisconnect && active != null) {
+      int previousSequence = oldestPendingSequence;
+      oldestPendingSequence = active.getOldestPendingSequence();
+      // A stalled shard must delay neither the requests for the others nor their cancellations.
+      if (oldestPendingSequence == previousSequence) {
+        active.endInputPause();
+        processHeldMessages();
+        if (heldMessages.isEmpty()) {
+          closeSession();
+        }
       }
     }
-    closeSession();
+  }
+
+  private void closeSessionIfDrained() {
+    if (link.isDetached() && !closed && active != null && heldMessages.isEmpty()) {
+      active.endInput();
+      if (active.getOldestPendingSequence() == Integer.MAX_VALUE) {
+        closeSession();
+      }
+    }
   }
 
   private void closeSession() {
@@ -128,16 +163,13 @@ public final class FixSession {
         && venueSession
             .getListingBarrier()
             .tryAdmitMessage(heldMessages.element(), heldMessages.size())) {
-      processHeldMessage(active);
+      String text = heldMessages.remove();
+      heldBytes -= text.length();
+      active.onMessage(text);
     }
     startRequestedReset();
+    closeSessionIfDrained();
     updateReading();
-  }
-
-  private void processHeldMessage(ActiveSession session) {
-    String text = heldMessages.remove();
-    heldBytes -= text.length();
-    session.onMessage(text);
   }
 
   /** Ends the active session. The save of the reset state starts the next, as after any Logon. */
@@ -207,6 +239,9 @@ public final class FixSession {
     }
     if (venueSession != null) {
       venueSession.getStore().onTick();
+      if (link.isDetached() && !closed) {
+        checkDrainTimeout(venueSession);
+      }
     }
     if (active != null && !closed) {
       if (heldBytes >= MAX_HELD_BYTES && link.isWritable()) {

@@ -100,6 +100,11 @@ final class OrderEntry implements ReportRelay.Gate {
     return loop.getTimeNs() - belowLimitAtNs < MAX_PAUSE_NS;
   }
 
+  /** Ends the wait of {@link #isFull} early. */
+  void endPause() {
+    belowLimitAtNs -= MAX_PAUSE_NS;
+  }
+
   boolean hasUnsubmittedRequests() {
     return !submissions.isEmpty();
   }

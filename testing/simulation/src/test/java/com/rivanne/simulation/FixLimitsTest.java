@@ -28,10 +28,14 @@ class FixLimitsTest extends FixScenario {
     for (int index = 0; index < 4000; index++) {
       initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
     }
-    initiator.receiveMessages();
 
     runFor(10);
 
+    assertThat(initiator.receiveMessages())
+        .map(message -> selectFields(message, "35="))
+        .as("neither the reset nor a request is answered")
+        .isSubsetOf("35=0");
+    assertThat(initiator.isGatewayReading()).isFalse();
     assertThat(initiator.isClosedByGateway()).isFalse();
   }
 

@@ -72,6 +72,7 @@ final class ScriptedInitiator {
 
   void disconnect() {
     Link current = link;
+    current.disconnected = true;
     current.loop.execute(() -> current.acceptor.close());
     receiveMessages();
   }
@@ -123,6 +124,7 @@ final class ScriptedInitiator {
   private final class Link implements FixLink {
     private final EventLoop loop;
     private FixSession acceptor;
+    private boolean disconnected;
     private boolean writable = true;
     private boolean readingEnabled = true;
 
@@ -134,7 +136,9 @@ final class ScriptedInitiator {
 
     @Override
     public void sendMessage(String text) {
-      run.schedule(Duration.ZERO, () -> assertDoesNotThrow(() -> handleMessage(text), text));
+      if (!disconnected) {
+        run.schedule(Duration.ZERO, () -> assertDoesNotThrow(() -> handleMessage(text), text));
+      }
     }
 
     @Override

@@ -1,0 +1,101 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.Role;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that the gateway has read, but not yet processed, when their connection closes. */
+class FixDisconnectTest extends FixScenario {
+  private static final String ORDER = "35=D|55=SIM0|54=1|40=2|44=10|38=1|11=";
+  private static final String MASS_CANCEL = "35=q|11=m|530=7";
+  // Above the limit of unanswered requests.
+  private static final int BURST_SIZE = 2100;
+
+  private final ScriptedInitiator initiator = new ScriptedInitiator(run, "OTHER", 1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "7002=1"})
+  void shouldExecuteRequestsBehindPendingLimit(String logonField) {
+    assertAnswers(buyer, ORDER + "resting", "150=0");
+    initiator.logOn(buyer.getGateway(), logonField);
+    // Unlike orders, these wait for the simulated gateway's small queue.
+    for (int index = 0; index < BURST_SIZE; index++) {
+      initiator.sendMessage("35=H|11=resting|55=SIM0|54=1");
+    }
+    initiator.sendMessage(ORDER + "last");
+    initiator.sendMessage(MASS_CANCEL);
+
+    initiator.disconnect();
+    runFor(5);
+
+    assertThat(buyer.received)
+        .map(report -> selectFields(report, "150=|58="))
+        .containsExactly("150=0|58=", "150=0|58=", "150=4|58=mass_cancel", "150=4|58=mass_cancel");
+  }
+
+  @Test
+  void shouldExecuteRequestsThatWaitForOutput() {
+    initiator.logOn(buyer.getGateway());
+    initiator.stopReading();
+    IntStream.range(0, 10).forEach(index -> initiator.sendMessage(ORDER + index));
+    initiator.sendMessage("35=F|11=c|41=9|55=SIM0|54=1");
+
+    initiator.disconnect();
+
+    assertThat(listExecTypes()).hasSize(11).endsWith("4");
+  }
+
+  @Test
+  void shouldExecuteRequestsBehindSequenceReset() {
+    initiator.logOn(buyer.getGateway());
+    initiator.sendMessage(ORDER + "a");
+    initiator.nextSequence = 1;
+    initiator.sendMessage("35=A|98=0|108=600|141=Y");
+    initiator.sendMessage(MASS_CANCEL);
+
+    initiator.disconnect();
+
+    assertThat(listExecTypes()).containsExactly("0", "4");
+  }
+
+  @Test
+  void shouldCancelHeldOrdersOnDisconnect() {
+    initiator.logOn(buyer.getGateway(), "7002=1");
+    initiator.stopReading();
+    IntStream.range(0, 3).forEach(index -> initiator.sendMessage(ORDER + index));
+
+    initiator.disconnect();
+
+    assertThat(listExecTypes()).containsExactly("0", "0", "0", "4", "4", "4");
+  }
+
+  @Test
+  void shouldAskAgainForRequestsThatNoShardTook() {
+    SimulatedNode gateway = buyer.getGateway();
+    initiator.logOn(gateway);
+    int firstSequence = initiator.nextSequence;
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().pauseProcess());
+    for (int index = 0; index < BURST_SIZE; index++) {
+      initiator.sendMessage(ORDER.replace("35=D", "35=D|97=Y") + index);
+    }
+    initiator.disconnect();
+    runFor(5);
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().resumeProcess());
+    runFor(5);
+
+    assertThat(initiator.isClosedByGateway()).isTrue();
+    assertThat(initiator.logOn(gateway))
+        .map(message -> selectFields(message, "35=|7="))
+        .contains("35=2|7=" + firstSequence);
+  }
+
+  private List<String> listExecTypes() {
+    return buyer.received.stream().map(report -> getField(report, 150)).toList();
+  }
+}
