@@ -15,6 +15,4 @@ only for a whole frame, so the client keeps the rest, and delivers it before the
 
 **Cost.** One clock read for each event of a cancel-on-disconnect session; not measured.
 
-**Still open.** Writes to a paused or cut-off gateway succeed, so the client notices its silence only after the backlog
-(`shouldLeaveASilentGatewayDuringAFrameOfReports`). The backlog of another session in the same `SessionGroup` also delays a reconnect.
-Reading ahead would need unbounded memory, and a second connection on its own thread would keep a hung program's orders live.
+A silent gateway, and the backlog of another session, needed [another fix](backlog-hides-silent-gateway.md).

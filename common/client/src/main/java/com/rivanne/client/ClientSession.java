@@ -47,6 +47,8 @@ public final class ClientSession {
   private final SessionListener listener;
   private final GatewayLink link;
   private final GatewayProbe probe;
+  // Null without cancel-on-disconnect in the options.
+  private final @Nullable KeepaliveLink keepalive;
   private final RequestRouter requests;
   private final PendingQueries queries;
   private final UnlistedRequests unlistedRequests;
@@ -74,6 +76,10 @@ public final class ClientSession {
     cancelOnDisconnect = options.cancelOnDisconnect();
     link = new GatewayLink(resources, gateways, options, new LinkHandler());
     probe = new GatewayProbe(resources, gateways.get(0), token, this::returnToPreferredGateway);
+    keepalive =
+        cancelOnDisconnect == null
+            ? null
+            : new KeepaliveLink(resources, link, options, digest -> createLogon(0, digest));
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
     unlistedRequests = new UnlistedRequests(resources.loop, this, options.maxPendingPerShard());
@@ -269,6 +275,9 @@ public final class ClientSession {
     if (!link.isClosed()) {
       link.close();
       probe.close();
+      if (keepalive != null) {
+        keepalive.close();
+      }
       requests.forEachSender(ShardSender::abandonRequests);
       unlistedRequests.abandonRequests();
       queries.abandonQueries();
@@ -289,13 +298,28 @@ public final class ClientSession {
 
   void flushDueHeartbeat(long nowNs) {
     link.flushDueHeartbeat(nowNs);
+    if (keepalive != null) {
+      keepalive.flushDueHeartbeat(nowNs);
+    }
+  }
+
+  boolean isLogonUrgent(long nowNs) {
+    return keepalive != null && (link.isLogonUrgent(nowNs) || keepalive.isLogonUrgent(nowNs));
   }
 
   void checkTimeouts(long nowNs) {
     link.checkTimeouts(nowNs, requests.getPendingCount() > 0 || !queries.isEmpty());
+    if (keepalive != null) {
+      keepalive.checkTimeouts(nowNs);
+    }
     probe.checkTimeouts(nowNs, link.shouldReturn());
     requests.checkTimeouts(nowNs);
     queries.checkTimeouts(nowNs);
+  }
+
+  private Logon createLogon(long fillEpoch, long referenceDigest) {
+    Logon request = new Logon(token, streamId, fillEpoch, referenceDigest).withHistoryId(historyId);
+    return cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request);
   }
 
   private void reconnectIfDrained() {
@@ -337,11 +361,8 @@ public final class ClientSession {
       offeredReferenceData = resources.referenceData;
       long digest = offeredReferenceData == null ? 0 : offeredReferenceData.getDigest();
       long fillEpoch = reports == null ? 0 : reports.getHighestFillEpoch();
-      Logon request = new Logon(token, streamId, fillEpoch, digest).withHistoryId(historyId);
       resources.encoder.writeLogon(
-          connection.beginFrame(),
-          cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request),
-          /* acceptsClusterId= */ true);
+          connection.beginFrame(), createLogon(fillEpoch, digest), /* acceptsClusterId= */ true);
       connection.endFrame();
     }
 
@@ -373,11 +394,7 @@ public final class ClientSession {
           decoder.readNet(resources.net);
           onNet(resources.net);
         }
-        case PACKED_NETS -> {
-          while (frame.hasRemaining() && link.shouldContinueFrame()) {
-            onNet(PackedNets.readNet(frame, resources.net));
-          }
-        }
+        case PACKED_NETS -> onPackedNets(frame);
         case MARKET_DATA -> {
           if (marketStream == null) {
             throw new MalformedDataException("gateway sent market data without a subscription");
@@ -519,7 +536,24 @@ public final class ClientSession {
           onReport(resources.packedReport.readFrom(frame).unpackReport());
         }
       }
+      if (frame.hasRemaining()) {
+        deferRemainder(frame, this::onPackedReports);
+      }
       reconnectIfDrained();
+    }
+
+    private void onPackedNets(ByteReader frame) {
+      while (frame.hasRemaining() && link.shouldContinueFrame()) {
+        onNet(PackedNets.readNet(frame, resources.net));
+      }
+      if (frame.hasRemaining()) {
+        deferRemainder(frame, this::onPackedNets);
+      }
+    }
+
+    private void deferRemainder(ByteReader frame, Consumer<ByteReader> consumer) {
+      ByteReader remainder = new ByteReader(frame.readBytes(frame.getRemaining()));
+      link.deferDelivery(() -> consumer.accept(remainder));
     }
 
     private void onReport(ExecutionReport report) {

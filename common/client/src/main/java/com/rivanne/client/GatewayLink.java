@@ -1,10 +1,16 @@
 package com.rivanne.client;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.MessageType;
 import com.rivanne.protocol.wire.PackedRequests;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +48,11 @@ final class GatewayLink {
 
     /** Not called after {@link GatewayLink#close}. */
     void onDisconnect(String reason);
+
+    /** Returns whether {@link #onFrame} runs application code, and so needs a time slice. */
+    default boolean callsListener() {
+      return true;
+    }
   }
 
   private final LoopResources resources;
@@ -52,6 +63,8 @@ final class GatewayLink {
   private final long maxHeartbeatIntervalNs;
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
+  // Deliveries of the current connection's input. Reading pauses while there are any.
+  private final Deque<Runnable> backlog = new ArrayDeque<>(0);
   private @Nullable Attempt attempt;
   // A connection to the next gateway, without a logon. Its TLS handshake overlaps a timeout.
   private @Nullable Attempt standby;
@@ -67,6 +80,7 @@ final class GatewayLink {
   private boolean closed;
   private boolean readingPaused;
   private long loggedOnAtNs;
+  private long loggedOffAtNs;
   private long heartbeatSentAtNs;
   // Over all connections. The heartbeats of a closed connection count as answered.
   private long sentHeartbeatCount;
@@ -94,6 +108,27 @@ final class GatewayLink {
     mayReturn = !monitored && callTimeoutNs >= 2 * RETURN_TIMEOUT_NS;
     maxHeartbeatIntervalNs =
         monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
+    loggedOffAtNs = resources.loop.getTimeNs();
+    resources.deliveries.addMonitoredLinkCount(monitored ? 1 : 0);
+  }
+
+  /** Returns whether a cancel-on-disconnect link has only just started to wait for a logon. */
+  boolean isLogonUrgent(long nowNs) {
+    return monitored
+        && !loggedOn
+        && !closed
+        && nowNs - loggedOffAtNs < DeliveryScheduler.MAX_HOLD_NS;
+  }
+
+  boolean isReading() {
+    return !readingPaused && backlog.isEmpty();
+  }
+
+  /** Returns the gateways in the order in which this link would fail over to them. */
+  List<Endpoint.ClientPort> listGatewaysFromNext() {
+    List<Endpoint.ClientPort> rotatedGateways = new ArrayList<>(gateways);
+    Collections.rotate(rotatedGateways, -getNextGatewayIndex());
+    return rotatedGateways;
   }
 
   boolean isLoggedOn() {
@@ -127,7 +162,7 @@ final class GatewayLink {
 
   /** A session stays if a reconnect could exceed its grace period or the timeouts of its calls. */
   boolean shouldReturn() {
-    return gatewayIndex != 0 && canSendRequests() && mayReturn && !readingPaused;
+    return gatewayIndex != 0 && canSendRequests() && mayReturn && isReading();
   }
 
   /** Starts to drain the connection, and then connects to the preferred gateway. */
@@ -183,8 +218,7 @@ final class GatewayLink {
   void setReadingEnabled(boolean enabled) {
     if (loggedOn && readingPaused == enabled) {
       readingPaused = !enabled;
-      awaitingFrame = false;
-      getConnection().setReadingEnabled(enabled);
+      updateReading();
     }
   }
 
@@ -194,7 +228,7 @@ final class GatewayLink {
       drainReason = null;
     }
     // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
-    boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && !readingPaused;
+    boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && isReading();
     silence.countTick(
         mayLeaveEarly && hadPendingMessages && hasPendingMessages && isGatewaySilent());
     hadPendingMessages = hasPendingMessages;
@@ -202,13 +236,18 @@ final class GatewayLink {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
     }
-    if (silence.checkTimeout() || (awaitingFrame && !readingPaused && remainingResponseNs <= 0)) {
+    if (silence.checkTimeout() || (awaitingFrame && isReading() && remainingResponseNs <= 0)) {
       // The requests are sent again, so a gateway that resumes must not forward its old copies.
       getConnection().abort();
       reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
-    } else if (loggedOn
-        && (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages))) {
-      sendHeartbeat(nowNs);
+    } else if (loggedOn) {
+      if (monitored) {
+        remainingResponseNs -= resources.tickDelayNs;
+      }
+      if (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages)) {
+        sendHeartbeat(nowNs);
+      }
+      probeForClose(nowNs);
     }
     remainingResponseNs -= SessionGroup.TICK_NS;
     if (attempt != null) {
@@ -263,6 +302,10 @@ final class GatewayLink {
     return ++sentHeartbeatCount;
   }
 
+  long getSentHeartbeatCount() {
+    return sentHeartbeatCount;
+  }
+
   void recordHeartbeatAnswer() {
     answeredHeartbeatCount++;
   }
@@ -279,16 +322,42 @@ final class GatewayLink {
   }
 
   /**
-   * Returns whether to deliver the next element of the current frame. A cancel-on-disconnect
-   * session discards the rest once its connection has closed, so that it reconnects within its
-   * grace period.
+   * Returns whether to deliver the next element of the current frame. If not, pass the rest to
+   * {@link #deferDelivery}.
    */
   boolean shouldContinueFrame() {
-    probeForClose();
-    return loggedOn && !(monitored && getConnection().isClosed());
+    return loggedOn
+        && !(monitored && getConnection().isClosed())
+        && !resources.deliveries.hasSliceEnded();
+  }
+
+  /** Runs {@code delivery} in a later slice, before all other input, unless the connection ends. */
+  void deferDelivery(Runnable delivery) {
+    if (loggedOn) {
+      backlog.addFirst(delivery);
+      updateReading();
+    }
+  }
+
+  void deliverBacklog() {
+    try {
+      while (!backlog.isEmpty() && shouldContinueFrame()) {
+        backlog.remove().run();
+      }
+    } catch (MalformedDataException exception) {
+      reconnect("malformed frame: " + exception.getMessage());
+    } catch (RuntimeException | Error failure) {
+      // The rest of the frame is lost, so no later frame may follow.
+      reconnect("frame handler failed: " + failure);
+      throw failure;
+    }
+    if (loggedOn) {
+      updateReading();
+    }
   }
 
   void close() {
+    resources.deliveries.addMonitoredLinkCount(monitored && !closed ? -1 : 0);
     closed = true;
     dropConnection();
     dropStandby();
@@ -297,13 +366,35 @@ final class GatewayLink {
   /**
    * Behind the backlog of a slow listener, only a failed write shows that the gateway has closed.
    */
-  private void probeForClose() {
-    if (monitored && loggedOn) {
-      long nowNs = resources.loop.getTimeNs();
-      if (nowNs - resources.lastTickNs > CLOSE_PROBE_INTERVAL_NS
-          && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
-        flushHeartbeat(nowNs);
-      }
+  private void probeForClose(long nowNs) {
+    if (monitored && !backlog.isEmpty() && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
+      flushHeartbeat(nowNs);
+    }
+  }
+
+  private void updateReading() {
+    awaitingFrame = false;
+    getConnection().setReadingEnabled(isReading());
+    if (!backlog.isEmpty()) {
+      resources.deliveries.addWaitingLink(this);
+    }
+  }
+
+  private void receiveFrame(ByteReader frame) {
+    if (!loggedOn
+        || !handler.callsListener()
+        || (backlog.isEmpty() && !resources.deliveries.hasSliceEnded())) {
+      handler.onFrame(frame);
+      return;
+    }
+    byte[] bytes = frame.readBytes(frame.getRemaining());
+    Runnable delivery = () -> handler.onFrame(new ByteReader(bytes));
+    // The close that follows an error discards the backlog.
+    if (resources.decoder.wrap(new ByteReader(bytes)) == MessageType.SESSION_ERROR) {
+      delivery.run();
+    } else {
+      backlog.add(delivery);
+      updateReading();
     }
   }
 
@@ -363,6 +454,10 @@ final class GatewayLink {
       attempt.connection.close();
     }
     attempt = null;
+    backlog.clear();
+    if (loggedOn) {
+      loggedOffAtNs = resources.loop.getTimeNs();
+    }
     answeredHeartbeatCount = sentHeartbeatCount;
     loggedOn = false;
     drainReason = null;
@@ -391,8 +486,7 @@ final class GatewayLink {
       awaitingFrame = false;
       activity.receivedFrame = true;
       frameCount++;
-      handler.onFrame(frame);
-      probeForClose();
+      receiveFrame(frame);
     }
 
     @Override

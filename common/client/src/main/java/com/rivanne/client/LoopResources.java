@@ -35,6 +35,7 @@ final class LoopResources {
   final NetChange net = new NetChange();
   final OrderRequest request = new OrderRequest();
   final InFlightRequests inFlightRequests = new InFlightRequests();
+  final DeliveryScheduler deliveries;
 
   /**
    * The links whose backoff has ended, busiest first. After a gateway's death, their simultaneous
@@ -48,8 +49,8 @@ final class LoopResources {
   /** The number of standby connections of {@link GatewayLink} that may still open in this tick. */
   int standbyPermitCount;
 
-  /** When the latest tick started. */
-  long lastTickNs;
+  /** The time by which listeners have delayed the current tick. */
+  long tickDelayNs;
 
   /** When the sessions last checked whether a heartbeat is due. */
   long lastHeartbeatCheckNs;
@@ -70,8 +71,8 @@ final class LoopResources {
   LoopResources(EventLoop loop, LongConsumer heartbeatFlusher) {
     this.loop = loop;
     this.heartbeatFlusher = heartbeatFlusher;
-    lastTickNs = loop.getTimeNs();
-    lastHeartbeatCheckNs = lastTickNs;
+    deliveries = new DeliveryScheduler(loop);
+    lastHeartbeatCheckNs = loop.getTimeNs();
     reconnectingLinks =
         new PacedQueue<>(
             loop,

@@ -24,7 +24,7 @@ final class MarketStream {
   // By instrument ID, the heartbeat whose answer ends the events of the instrument's earlier
   // subscriptions.
   private long[] startHeartbeats = {};
-  // The rest of a frame whose connection closed. The shard's position already includes it.
+  // The rest of a frame, which outlasts its connection. The shard's position already includes it.
   private @Nullable MarketData deferredData;
   // The instruments whose events in deferredData belong to their current subscriptions.
   private final BitSet deferredInstrumentIds = new BitSet();
@@ -71,15 +71,31 @@ final class MarketStream {
     if (shard >= reportSequences.length) {
       throw new MalformedDataException("unknown shard " + shard);
     }
-    MarketData earlierData = deferredData;
-    if (earlierData != null) {
-      deferredData = null;
-      deliverEvents(earlierData, /* deferred= */ true);
-    }
-    if (deferredData == null) {
+    if (tryDeliverDeferredData()) {
       reportSequences[shard] = data.reportSequence();
       deliverEvents(data, /* deferred= */ false);
+      if (deferredData != null) {
+        link.deferDelivery(this::resumeDelivery);
+      }
+    } else {
+      MarketData copy = data.copyEventsFrom(0);
+      link.deferDelivery(() -> onMarketData(copy));
     }
+  }
+
+  private void resumeDelivery() {
+    if (!tryDeliverDeferredData()) {
+      link.deferDelivery(this::resumeDelivery);
+    }
+  }
+
+  private boolean tryDeliverDeferredData() {
+    MarketData data = deferredData;
+    if (data != null) {
+      deferredData = null;
+      deliverEvents(data, /* deferred= */ true);
+    }
+    return deferredData == null;
   }
 
   private void deliverEvents(MarketData data, boolean deferred) {

@@ -59,7 +59,7 @@ public final class SessionGroup {
 
   private void runTick() {
     long nowNs = resources.loop.getTimeNs();
-    resources.lastTickNs = nowNs;
+    resources.tickDelayNs = resources.deliveries.computeTickDelayNs(nowNs);
     resources.lastHeartbeatCheckNs = nowNs;
     resources.probePermitCount = MAX_PROBES_PER_TICK;
     resources.standbyPermitCount = MAX_STANDBYS_PER_TICK;
@@ -72,5 +72,7 @@ public final class SessionGroup {
     if (!sessions.isEmpty()) {
       resources.loop.schedule(TICK_NS, this::runTick);
     }
+    resources.deliveries.runSlice(
+        () -> sessions.stream().anyMatch(session -> session.isLogonUrgent(nowNs)));
   }
 }

@@ -75,6 +75,7 @@ final class FakeVenue {
   int leaderlessShard = -1;
 
   int attemptCount;
+  int openConnectionCount;
   long lastReportSequence;
   long settledEpoch;
   final Map<Integer, BitSet> marketInstrumentIdsByShard = new HashMap<>();
@@ -132,6 +133,7 @@ final class FakeVenue {
     Session(int nodeId, Connection connection) {
       this.nodeId = nodeId;
       this.connection = connection;
+      openConnectionCount++;
     }
 
     @Override
@@ -160,6 +162,7 @@ final class FakeVenue {
     @Override
     public void onClose(Connection source, String reason) {
       streamTimer.cancel();
+      openConnectionCount--;
     }
 
     private void onLogon(Logon logon) {

@@ -10,6 +10,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.PackedReport;
@@ -28,11 +29,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowListenerTest {
   private static final int EVENT_COUNT = 400;
   private static final int CALLBACK_MS = 25;
+  private static final ClientOptions MONITORED =
+      ClientOptions.DEFAULT.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
 
   private final ClientFixture fixture = new ClientFixture(1);
   private final EventLoop loop = fixture.clientHost.getEventLoop(0);
@@ -40,6 +42,7 @@ class SlowListenerTest {
   private long listenerTimeMs;
   private final List<Long> flushTimesMs = new ArrayList<>(List.of(0L));
   private final List<Long> deliveredSequences = new ArrayList<>();
+  private final List<RivanneClient> clients = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final List<ConnectionHandler> handlers = new ArrayList<>();
 
@@ -106,28 +109,18 @@ class SlowListenerTest {
 
   @Test
   void shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades() {
-    MarketDataListener listener =
-        new MarketDataListener() {
-          @Override
-          public void onTrade(Trade trade) {
-            recordSlowCallback(trade.sequence());
-          }
-        };
-    fixture.awaitValue(connectClient().subscribeMarketData(List.of("AAA"), listener));
-    fixture.runForMs(100);
+    subscribeToTrades();
     fixture.venue.getCurrentGateway().killProcess();
 
     assertReconnectDuringFrame(encodeTrades(1, EVENT_COUNT - 1));
 
     fixture.runForMs(100);
     deliverFrame(encodeTrades(EVENT_COUNT, EVENT_COUNT));
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
     assertAllEventsDelivered();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The answers to heartbeats wait behind the backlog, so their absence goes unnoticed",
-      withExceptions = AssertionError.class)
   void shouldLeaveASilentGatewayDuringAFrameOfReports() {
     ByteWriter frame = subscribeToReportBacklog();
     fixture.venue.getCurrentGateway().pauseProcess();
@@ -138,6 +131,106 @@ class SlowListenerTest {
     // The grace period starts after 3 s of silence.
     assertThat(listenerTimeMs)
         .isLessThan(3_000 + CancelOnDisconnect.DEFAULT.gracePeriod().toMillis());
+  }
+
+  @Test
+  void shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded() {
+    ByteWriter frame = subscribeToReportBacklog();
+    var silentGateway = fixture.venue.getCurrentGateway();
+    silentGateway.pauseProcess();
+
+    deliverFrame(frame);
+    fixture.runUntil(() -> fixture.venue.getCurrentGateway() != silentGateway);
+
+    assertThat(listenerTimeMs).isLessThan(3_000);
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
+    fixture.runForMs(15_000);
+    assertAllEventsDelivered();
+    assertThat(fixture.venue.logons).extracting(Logon::gracePeriodMs).containsOnly(2_000);
+    assertThat(fixture.venue.logons.stream().map(Logon::sessionId).distinct()).hasSize(1);
+    assertThat(fixture.venue.openConnectionCount).isEqualTo(2);
+    fixture.venue.startGateways();
+    fixture.runUntil(() -> fixture.venue.openConnectionCount == 1);
+  }
+
+  @Test
+  void shouldCloseBothConnectionsWithTheClient() {
+    ByteWriter frame = subscribeToReportBacklog();
+    deliverFrame(frame);
+    fixture.runUntil(() -> fixture.venue.openConnectionCount == 2);
+
+    clients.getFirst().close();
+
+    fixture.runUntil(() -> fixture.venue.openConnectionCount == 0);
+    assertThat(deliveredSequences).hasSizeLessThan(EVENT_COUNT);
+  }
+
+  @Test
+  void shouldDeliverSlicedFramesOfTradesInOrder() {
+    subscribeToTrades();
+    ConnectionHandler handler = handlers.getLast();
+
+    loop.execute(
+        () -> {
+          for (int first = 1; first < EVENT_COUNT; first += 100) {
+            byte[] frame = encodeTrades(first, first + 99).toByteArray();
+            handler.onFrame(connections.getLast(), new ByteReader(frame));
+          }
+        });
+
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
+    assertAllEventsDelivered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReconnectDuringTheBacklogOfAnotherSession(boolean pauseGateway) {
+    List<ClientSession> sessions = new ArrayList<>();
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onReport(ExecutionReport report) {
+            recordSlowCallback(report.getFillSequence());
+          }
+        };
+    var group = new SessionGroup(createLoopProxy());
+    var gateways = fixture.venue.getGateways();
+    loop.execute(() -> group.openSession(gateways, FakeVenue.TOKEN, MONITORED, listener));
+    fixture.runForMs(100);
+    var failingGateway = fixture.venue.getCurrentGateway();
+    loop.execute(
+        () ->
+            sessions.add(
+                group.openSession(gateways, FakeVenue.TOKEN, ClientOptions.DEFAULT, listener)));
+    fixture.runForMs(100);
+    int topicMask = ReportTopic.FILLS.getMask();
+    loop.execute(
+        () -> sessions.getFirst().subscribe(FakeVenue.FIRMS, topicMask, ReportCursor.BEGINNING));
+    fixture.runForMs(100);
+
+    deliverFrame(encodeReportBacklog());
+    if (pauseGateway) {
+      failingGateway.pauseProcess();
+    } else {
+      failingGateway.killProcess();
+    }
+    fixture.runUntil(() -> fixture.venue.logons.size() == 3);
+
+    assertThat(listenerTimeMs).isLessThan(pauseGateway ? 3_000 : 1_000);
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
+    assertAllEventsDelivered();
+  }
+
+  private void subscribeToTrades() {
+    MarketDataListener listener =
+        new MarketDataListener() {
+          @Override
+          public void onTrade(Trade trade) {
+            recordSlowCallback(trade.sequence());
+          }
+        };
+    fixture.awaitValue(connectClient().subscribeMarketData(List.of("AAA"), listener));
+    fixture.runForMs(100);
   }
 
   /** Returns the frame with which a gateway would send the whole backlog. */
@@ -154,6 +247,10 @@ class SlowListenerTest {
             .subscribe(
                 FakeVenue.FIRMS, Set.of(ReportTopic.FILLS), ReportCursor.BEGINNING, listener));
     fixture.runForMs(100);
+    return encodeReportBacklog();
+  }
+
+  private ByteWriter encodeReportBacklog() {
     fixture.venue.lastReportSequence = EVENT_COUNT;
     fixture.venue.leaderlessShard = 1;
     ByteWriter frame = new ByteWriter();
@@ -202,10 +299,11 @@ class SlowListenerTest {
   }
 
   private RivanneClient connectClient() {
-    var options = ClientOptions.DEFAULT.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
-    return fixture.awaitValue(
-        RivanneClient.connect(
-            createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, options));
+    clients.add(
+        fixture.awaitValue(
+            RivanneClient.connect(
+                createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, MONITORED)));
+    return clients.getLast();
   }
 
   private void assertHeartbeatsDuringCallbacks() {

@@ -1,0 +1,23 @@
+# A listener's backlog hid a silent gateway, and delayed other sessions
+
+**Found by** the fix of [a delayed reconnect](slow-listener-delays-reconnect.md) (a model).
+
+**Symptom.** With 20 ms for each of 60,000 past reports, a paused gateway made cancel-on-disconnect fire. So did a killed one, for a
+session without a subscription whose `SessionGroup` had another session with such a backlog.
+
+**Cause.** One iteration of the client's loop delivered all that it had read, which took minutes, and ran no timer and no handshake. The
+answers to heartbeats also wait behind the backlog, so their absence says nothing.
+
+**Fix.** In a group with a cancel-on-disconnect session, `DeliveryScheduler` gives listeners 100 ms between ticks. The rest of the input
+waits in memory, with reading paused, so it is bounded by one read. Backlogs wait for up to 1 s while such a session logs on, because a
+handshake takes several iterations. If other input delays a heartbeat's answer by 1 s, `KeepaliveLink` logs the session on a second time.
+That connection carries only heartbeats, and fails over like any other. It runs on the same loop, so a hung program still loses its orders.
+
+Treating the late answer as a timeout would reconnect every 2.5 s during a catch-up, and each reconnect can exceed a short grace period.
+
+**Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
+`shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
+was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.
+
+**Cost.** One clock read for each event in such a group; not measured. A session with a backlog uses two of its credential's connections, and
+the second logon counts as the session's latest. Requests still go to the silent gateway until its backlog has been delivered.
