@@ -6,6 +6,10 @@
 
 **Fix.** For an OrderStatusRequest, a used-up ID yields to an earlier day's order, with `trading_day N` in the `Text`.
 
-**Test.** `FixDayOpenTest.shouldKeepOrderStatusAfterCancelOnNextDay`.
+**A later find.** An independent test of FIX (a model) saw that this gave yesterday's `filled` to an order that today had rejected as stale. The gateway
+records that rejection with a cancel that names itself. Such a use no longer yields, in a status or an OrderCancelReject. Only queries changed.
 
-**Cost.** If today's order under that ID was rejected as stale, the status is also that of the earlier day's order, with its day.
+**Tests.** `FixDayOpenTest.shouldKeepOrderStatusAfterCancelOnNextDay` and `shouldNotGiveEarlierDaysStatusToOrderRejectedAsStale`.
+
+**Cost.** One more search for an ID that another cancel has used up. If an order arrives after such a cancel, the shard records nothing
+about it, so the status remains that of the earlier day's order, with its day.

@@ -53,7 +53,7 @@ final class OrderLookup {
         result -> callback.accept(selectRejectionOrOrder(reference, result)));
   }
 
-  /** As {@link #findOrder}, but an ID that a cancel used up yields to an earlier day's order. */
+  /** As {@link #findOrder}, but a used-up ID yields to the earlier order that the shard adds. */
   void findOrderStatus(OrderReference reference, Consumer<Result> callback) {
     submitQuery(
         reference,

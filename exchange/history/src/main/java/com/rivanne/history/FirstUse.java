@@ -22,6 +22,8 @@ final class FirstUse {
   private long orderSequence;
   private int sendDay;
   private int day;
+  // Whether the request had the ID as its own, and not only as its original ID.
+  private boolean ownId;
 
   /** Returns the use of the ID {@code id} of {@code firm} by {@code event}, or null. */
   static @Nullable FirstUse findInEvent(Event event, int eventDay, int firm, ClientOrderId id) {
@@ -58,6 +60,11 @@ final class FirstUse {
     return reason == Reason.CANCELLED_BEFORE_ARRIVAL;
   }
 
+  /** Returns whether a cancel that names itself used the ID up. False after {@link #readFrom}. */
+  boolean isUsedUpByOwnCancel() {
+    return ownId && isUsedUp();
+  }
+
   long getOrderId(int shard) {
     boolean hasOrder = reason == Reason.NONE && request.getAction() != Action.MASS_CANCEL;
     return hasOrder ? OrderIds.createOrderId(shard, orderSequence) : OrderIds.NONE;
@@ -79,6 +86,7 @@ final class FirstUse {
   /** Takes the use of the ID that the request of {@code event} carried. */
   FirstUse setToOwnId(Event event, int eventDay) {
     day = eventDay;
+    ownId = true;
     sendDay = event.lateRequestDay == 0 ? eventDay : event.lateRequestDay;
     request.copyFrom(event.request);
     reason = event.getReason();
@@ -94,6 +102,7 @@ final class FirstUse {
     setToOwnId(event, eventDay);
     request.getClientOrderId().copyFrom(request.getOriginalClientOrderId());
     reason = Reason.CANCELLED_BEFORE_ARRIVAL;
+    ownId = false;
     return this;
   }
 
@@ -152,5 +161,6 @@ final class FirstUse {
     orderSequence = reader.readVarLong();
     sendDay = reader.readVarInt();
     day = reader.readVarInt();
+    ownId = false;
   }
 }

@@ -85,13 +85,11 @@ final class HistoryReader {
       int maxLookups,
       Set<ClientOrderId> visitedIds,
       LongConsumer callback) {
-    searchRequest(
+    searchNamedUse(
         firm,
         instrumentId,
         id,
         dayEnds,
-        // A cancel that used the ID up yields to an earlier day's use.
-        new DayScope(dayEnds.getOpenDay(), /* named= */ false),
         use -> {
           if (use == null || !use.isRejectedChange()) {
             callback.accept(use == null ? OrderIds.NONE : use.getOrderId(shard));
@@ -106,6 +104,33 @@ final class HistoryReader {
           } else {
             queryNamedOrder(
                 firm, instrumentId, originalId, dayEnds, maxLookups, visitedIds, callback);
+          }
+        });
+  }
+
+  /**
+   * Finds the latest use of {@code id}. One that a cancel has only named yields to an earlier day's
+   * use, unless that cancel names itself, because it then stands for a request with that ID.
+   */
+  private void searchNamedUse(
+      int firm,
+      int instrumentId,
+      ClientOrderId id,
+      DayEnds dayEnds,
+      Consumer<@Nullable FirstUse> callback) {
+    int day = dayEnds.getOpenDay();
+    searchRequest(
+        firm,
+        instrumentId,
+        id,
+        dayEnds,
+        new DayScope(day, /* named= */ true),
+        use -> {
+          if (use == null || !use.isUsedUp() || use.isUsedUpByOwnCancel()) {
+            callback.accept(use);
+          } else {
+            var scope = new DayScope(day, /* named= */ false);
+            searchRequest(firm, instrumentId, id, dayEnds, scope, callback);
           }
         });
   }
