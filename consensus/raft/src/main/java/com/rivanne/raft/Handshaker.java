@@ -42,6 +42,19 @@ final class Handshaker {
     return answers;
   }
 
+  /** Returns whether every peer has told the local boot which boots it remembers. */
+  boolean isConfirmedByAllPeers() {
+    return local.getPeerIds().stream().allMatch(confirmedIds::get);
+  }
+
+  /** Starts the handshake of a new local boot. */
+  void restartHandshake() {
+    confirmedIds.clear();
+    reportedIds.clear();
+    answers = new Tally(config, local);
+    requestAnswers();
+  }
+
   /** Completes the handshake on the operator's assertion that the stored term is current. */
   void skipQuorum() {
     answers = null;

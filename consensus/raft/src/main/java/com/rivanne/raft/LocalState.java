@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The term, membership, trust and crash vector of a replica, and the only sender of its messages.
@@ -24,14 +25,15 @@ final class LocalState {
   private final RaftConfig config;
   private final WriteTracker writes;
   private final RaftOutput output;
-  private final long localBootId;
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
   // The peers whose entry in bootIds is among retiredBoots.
   private final BitSet retiredPeerIds = new BitSet();
   // By node ID; 0 until a handshake has established the peer's boot.
   private long[] bootIds = {};
   private RetiredBoots retiredBoots = RetiredBoots.NONE;
-  private boolean isAdmitted;
+  // The value of retiredBoots when a quorum admitted the local boot, or null before that.
+  private @Nullable RetiredBoots bootsAtAdmission;
+  private long localBootId;
   private long term;
   private Membership membership;
   private List<Integer> peerIds;
@@ -53,10 +55,25 @@ final class LocalState {
     this.output = output;
     term = hardState.term();
     trust = hardState.damaged() ? Trust.DAMAGED : Trust.SUSPECT;
-    localBootId = random.nextLong(1, Long.MAX_VALUE);
     membership = hardState.membership();
     peerIds = membership.getPeerIds(config.localId());
     requestedPlacement = membership.target();
+    drawBootId(random);
+  }
+
+  /** Retires the local boot, and continues as one that has just started on the same storage. */
+  void startNewBoot(RandomGenerator random) {
+    retiredBoots = retiredBoots.withBoot(config.localId(), localBootId);
+    bootsAtAdmission = null;
+    withheldMessages.clear();
+    if (trust == Trust.TRUSTED) {
+      trust = Trust.SUSPECT;
+    }
+    drawBootId(random);
+  }
+
+  private void drawBootId(RandomGenerator random) {
+    localBootId = random.nextLong(1, Long.MAX_VALUE);
     setBootId(config.localId(), localBootId);
   }
 
@@ -147,7 +164,20 @@ final class LocalState {
 
   /** Records that a quorum has told this boot about the node's earlier boots. */
   void markAdmitted() {
-    isAdmitted = true;
+    bootsAtAdmission = retiredBoots;
+  }
+
+  /** Returns whether {@code bootId}, of this node, may have started after the local boot. */
+  boolean mayBeLaterBoot(long bootId) {
+    return bootsAtAdmission != null
+        && bootId != 0
+        && bootId != localBootId
+        && !bootsAtAdmission.contains(config.localId(), bootId);
+  }
+
+  /** Returns whether {@code others} may have contained the local boot, and evicted it. */
+  boolean mayBeEvictedFrom(RetiredBoots others) {
+    return bootsAtAdmission != null && others.mayHaveEvictedSince(retiredBoots, config.localId());
   }
 
   RetiredBoots getRetiredBoots() {
@@ -160,8 +190,7 @@ final class LocalState {
    */
   void mergeRetiredBoots(Attestation attestation) {
     int localId = config.localId();
-    if (attestation.retiredBoots().contains(localId, localBootId)
-        || (isAdmitted && attestation.retiredBoots().mayHaveEvictedSince(retiredBoots, localId))) {
+    if (attestation.retiredBoots().contains(localId, localBootId)) {
       throw new RetiredBootException(localId);
     }
     retiredBoots = retiredBoots.merge(attestation.retiredBoots());

@@ -1,6 +1,7 @@
 package com.rivanne.raft;
 
 import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.FollowerResponse;
 import com.rivanne.raft.Message.Handshake;
@@ -225,6 +226,7 @@ final class RoleMachine {
   }
 
   private void onHandshake(int peerId, Message message, Handshake handshake) {
+    checkForLaterBoots(peerId, handshake.attestation());
     boolean wasComplete = handshaker.isComplete();
     if (handshaker.onHandshake(peerId, message, handshake)) {
       onPeerDisconnected(peerId);
@@ -235,6 +237,33 @@ final class RoleMachine {
     if (!wasComplete && handshaker.isComplete()) {
       onHandshakeComplete();
     }
+  }
+
+  /**
+   * Handles boots of this node that may have followed the local one, among peers that have since
+   * forgotten it. The local storage would then be an old disk. They may also be earlier boots that
+   * only {@code peerId} remembers, so in doubt the replica continues as after a restart.
+   */
+  private void checkForLaterBoots(int peerId, Attestation attestation) {
+    boolean mayBeEvicted = local.mayBeEvictedFrom(attestation.retiredBoots());
+    if (mayBeEvicted && handshaker.isConfirmedByAllPeers()) {
+      throw new RetiredBootException(config.localId());
+    }
+    if (mayBeEvicted
+        || (local.getMembership().isVoter(peerId)
+            && local.mayBeLaterBoot(attestation.getBootId(config.localId())))) {
+      // Throws if the peer knows that the local boot is retired.
+      local.mergeRetiredBoots(attestation);
+      startNewBoot();
+    }
+  }
+
+  private void startNewBoot() {
+    stepDown();
+    elector.abandonCampaign();
+    receiver = null;
+    local.startNewBoot(random);
+    handshaker.restartHandshake();
   }
 
   private void onLeaderRequest(int peerId, LeaderRequest request) {
@@ -293,6 +322,7 @@ final class RoleMachine {
   }
 
   private void onVote(int peerId, Vote vote) {
+    checkForLaterBoots(peerId, vote.attestation());
     local.mergeRetiredBoots(vote.attestation());
     elector.recordVote(peerId, vote);
     advanceCampaign();

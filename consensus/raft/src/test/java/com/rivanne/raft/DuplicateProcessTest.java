@@ -2,6 +2,7 @@ package com.rivanne.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,52 @@ class DuplicateProcessTest {
   }
 
   @Test
+  void shouldKeepAnEntryAfterAllOtherProcessesHaveRestartedTogether() {
+    admitDuplicate();
+    List.of(group.duplicate, group.getNode(0), group.getNode(1)).forEach(TestNode::restartProcess);
+    group.runUntilStable();
+
+    assertOriginalElectsNoLeader();
+
+    connectToDuplicate();
+    group.healNetwork();
+    group.runUntilStable();
+    assertThat(group.getAppliedCommands(2)).containsExactly("a");
+    connectToDuplicate(0);
+    group.runUntilStable();
+    assertThat(group.duplicate.isUp()).isFalse();
+    connectToDuplicate();
+    group.runUntilStable();
+    group.assertConverged("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No replica that the earlier process reaches names the later one",
+      withExceptions = AssertionError.class)
+  void shouldKeepAnEntryIfTheEarlierProcessReachesOnlyPeersThatHaveRestartedAgain() {
+    TestGroup ledger = TestGroup.startGroup(5);
+    ledger.duplicatePeerIds.set(0, 4);
+    ledger.startDuplicate(4);
+    IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
+    ledger.runUntilStable();
+    for (int id : List.of(2, 3)) {
+      ledger.duplicatePeerIds.clear(id);
+      ledger.getNode(id).restartProcess();
+      ledger.runUntilStable();
+    }
+    ledger.getLeader().replica.transferLeadership(0);
+    ledger.runUntilStable();
+
+    ledger.blockPackets(
+        packet -> !packet.hasEndpoint(4) && packet.senderId() < 2 != packet.receiverId() < 2);
+    ledger.replicateCommand(0, "a");
+    ledger.runUntilStable();
+
+    assertThat(ledger.getLeaderIds()).containsExactly(0);
+  }
+
+  @Test
   void shouldRefuseTheEarlierProcessAfterItsBootIdHasBeenEvicted() {
     admitDuplicate();
     for (int round = 0; round < 2 * RetiredBoots.MAX_BOOTS_PER_NODE; round++) {
@@ -50,11 +97,17 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The sequences of retired boots restart at 0 after a trusted start",
-      withExceptions = RetiredBootException.class)
   void shouldKeepASingleProcessAfterACrashLoopAndATrustedStart() {
     assertProcessSurvivesTrust(RetiredBoots.MAX_BOOTS_PER_NODE + 3);
+  }
+
+  @Test
+  void shouldKeepASingleProcessThatOnlyTrustedPeersHaveAdmitted() {
+    TestGroup ledger = createLedgerWithIsolatedNode(RetiredBoots.MAX_BOOTS_PER_NODE + 3);
+    IntStream.range(1, 4).forEach(id -> ledger.getReplica(id).trustDisk());
+    ledger.runUntilStable();
+
+    assertConvergenceAfterHealing(ledger);
   }
 
   @ParameterizedTest
@@ -69,8 +122,18 @@ class DuplicateProcessTest {
     assertThat(retirementCount).isGreaterThan(SEED_COUNT);
   }
 
-  /** Node 4 keeps its memory of node 0's boots while the others restart without it. */
   private static void assertProcessSurvivesTrust(int restartCount) {
+    TestGroup ledger = createLedgerWithIsolatedNode(restartCount);
+    IntStream.range(0, 4).forEach(id -> ledger.getReplica(id).trustDisk());
+    ledger.runUntilStable();
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+
+    assertConvergenceAfterHealing(ledger);
+  }
+
+  /** Node 4 keeps its memory of node 0's boots while the others restart without it. */
+  private static TestGroup createLedgerWithIsolatedNode(int restartCount) {
     TestGroup ledger = TestGroup.startGroup(5);
     for (int round = 0; round < restartCount; round++) {
       ledger.getNode(0).restartProcess();
@@ -78,15 +141,17 @@ class DuplicateProcessTest {
     }
     ledger.isolateNodes(4);
     IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
-    IntStream.range(0, 4).forEach(id -> ledger.getReplica(id).trustDisk());
-    ledger.runUntilStable();
-    ledger.getNode(0).restartProcess();
-    ledger.runUntilStable();
+    return ledger;
+  }
 
+  private static void assertConvergenceAfterHealing(TestGroup ledger) {
     ledger.healNetwork();
     ledger.runUntilStable();
 
     assertThat(ledger.getNode(0).isUp()).isTrue();
+    ledger.replicateCommand(ledger.getLeader().id, "a");
+    ledger.runUntilStable();
+    ledger.assertConverged("a");
   }
 
   private static int runSeed(int size, int spareCount, long seed) {
@@ -100,7 +165,7 @@ class DuplicateProcessTest {
   }
 
   /** The leader commits with the duplicate. The third replica then reaches only the original. */
-  private void assertOriginalCompletesNoQuorum() {
+  private void assertOriginalElectsNoLeader() {
     group.getLeader().replica.transferLeadership(0);
     group.runUntilStable();
     group.isolateNodes(1);
@@ -111,6 +176,10 @@ class DuplicateProcessTest {
     group.isolateNodes(0);
     group.runUntilStable();
     assertThat(group.getLeaderIds()).isEmpty();
+  }
+
+  private void assertOriginalCompletesNoQuorum() {
+    assertOriginalElectsNoLeader();
     assertThat(group.getNode(2).isUp()).isFalse();
 
     connectToDuplicate(0, 1);

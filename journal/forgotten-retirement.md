@@ -1,0 +1,26 @@
+# Peers that restarted together forgot a retired process
+
+**Found by.** Reading, during the fix of [a false retirement](false-retirement.md) (a model).
+
+**Symptom.** A matching node was paused, and a copy of it started at its address. The copy and both peers then restarted together. An order
+was committed by the copy and one peer. The original resumed, and elected the other peer, whose log lacked the order. On real
+processes, both peers then exited.
+
+**Cause.** [Retired boots](two-processes-of-one-node.md) are kept in memory only. The original was still trusted, and superseded the copy.
+
+**Fix.** A replica to which a voter names a boot of its node that its handshake did not reveal starts a new boot, and so is suspect.
+
+**Tests.** `DuplicateProcessTest.shouldKeepAnEntryAfterAllOtherProcessesHaveRestartedTogether`. With such restarts added to the randomized
+runs for a trial, 2 of 1,500 seeds of three voters failed before the fix, and none after it.
+
+**Cost.** As for a false retirement, also where the unknown boot was an earlier one that only that voter had reached.
+
+## Open: five voters, and moves
+
+If the original reaches only peers that have restarted again, or that have joined since, none of them names the copy.
+`shouldKeepAnEntryIfTheEarlierProcessReachesOnlyPeersThatHaveRestartedAgain` is expected to fail.
+
+| Not built | Why |
+|---|---|
+| Store the retired boots | Peers that restart before the copy starts never retire the original. |
+| Spread the boots that third nodes know, and ignore a node until it has retired them | Probably sufficient, but it changes the protocol, and every restart's path through it. |
