@@ -3,7 +3,6 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.rivanne.deployment.Address;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
@@ -11,9 +10,8 @@ import com.rivanne.deployment.Listener;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -21,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** A second cluster directory stands for the machine that matching-2 has left. */
 class SuccessorTest extends UpFixture {
   private static final String NODE_NAME = "matching-2";
+  // The only peer that the copy reaches, because the node with the lower ID connects.
+  private static final String PEER_NAME = "matching-3";
 
   private final PortAllocator ports = new PortAllocator();
 
@@ -78,18 +78,25 @@ class SuccessorTest extends UpFixture {
     ClusterDirectory old = copySuccessorDirectory();
     var current = new ClusterDirectory(commands.clusterDirectory());
     new NodeProcesses(current).stopNodes(List.of(NODE_NAME));
+    waitForPeerEvent(current, "peer_lost");
+    Process successor;
     try {
-      Address metricsAddress = launchNode(old);
-      Polling.waitUntil("the copy has passed the check", () -> isListening(metricsAddress));
-      launchNode(current);
+      launchNode(old);
+      waitForPeerEvent(current, "peer_connected");
+      successor = launchNode(current);
 
-      Polling.waitUntil(
-          "one process is superseded and exits",
-          () -> hasExited(old, "has superseded") || hasExited(current, "has superseded"));
+      Polling.waitUntil("the copy is superseded and exits", () -> hasExited(old, "has superseded"));
     } finally {
       new NodeProcesses(old).stopNodes(List.of(NODE_NAME));
     }
+
+    // The shard then needs the successor for its majority.
     commands.runInProcess("up").assertSuccess();
+    new NodeProcesses(current).stopNodes(List.of(PEER_NAME));
+    Path orders = writeOrderFile("1,a,new,RV0001,buy,limit,day,10.00,1,\n");
+    commands.runInProcess("replay", orders).assertSuccess();
+    commands.runInProcess("order query --firm 1 --client-order-id a").assertSuccess();
+    assertThat(successor.isAlive()).isTrue();
   }
 
   private ClusterDirectory copySuccessorDirectory() throws Exception {
@@ -102,22 +109,25 @@ class SuccessorTest extends UpFixture {
     return old;
   }
 
-  /** Returns the node's metrics address, which it binds after the check. */
-  private static Address launchNode(ClusterDirectory directory) throws IOException {
-    Deployment deployment = ClusterFileReader.readDeployment(directory);
-    var node = deployment.getNode(NODE_NAME);
-    new NodeProcesses(directory)
-        .startNode(
-            node, deployment, List.of("-Xms256m", "-Xmn128m", "-XX:-AlwaysPreTouch"), List.of());
-    return deployment.getAddresses(node).listeners().get(Listener.METRICS).listen();
+  /** Waits until {@code event} is the last that the peer has logged about the node. */
+  private static void waitForPeerEvent(ClusterDirectory directory, String event)
+      throws InterruptedException {
+    Polling.waitForValue(
+        PEER_NAME + " logs " + event,
+        () ->
+            contentOf(directory.getLogFile(PEER_NAME).toFile())
+                .lines()
+                .filter(line -> line.contains("\"peer\":\"" + NODE_NAME + "\""))
+                .reduce("", (_, last) -> last),
+        line -> line.contains(event));
   }
 
-  private static boolean isListening(Address address) {
-    try (var _ = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
-      return true;
-    } catch (IOException exception) {
-      return false;
-    }
+  private static Process launchNode(ClusterDirectory directory) throws IOException {
+    Deployment deployment = ClusterFileReader.readDeployment(directory);
+    var node = deployment.getNode(NODE_NAME);
+    return new NodeProcesses(directory)
+        .startNode(
+            node, deployment, List.of("-Xms256m", "-Xmn128m", "-XX:-AlwaysPreTouch"), List.of());
   }
 
   private static boolean hasExited(ClusterDirectory directory, String message) {
