@@ -18,4 +18,4 @@ start if the shard's time is far ahead and another process closed the day.
 **Cost.** A new entry type and snapshot version, and an optional field in the notice to gateways.
 
 **What remains.** A step forward while a shard's nodes are down gives them the same readings as a longer downtime, so the open seems earlier by
-that step. `FixVenueClockTest.shouldNotExecuteRepeatIfSlowClocksAreCorrectedWhileAllNodesAreDown` is expected to fail.
+that step. [A later fix](fix-unobserved-clock-step.md) protects orders from such a step of up to 2 minutes.

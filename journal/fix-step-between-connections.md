@@ -14,8 +14,6 @@ timestamp that the clock has shown at an earlier offset may be from then, so the
 
 **Cost.** Format 5 of the session state, and one more save after each Logon. A change to a gateway whose clock is ahead looks like a step. A new request
 under a reused ID then gets `unknown` if it was created within that difference of the open, and may precede the last connection's end. One of 300 seeds of
-`FixRandomizedCloseTest` showed that, with 2.1 s between the gateways, so that test now synchronizes their clocks.
+`FixRandomizedCloseTest` showed that, with 2.1 s between the gateways, so that test allows for their skew.
 
-**Still open.** A repeat on a session that first logs on after the step has the same bytes as a new request from a correct clock, so the session cannot tell them apart.
-A test that is expected to fail shows it. A step also stays hidden if the next gateway's clock is behind by as much:
-`FixDayOpenTest.shouldNotExecuteRepeatAfterBothClocksStepBack` is expected to fail, and no fix of that has been tried.
+A step before the first Logon, or one that the gateway's clock shares, has [its own entry](fix-unobserved-clock-step.md).

@@ -73,6 +73,7 @@ final class ActiveSession implements FixEngine.Listener {
   private long logoutArrivalTimeNs;
   // What the initiator's Logout expects, as after a second restore of one backup; otherwise 0.
   private int logoutExpectedSequence;
+  private boolean gapDetected;
   private boolean closed;
 
   ActiveSession(VenueSession venue, FixLink link, Message logon, Runnable closeHandler) {
@@ -110,6 +111,7 @@ final class ActiveSession implements FixEngine.Listener {
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
     possibleRefusalCount = options.logonSequence() - initialState.nextInboundSequence();
+    gapDetected = possibleRefusalCount > 0;
   }
 
   void answerLogon(long arrivalTimeNs) {
@@ -186,6 +188,7 @@ final class ActiveSession implements FixEngine.Listener {
       } else if (sequence <= messages.getNextTargetMsgSeqNum()) {
         dispatchMessage(message);
       } else if (gapBudget.tryAddMessage(text.length(), message.isAdmin())) {
+        gapDetected = true;
         dispatchMessage(message);
         repeatOverdueResendRequest(sequence);
       } else {
@@ -274,7 +277,8 @@ final class ActiveSession implements FixEngine.Listener {
     progressUnsaved |= advanceTradingDay();
     possibleRefusalCount -= resent ? 1 : 0;
     var request =
-        new FixRequest(message, sequence, resent, resent ? requestDays.getDay(sequence) : 0);
+        new FixRequest(
+            message, sequence, resent, resent ? requestDays.getDay(sequence) : 0, gapDetected);
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
     }

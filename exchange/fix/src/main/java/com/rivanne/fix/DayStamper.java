@@ -3,7 +3,6 @@ package com.rivanne.fix;
 import com.rivanne.client.ClientSession;
 import com.rivanne.fix.InitiatorClock.RequestTimes;
 import com.rivanne.fix.OrderSubmitter.ResultCallback;
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -300,11 +299,13 @@ final class DayStamper {
   }
 
   private TimeInterval computeCreationTime(WaitingRequest waiting) {
-    Action action = waiting.order().getAction();
-    boolean canTrade = action != Action.CANCEL && action != Action.MASS_CANCEL;
-    return canAwaitHeartbeat()
+    FixRequest request = waiting.request();
+    if (request.isCancel() && !canAwaitHeartbeat()) {
+      return clock.estimateCancelCreationTime(waiting.times(), loop.getTimeNs());
+    }
+    return request.isCancel() || request.isPossibleDuplicate()
         ? clock.computeCreationTime(waiting.times(), loop.getTimeNs())
-        : clock.estimateCreationTime(waiting.times(), canTrade, loop.getTimeNs());
+        : clock.computeOrderCreationTime(waiting.times(), loop.getTimeNs());
   }
 
   private boolean containsOpen(int shard, TimeInterval time) {

@@ -23,7 +23,7 @@ final class FixRequest {
   private final boolean resent;
   private final int tradingDay;
   private final boolean possResend;
-  private final boolean possDup;
+  private final boolean unsolicitedPossDup;
 
   /**
    * Copies what it needs from {@code message}.
@@ -31,14 +31,16 @@ final class FixRequest {
    * @param sequence its MsgSeqNum
    * @param resent whether it precedes this connection's Logon, so that another may have received it
    * @param tradingDay the earliest day on which that can have happened, or 0 unless {@code resent}
+   * @param followsGap whether the connection has had an inbound gap, and so asked for a resend
    */
-  FixRequest(Message message, int sequence, boolean resent, int tradingDay) {
+  FixRequest(Message message, int sequence, boolean resent, int tradingDay, boolean followsGap) {
     this.sequence = sequence;
     this.resent = resent;
     this.tradingDay = tradingDay;
     type = Fields.getMessageType(message);
     possResend = Fields.getFlag(message.getHeader(), PossResend.FIELD);
-    possDup = Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
+    unsolicitedPossDup =
+        !resent && !followsGap && Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
     String[] values = new String[ECHOED_TAGS.length];
     Arrays.setAll(values, index -> Fields.getText(message, ECHOED_TAGS[index], ""));
     echoedValues = String.join(DELIMITER, values);
@@ -105,10 +107,10 @@ final class FixRequest {
   }
 
   /**
-   * Returns whether a resend flag leaves its day open. PossDupFlag does not if the MsgSeqNum tells
-   * the day.
+   * Returns whether a resend flag leaves its day open. PossDupFlag does not in a resend that the
+   * gateway has asked for, which keeps the request's MsgSeqNum and OrigSendingTime.
    */
   boolean isUndatedResend() {
-    return possResend || (possDup && !resent);
+    return possResend || unsolicitedPossDup;
   }
 }

@@ -31,6 +31,8 @@ final class InitiatorClock {
   private static final long MAX_UNMEASURED_ERROR_US = TimeUnit.SECONDS.toMicros(120);
   // A creation time this close to SendingTime is taken to be from the same side of any step.
   private static final long MAX_SEND_DELAY_US = TimeUnit.MILLISECONDS.toMicros(10);
+  // Above the time for which a new order usually waits in an engine.
+  private static final long MAX_TRUSTED_AGE_US = TimeUnit.SECONDS.toMicros(1);
   private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Consumer<String> testRequestSender;
@@ -146,15 +148,24 @@ final class InitiatorClock {
     return convertCreationTime(times, Long.MIN_VALUE, nowNs);
   }
 
+  /**
+   * As {@link #computeCreationTime}, for a request that trades if it counts as new. An old
+   * timestamp may precede a step of the initiator's or the venue's clocks that nothing has shown.
+   */
+  TimeInterval computeOrderCreationTime(RequestTimes times, long nowNs) {
+    TimeInterval time = computeCreationTime(times, nowNs);
+    return times.sendTime().minUs() - times.creationTime().maxUs() > MAX_TRUSTED_AGE_US
+        ? new TimeInterval(time.minUs() - MAX_UNMEASURED_ERROR_US, time.maxUs())
+        : time;
+  }
+
   /** As {@link #computeCreationTime}, but narrowed by the {@link LogonExchange}. */
-  TimeInterval estimateCreationTime(RequestTimes times, boolean canTrade, long nowNs) {
+  TimeInterval estimateCancelCreationTime(RequestTimes times, long nowNs) {
     long maxOffsetUs = getOffset(TimeUnit.NANOSECONDS.toMicros(nowNs)).maxUs();
     return logonExchange == null
         ? computeCreationTime(times, nowNs)
         : convertCreationTime(
-            times,
-            logonExchange.estimateMinOffsetUs(times.creationTime(), maxOffsetUs, canTrade),
-            nowNs);
+            times, logonExchange.estimateMinOffsetUs(times.creationTime(), maxOffsetUs), nowNs);
   }
 
   private TimeInterval convertCreationTime(

@@ -5,11 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the answer to a Logon and the initiator's next message for a round trip. Unlike a
- * TestRequest, that is no proof, because an initiator may send before it has the answer. Owned by
- * the event loop.
+ * TestRequest, that is no proof, because an initiator may send before it has the answer. So it
+ * dates only cancels, whose loss is worse than their repeat. Owned by the event loop.
  */
 final class LogonExchange {
-  // Assumed for cancels behind a Logon whose answer the initiator provably did not await.
+  // Assumed behind a Logon whose answer the initiator provably did not await.
   private static final long MAX_TRANSIT_US = TimeUnit.SECONDS.toMicros(3);
 
   private final TimeInterval logonSendTime;
@@ -33,18 +33,14 @@ final class LogonExchange {
 
   /**
    * Returns a lower bound of the {@link InitiatorClock}'s offset at {@code creationTime}, or
-   * Long.MIN_VALUE. {@code maxOffsetUs} is the upper bound from all of the connection's messages. A
-   * request that {@code canTrade} gets no bound if the initiator provably did not await the answer.
+   * Long.MIN_VALUE. {@code maxOffsetUs} is the upper bound from all of the connection's messages.
    */
-  long estimateMinOffsetUs(TimeInterval creationTime, long maxOffsetUs, boolean canTrade) {
+  long estimateMinOffsetUs(TimeInterval creationTime, long maxOffsetUs) {
     if (nextSendTime == null) {
       return Long.MIN_VALUE;
     }
     long offsetUs = answerTimeUs - nextSendTime.maxUs();
     boolean pipelined = offsetUs > Math.min(maxOffsetUs, arrivalTimeUs - logonSendTime.minUs());
-    if (pipelined && canTrade) {
-      return Long.MIN_VALUE;
-    }
     // A request that is newer than the Logon cannot have been sent on an earlier connection.
     if (pipelined && creationTime.maxUs() <= logonSendTime.minUs()) {
       offsetUs = arrivalTimeUs - MAX_TRANSIT_US - logonSendTime.maxUs();

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests under the previous day's IDs that precede the connection's next round trip. */
 class FixNewDayLogonTest extends FixScenario {
@@ -101,6 +100,21 @@ class FixNewDayLogonTest extends FixScenario {
     assertAnswers(buyer, ORDER + "a", "150=0");
   }
 
+  @Test
+  void shouldExecuteRequestsStoredBetweenLogonAndItsAnswer() {
+    closeDayWhileDisconnected();
+    assertAnswers(observer, ORDER + "b", "150=0");
+    buyer.sendsBeforeLogonAnswer = false;
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLogonSent);
+
+    // The engine sends them with PossDupFlag when the gateway finds the gap.
+    buyer.sendMessage(MASS_CANCEL);
+    buyer.sendMessage(ORDER + "a");
+
+    expectMessages(observer, () -> {}, "11=b|150=4", "11=a|150=0");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1100})
   void shouldNotExecuteRepeatBehindDelayedLogon(int burstSize) {
@@ -109,7 +123,6 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail("the pause makes the repeat look like a reaction to the Logon's answer")
   void shouldNotExecuteRepeatSentAfterPauseBehindDelayedLogon() {
     assertDelayedRepeatIsNotExecuted(Duration.ofMillis(500), 0, false);
   }

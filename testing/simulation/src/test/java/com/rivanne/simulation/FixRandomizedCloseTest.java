@@ -8,14 +8,16 @@ import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.fix.SharedLimits;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,7 +28,6 @@ class FixRandomizedCloseTest {
   private static final int WINDOW_SIZE = 20;
   private static final int BURST_SIZE = 1100;
   private static final long OVERLOAD_NS = Duration.ofSeconds(2).toNanos();
-  private static final long MAX_LOGON_TRANSIT_NS = Duration.ofSeconds(3).toNanos();
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("fix.seeds", 24));
@@ -38,7 +39,6 @@ class FixRandomizedCloseTest {
     var scenario = new CloseScenario(seed);
     try {
       scenario.startCluster();
-      scenario.synchronizeGatewayClocks();
       scenario.startEngine();
       scenario.runAcrossClose();
       scenario.checkOrders();
@@ -86,20 +86,11 @@ class FixRandomizedCloseTest {
     // Until then, the connection's messages may wait behind a gap.
     private long resendEndNs;
     private long overloadEndNs;
-    private long logonTimeNs;
+    private int firstOrderIndexOfConnection;
     private boolean storesBurst;
 
     CloseScenario(long seed) {
       super(seed);
-    }
-
-    /** After a change of gateway, their difference would widen the creation interval. */
-    void synchronizeGatewayClocks() {
-      long referenceTimeUs = buyer.getGateway().getHost().getEventLoop(0).getWallTimeUs();
-      for (SimulatedNode gateway : cluster.getNodes(Role.GATEWAY)) {
-        long errorUs = referenceTimeUs - gateway.getHost().getEventLoop(0).getWallTimeUs();
-        gateway.getHost().setWallClockError(Duration.of(errorUs, ChronoUnit.MICROS));
-      }
     }
 
     void startEngine() {
@@ -169,17 +160,11 @@ class FixRandomizedCloseTest {
 
     private void reconnectEngine() {
       boolean losesMessages = random.nextInt(3) == 0;
-      boolean mayLoseAnyOrder = losesMessages || run.getTimeNs() < resendEndNs;
-      boolean lacksRoundTrip =
-          engine.sendsBeforeLogonAnswer && run.getTimeNs() < logonTimeNs + MAX_LOGON_TRANSIT_NS;
-      if (mayLoseAnyOrder || lacksRoundTrip) {
+      if (losesMessages || run.getTimeNs() < resendEndNs) {
         long lossStartNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
-        orders.stream()
-            .filter(order -> order.creationTimeNs >= lossStartNs)
-            .filter(order -> mayLoseAnyOrder || Integer.parseInt(order.id) < REUSABLE_ID_COUNT)
-            .filter(order -> order.expectation == Expectation.EXECUTION)
-            .forEach(order -> order.expectation = Expectation.EXECUTION_OR_ANSWER);
+        allowAnswers(orders.stream().filter(order -> order.creationTimeNs >= lossStartNs));
       }
+      allowAnswersWithoutRoundTrip();
       engine.setConnecting(false);
       if (losesMessages) {
         engine.dropConnection(true);
@@ -190,6 +175,22 @@ class FixRandomizedCloseTest {
       run.simulator().runFor(choices.drawDuration(1, 1000));
       sendNewOrders(random.nextInt(2));
       logOnEngine(choices.drawPercent(resetPercent));
+    }
+
+    /** Call when the gateway can no longer wait for the answer to its TestRequest. */
+    private void allowAnswersWithoutRoundTrip() {
+      if (!engine.hasCompletedRoundTrip()) {
+        allowAnswers(
+            orders.stream()
+                .skip(firstOrderIndexOfConnection)
+                .filter(order -> Integer.parseInt(order.id) < REUSABLE_ID_COUNT));
+      }
+    }
+
+    private static void allowAnswers(Stream<SentOrder> selectedOrders) {
+      selectedOrders
+          .filter(order -> order.expectation == Expectation.EXECUTION)
+          .forEach(order -> order.expectation = Expectation.EXECUTION_OR_ANSWER);
     }
 
     private void logOnEngine(boolean resets) {
@@ -203,9 +204,9 @@ class FixRandomizedCloseTest {
       engine.setConnecting(true);
       waitUntil(
           engine.sendsBeforeLogonAnswer ? engine.session::isLogonSent : engine.session::isLoggedOn);
-      logonTimeNs = run.getTimeNs();
+      firstOrderIndexOfConnection = orders.size();
       if (storesBurst) {
-        overloadEndNs = logonTimeNs + OVERLOAD_NS;
+        overloadEndNs = run.getTimeNs() + OVERLOAD_NS;
       }
       orders.reversed().stream()
           .filter(order -> !isAfterOpen(order.creationTimeNs))
@@ -213,12 +214,14 @@ class FixRandomizedCloseTest {
           .forEach(this::sendOrder);
       boolean bursts = orders.size() < REUSABLE_ID_COUNT + BURST_SIZE && random.nextInt(4) == 0;
       sendNewOrders(bursts ? BURST_SIZE : 1);
+      if (bursts) {
+        allowAnswersWithoutRoundTrip();
+      }
       waitUntil(engine.session::isLoggedOn);
       resendEndNs = resets ? 0 : run.getTimeNs() + Duration.ofMillis(100).toNanos();
     }
 
     private void sendNewOrders(int count) {
-      boolean pipelinedBurst = engine.sendsBeforeLogonAnswer && count == BURST_SIZE;
       for (int index = 0; index < count; index++) {
         long ageNs = engine.session.isLoggedOn() ? choices.drawDuration(0.1, 50).toNanos() : 0;
         long creationTimeNs = run.getTimeNs() - ageNs;
@@ -232,7 +235,7 @@ class FixRandomizedCloseTest {
         }
         if (engine.session.isLogonSent()
             && run.getTimeNs() >= overloadEndNs
-            && (!reusesId || (!pipelinedBurst && isClearlyAfterOpen(creationTimeNs)))) {
+            && (!reusesId || isClearlyAfterOpen(creationTimeNs))) {
           order.expectation = Expectation.EXECUTION;
         }
         orders.add(order);
@@ -248,8 +251,16 @@ class FixRandomizedCloseTest {
     private boolean isClearlyAfterOpen(long timeNs) {
       // The round trip, the delay of the day's notice, and the resolution of two timestamps.
       long uncertaintyNs = outputDelay.plusMillis(hasFraction ? 100 : 2100).toNanos();
-      boolean lacksRoundTrip = engine.sendsBeforeLogonAnswer && timeNs < logonTimeNs;
-      return isAfterOpen(timeNs - uncertaintyNs - (lacksRoundTrip ? MAX_LOGON_TRANSIT_NS : 0));
+      return isAfterOpen(timeNs - uncertaintyNs - measureGatewaySkewNs());
+    }
+
+    /** A change of gateway looks like a step of the engine's clock by up to this difference. */
+    private long measureGatewaySkewNs() {
+      LongSummaryStatistics wallTimesUs =
+          cluster.getNodes(Role.GATEWAY).stream()
+              .mapToLong(gateway -> gateway.getHost().getEventLoop(0).getWallTimeUs())
+              .summaryStatistics();
+      return TimeUnit.MICROSECONDS.toNanos(wallTimesUs.getMax() - wallTimesUs.getMin());
     }
 
     private boolean isAfterOpen(long timeNs) {

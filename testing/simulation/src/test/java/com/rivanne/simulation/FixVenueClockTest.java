@@ -10,6 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A ClOrdID of day 1 at a gateway that starts on day 2, after a fault of the nodes' clocks. */
 class FixVenueClockTest extends FixScenario {
   private static final String ORDER = "35=D|11=a0|55=SIM0|54=1|40=2|44=10|38=10";
+  // Its age does not widen its creation interval, so its answer shows the gateway's open.
+  private static final String MASS_CANCEL = "35=q|11=m|530=7";
   private static final String UNKNOWN = "35=j|58=unknown: trading_day_required";
 
   @Test
@@ -17,7 +19,7 @@ class FixVenueClockTest extends FixScenario {
     long creationTimeNs = closeDayWithSlowClocks();
     restartNodes(cluster.getNodes(Role.GATEWAY));
 
-    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
   }
 
   @Test
@@ -25,15 +27,15 @@ class FixVenueClockTest extends FixScenario {
     long creationTimeNs = closeDayWithSlowClocks();
     restartNodes(cluster.getNodes());
 
-    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
   }
 
   @Test
-  void shouldExecuteNewOrderWhileShardTimeIsAhead() {
+  void shouldExecuteNewMassCancelWhileShardTimeIsAhead() {
     long creationTimeNs = closeDayWithShardTimeAhead();
     restartNodes(cluster.getNodes(Role.GATEWAY));
 
-    assertAnswerToOrder(creationTimeNs, "150=0");
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, "35=r|58=");
   }
 
   @Test
@@ -41,7 +43,7 @@ class FixVenueClockTest extends FixScenario {
     long creationTimeNs = closeDayWithShardTimeAhead();
     restartNodes(cluster.getNodes());
 
-    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
   }
 
   @Test
@@ -50,20 +52,28 @@ class FixVenueClockTest extends FixScenario {
     runFor(120);
     restartNodes(cluster.getNodes());
 
-    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
+  }
+
+  @Test
+  void shouldNotExecuteRepeatIfSlowClocksAreCorrectedWhileAllNodesAreDown() {
+    assertRepeatIsUnknownAfterCorrectionInDowntime(Duration.ofSeconds(30), ORDER);
   }
 
   @Test
   @ExpectedToFail(
       value = "A step forward while the nodes are down looks like a longer downtime",
       withExceptions = AssertionError.class)
-  void shouldNotExecuteRepeatIfSlowClocksAreCorrectedWhileAllNodesAreDown() {
-    restartNodes(cluster.getNodes(), Duration.ofSeconds(-30));
-    runFor(30);
-    long creationTimeNs = submitOrderAndCloseDay();
-    restartNodes(cluster.getNodes());
+  void shouldNotExecuteRepeatIfClocksStepOverTwoMinutesWhileAllNodesAreDown() {
+    assertRepeatIsUnknownAfterCorrectionInDowntime(Duration.ofSeconds(150), ORDER);
+  }
 
-    assertAnswerToOrder(creationTimeNs, UNKNOWN);
+  @Test
+  @ExpectedToFail(
+      value = "A step forward while the nodes are down looks like a longer downtime",
+      withExceptions = AssertionError.class)
+  void shouldNotRepeatMassCancelIfSlowClocksAreCorrectedWhileAllNodesAreDown() {
+    assertRepeatIsUnknownAfterCorrectionInDowntime(Duration.ofSeconds(30), MASS_CANCEL);
   }
 
   @Test
@@ -71,7 +81,16 @@ class FixVenueClockTest extends FixScenario {
     long creationTimeNs = submitOrderAndCloseDay();
     restartNodes(cluster.getNodes());
 
-    assertAnswerToOrder(creationTimeNs, "150=I|39=C");
+    assertAnswersToRequests(creationTimeNs, "150=I|39=C", "35=r|58=trading_day 1");
+  }
+
+  private void assertRepeatIsUnknownAfterCorrectionInDowntime(Duration step, String request) {
+    restartNodes(cluster.getNodes(), step.negated());
+    run.simulator().runFor(step);
+    long creationTimeNs = submitOrderAndCloseDay();
+    restartNodes(cluster.getNodes());
+
+    assertAnswer(logOn("OTHER", "RIVANNE", Map.of(7001, "1")), creationTimeNs, request, UNKNOWN);
   }
 
   /** Returns the creation time of the order of day 1. */
@@ -96,15 +115,25 @@ class FixVenueClockTest extends FixScenario {
 
   private long submitOrderAndCloseDay() {
     long creationTimeNs = run.getTimeNs();
-    assertAnswers(logOn("FIRST", "RIVANNE", Map.of(7001, "1")), ORDER, "150=0");
+    SimulatedInitiator initiator = logOn("FIRST", "RIVANNE", Map.of(7001, "1"));
+    initiator.sendMessage(MASS_CANCEL);
+    waitUntil(() -> !initiator.received.isEmpty());
+    assertAnswers(initiator, ORDER, "150=0");
     closeFirstDay(false);
     return creationTimeNs;
   }
 
-  private void assertAnswerToOrder(long creationTimeNs, String expectedAnswer) {
+  private void assertAnswersToRequests(
+      long creationTimeNs, String orderAnswer, String massCancelAnswer) {
     SimulatedInitiator initiator = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    assertAnswer(initiator, creationTimeNs, ORDER, orderAnswer);
+    assertAnswer(initiator, creationTimeNs, MASS_CANCEL, massCancelAnswer);
+  }
+
+  private void assertAnswer(
+      SimulatedInitiator initiator, long creationTimeNs, String request, String expectedAnswer) {
     initiator.requestAge = Duration.ofNanos(run.getTimeNs() - creationTimeNs);
-    assertAnswers(initiator, ORDER, expectedAnswer);
+    assertAnswers(initiator, request, expectedAnswer);
   }
 
   private void setClockErrors(Duration error) {

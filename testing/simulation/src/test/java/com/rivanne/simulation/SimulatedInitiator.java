@@ -38,6 +38,7 @@ import quickfix.field.OrigSendingTime;
 import quickfix.field.Password;
 import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
+import quickfix.field.TestReqID;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
 
@@ -81,6 +82,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   private int logonSequence;
   private int gapFilledCount;
   private boolean connecting = true;
+  private boolean roundTripCompleted;
 
   /** {@code enabledSettings} are names of QuickFIX/J's boolean settings. */
   SimulatedInitiator(
@@ -229,6 +231,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
     if (getField(message, MsgType.FIELD).equals(MsgType.LOGON)) {
       logonSequence = sequence;
+      roundTripCompleted = false;
     }
     switch (getField(message, MsgType.FIELD)) {
       case MsgType.LOGON ->
@@ -241,6 +244,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
                   0,
                   Math.min(logonSequence, Integer.parseInt(getField(message, NewSeqNo.FIELD)))
                       - sequence);
+      case MsgType.HEARTBEAT -> roundTripCompleted |= message.isSetField(TestReqID.FIELD);
       case MsgType.REJECT -> sentRejects.add(message);
       default -> {}
     }
@@ -287,6 +291,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   /** Returns how many MsgSeqNums before a Logon were gap-filled, as that of a refused Logon is. */
   int getGapFilledCount() {
     return gapFilledCount;
+  }
+
+  /** Returns whether the engine has answered a TestRequest since its last Logon. */
+  boolean hasCompletedRoundTrip() {
+    return roundTripCompleted;
   }
 
   SimulatedNode getGateway() {
