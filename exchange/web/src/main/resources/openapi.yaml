@@ -347,7 +347,7 @@ components:
       type: object
       required: [client_order_id, instrument]
       additionalProperties: false
-      description: A new order and a replace also need side, quantity and, for a limit order, price.
+      description: A new order and a replace also need side, quantity and, for a limit order, price. The price of a market order is absent or 0.
       properties:
         firm: { $ref: "#/components/schemas/Firm" }
         client_order_id: { $ref: "#/components/schemas/ClientOrderId" }

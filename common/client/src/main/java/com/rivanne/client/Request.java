@@ -35,6 +35,13 @@ public record Request(
     SelfTradePrevention selfTradePrevention) {
 
   public Request {
+    checkNotNull(clientOrderId, "clientOrderId");
+    checkNotNull(action, "action");
+    checkNotNull(instrument, "instrument");
+    checkNotNull(side, "side");
+    checkNotNull(type, "type");
+    checkNotNull(timeInForce, "timeInForce");
+    checkNotNull(selfTradePrevention, "selfTradePrevention");
     ClientOrderId.checkValid(clientOrderId);
     if (action == Action.MASS_CANCEL) {
       throw new IllegalArgumentException("action " + action + " needs a MassCancel, not a Request");
@@ -210,5 +217,12 @@ public record Request(
         .setPrice(price == null ? Prices.NONE : Prices.toUnits(price))
         .setQuantity(quantity)
         .clearIgnoredFields();
+  }
+
+  private static void checkNotNull(@Nullable Object value, String name) {
+    if (value == null) {
+      throw new IllegalArgumentException(
+          name + " is null, but only price and originalClientOrderId may be");
+    }
   }
 }
