@@ -7,9 +7,13 @@
 **Cause.** Rows may omit empty cells at their end, so a cut row looked like a short one.
 
 **Fix.** Order, instrument and host files refuse a last row that is short and has no line ending. Refusing every missing
-line ending would refuse what many editors save. A cut inside the header's last column therefore cannot be detected.
+line ending would refuse what many editors save.
 
-**Test.** `OrderFileTest.shouldRefuseATruncatedLastRow` failed without the fix. Four older tests had such rows by accident,
-and got a line ending.
+**The last column.** A cut there leaves the bytes of a complete file without a line ending, and the first fix executed it. An order file is
+now refused if its row would be another request with a longer last cell. A cell that the action ignores, and a whole keyword, still pass.
+Instrument and host files keep the first rule, because existing clusters must open the files that their operators have edited.
 
-**Cost.** A typed file of that shape needs a line ending, which the error says.
+**Tests.** `OrderFileTest.shouldRefuseATruncatedLastRow` and `shouldNeverReadACutRowAsAnotherRequest`, which cuts each action at every byte with
+every column last, failed without their fixes. Four older tests had short rows by accident, and got a line ending.
+
+**Cost.** A typed file of either shape needs a line ending, which the error says.

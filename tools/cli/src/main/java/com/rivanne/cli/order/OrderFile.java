@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** An order file that can be read more than once: first to validate it, and then to send it. */
 final class OrderFile {
@@ -75,6 +76,7 @@ final class OrderFile {
         CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, ignoredColumns)) {
       while (reader.readRow()) {
         Action action = reader.getEnum("action", Action.class);
+        checkRowIsComplete(reader, action);
         if (action == Action.MASS_CANCEL) {
           massCancelConsumer.accept(parseMassCancel(reader));
         } else {
@@ -82,6 +84,25 @@ final class OrderFile {
         }
       }
     }
+  }
+
+  /** Refuses a last row that would be another request if its last cell had been longer. */
+  private static void checkRowIsComplete(CsvReader row, Action action) {
+    List.of("firm", "client_order_id", "instrument").forEach(row::checkCellIsComplete);
+    if (action == Action.CANCEL || action == Action.REPLACE) {
+      row.checkCellIsComplete("original_client_order_id");
+    }
+    if (action == Action.NEW || action == Action.REPLACE) {
+      List.of("price", "quantity").forEach(row::checkCellIsComplete);
+      checkKeywordsAreComplete(row, "type", "time_in_force", "post_only", "self_trade_prevention");
+    } else if (action == Action.MASS_CANCEL) {
+      checkKeywordsAreComplete(row, "side");
+    }
+  }
+
+  /** No keyword starts with another of a different meaning, so only an empty cell is in doubt. */
+  private static void checkKeywordsAreComplete(CsvReader row, String... columns) {
+    Stream.of(columns).filter(column -> !row.hasValue(column)).forEach(row::checkCellIsComplete);
   }
 
   /** Checks only syntax. A number outside the venue's limits is sent, and the venue rejects it. */

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderFileTest {
   private static final String HEADER =
@@ -220,9 +220,6 @@ class OrderFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The bytes equal those of a complete file without a last line ending",
-      withExceptions = AssertionError.class)
   void shouldRefuseAFileThatIsTruncatedInItsLastCell() {
     String text =
         HEADER.replace("quantity,", "").replace("post_only", "quantity")
@@ -230,6 +227,45 @@ class OrderFileTest {
 
     assertThatThrownBy(() -> readText(text.substring(0, text.length() - 3)))
         .hasMessageContaining("may be truncated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "12,ab,new,AAA,sell,limit,ioc,12.55,100,,true,cancel_both",
+        "12,ab,new,AAA,sell,market,fok,,100,,false,none",
+        "12,ab,replace,AAA,sell,limit,day,12.55,100,cd,true,cancel_both",
+        "12,ab,cancel,AAA,,,,,,cd,,",
+        "12,ab,mass_cancel,AAA,sell,,,,,,,"
+      })
+  void shouldNeverReadACutRowAsAnotherRequest(String row) throws IOException {
+    List<String> names = Arrays.asList((HEADER.strip() + ",self_trade_prevention").split(",", -1));
+    List<String> cells = Arrays.asList(row.split(",", -1));
+
+    for (int lastIndex = 0; lastIndex < names.size(); lastIndex++) {
+      Collections.rotate(names, 1);
+      Collections.rotate(cells, 1);
+      String header = String.join(",", names) + "\n";
+      String line = String.join(",", cells);
+      List<Object> expected = readAllRequests(header + line + "\n");
+      assertThat(expected).hasSize(1);
+      for (int length = 1; length <= line.length(); length++) {
+        String text = header + line.substring(0, length);
+        assertThat(readAllRequests(text)).as(text).isSubsetOf(expected);
+      }
+    }
+  }
+
+  /** Returns no request if the file is refused. */
+  private List<Object> readAllRequests(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("orders.csv"), text);
+    List<Object> requests = new ArrayList<>();
+    try {
+      OrderFile.open(file, IgnoredColumns.NONE).readRequests(requests::add, requests::add);
+      return requests;
+    } catch (InputException _) {
+      return List.of();
+    }
   }
 
   @Test

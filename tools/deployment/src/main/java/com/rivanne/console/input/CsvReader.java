@@ -111,9 +111,7 @@ public final class CsvReader implements AutoCloseable {
         }
       }
       if (cells.size() < header.cells().size() && records.isUnterminated()) {
-        throw createError(
-            cells.size() - 1,
-            "the file ends inside this row, so it may be truncated; if the row is complete, add a line ending");
+        throw createTruncationError();
       }
       // Concatenated files repeat their header.
       if (!cells.equals(header.cells())) {
@@ -125,6 +123,13 @@ public final class CsvReader implements AutoCloseable {
       throw ambiguityError;
     }
     return false;
+  }
+
+  /** Throws if the file ends, without a line ending, in the cell of {@code column}. */
+  public void checkCellIsComplete(String column) {
+    if (records.isUnterminated() && getIndex(column) == records.getCells().size() - 1) {
+      throw createTruncationError();
+    }
   }
 
   /** Returns a cell, or "" if the row or the file lacks it. Only quoted text keeps outer spaces. */
@@ -191,6 +196,12 @@ public final class CsvReader implements AutoCloseable {
   @Override
   public void close() throws IOException {
     reader.close();
+  }
+
+  private InputException createTruncationError() {
+    return createError(
+        records.getCells().size() - 1,
+        "the file ends inside this row, so it may be truncated; if the row is complete, add a line ending");
   }
 
   /** Unlike the JDK's stream, this one fails on a member with a damaged header. */
