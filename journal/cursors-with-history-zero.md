@@ -13,7 +13,9 @@ connection. An older cluster sends a cluster ID to clients that ask for it. The 
 **Cost.** `Logon` has an optional byte, and there is a new message. On an older cluster, cursors have format 3, which the jar of 0.2.0
 cannot parse. A binary client that never named its history ID must do so on a new cluster. The Java client logs on a second time to resume a cursor.
 
-**Still open.** A cursor that release 0.2.0 wrote holds nothing that names its cluster, so another cluster of that age cannot refuse it. The cursors
+**No fix is possible for a cursor that release 0.2.0 wrote.** It holds only positions and history ID 0. Two clusters of that age that have both
+passed those positions can have issued the same text, and each must accept its own. Refusing all such cursors would end every stored
+subscription at the upgrade. The cursors that the client delivers after it has resumed do name the cluster. The cursors
 of order lists keep format 2, so that old jars can parse those of the HTTP API.
 
 **Rejected.** A new history ID at the upgrade, which would have invalidated every stored cursor.

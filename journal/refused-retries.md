@@ -12,4 +12,13 @@ The first fix for the last case missed the router's path for results in send ord
 
 **Cost.** The filter has 2^27 bits, allocated only after 1,000,000 unknown requests. A collision turns a refusal into `unknown`.
 
-A client cannot know another client's attempts, so there a refusal describes only its own attempt.
+## Attempts of another client: no fix is possible
+
+Take two runs in which a new client, or an HTTP call, sends a request to a gateway that cannot reach its shard. In the first run it is the
+first attempt. In the second, an earlier attempt went through another gateway, and has executed or is still in the network. The gateway has
+received the same messages in both, so it gives the same answer. Recording each attempt elsewhere does not help, because the earlier one may
+not have reached any node yet.
+
+That answer would have to be `unknown`, for every refusal. But an overloaded venue must answer with an explicit `busy`, and a cut-off minority
+must refuse. So a refusal describes one attempt, as the protocol, the HTTP page and `openapi.yaml` say, and only the sender knows whether
+there was another. `RequestRoutingTest.shouldAnswerUnknownForARefusedRetryFromANewSession` is expected to fail.
