@@ -14,6 +14,7 @@ now refused if its row would be another request with a longer last cell. A cell 
 Instrument and host files keep the first rule, because existing clusters must open the files that their operators have edited.
 
 **Tests.** `OrderFileTest.shouldRefuseATruncatedLastRow` and `shouldNeverReadACutRowAsAnotherRequest`, which cuts each action at every byte with
-every column last, failed without their fixes. Four older tests had short rows by accident, and got a line ending.
+every column last, failed without their fixes. Four older tests had short rows by accident, and got a line ending. So did
+the recorder of the interface test, whose last row can be a cancel.
 
 **Cost.** A typed file of either shape needs a line ending, which the error says.

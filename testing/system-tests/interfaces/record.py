@@ -208,7 +208,7 @@ class Recorder:
             rows = [ORDER_COLUMNS] + [
                 [str(request.get(name, "")) for name in ORDER_COLUMNS] for request in requests
             ]
-            text = "\n".join(map(",".join, rows))
+            text = "".join(",".join(row) + "\n" for row in rows)
             exit_code, answers = self.run_command(
                 "replay", "-", "--rate", 30, "--timeout", 3, stdin=text
             )
