@@ -24,12 +24,17 @@ final class Handshaker {
   // The nodes that have reported their membership since the local boot started.
   private final BitSet reportedIds = new BitSet();
   private @Nullable Tally answers;
+  private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
   Handshaker(RaftConfig config, LocalState local) {
     this.config = config;
     this.local = local;
     answers = new Tally(config, local);
+  }
+
+  void setHostNodeIds(List<Integer> nodeIds) {
+    hostNodeIds = nodeIds;
   }
 
   /** Returns whether the replica may vote, campaign and acknowledge. */
@@ -73,14 +78,21 @@ final class Handshaker {
   }
 
   /**
-   * Returns the nodes of the target whose membership a sole voter has yet to receive. Its quorum
-   * contains no other replica that could reveal that the stored membership is outdated.
+   * Returns the nodes whose membership a sole voter has yet to receive. Its quorum contains no
+   * other replica that could reveal that the stored membership is outdated, so it asks the nodes of
+   * every placement from the stored one on. If it has missed a revision, that can be any node.
    */
   List<Integer> listAwaitedTargetIds() {
     if (isComplete() || !local.getMembership().hasSoleVoter(config.localId())) {
       return List.of();
     }
-    return local.getTarget().nodeIds().stream()
+    Placement stored = local.getMembership().target();
+    Placement target = local.getTarget();
+    boolean hasMissedRevision = target.revision() > stored.revision() + 1;
+    Stream<Integer> earlierIds =
+        hostNodeIds.stream().filter(id -> hasMissedRevision || stored.nodeIds().contains(id));
+    return Stream.concat(target.nodeIds().stream(), earlierIds)
+        .distinct()
         .filter(nodeId -> nodeId != config.localId() && !reportedIds.get(nodeId))
         .toList();
   }

@@ -137,6 +137,14 @@ public final class RaftReplica {
   }
 
   /**
+   * Names the nodes that exist and could hold a replica of this group, which a sole voter may have
+   * to ask. Call it before {@link #requestPlacement} whenever they change.
+   */
+  public void setHostNodeIds(List<Integer> nodeIds) {
+    handshaker.setHostNodeIds(nodeIds);
+  }
+
+  /**
    * Has this replica, whenever it leads, change the voters to {@code placement}, unless the group
    * knows that revision or a later one. Later leaders finish a change that has started. Call it
    * before any other input, because a sole voter's handshake needs the nodes of {@code placement}.

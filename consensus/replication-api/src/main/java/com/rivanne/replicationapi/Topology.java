@@ -26,6 +26,8 @@ public interface Topology {
 
   int electionTimeoutMs();
 
+  List<? extends Node> nodes();
+
   /** Throws if {@link #findNode} returns nothing. */
   Node getNode(int nodeId);
 

@@ -7,6 +7,8 @@ import com.rivanne.testkit.disk.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 starts with a membership in which it is the only voter. */
 class SoleVoterTest {
@@ -51,8 +53,51 @@ class SoleVoterTest {
     assertThat(cluster.getStatus(0).raft().membership().voterIds()).hasSize(3);
   }
 
+  /** The backup is taken either before the placement on three nodes, or while it is in progress. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotLeadWithAnOldDiskIfTheNewestPlacementOmitsTheOtherVoters(boolean isGrowing) {
+    cluster.simulator.getNetwork().isolateHost(0);
+    if (isGrowing) {
+      cluster.placeGroups(List.of(0, 1, 2));
+      cluster.runUntilStable();
+    }
+    MemoryDisk.Image backup = cluster.disks[0].captureImage();
+    if (!isGrowing) {
+      cluster.placeGroups(List.of(0, 1, 2));
+    }
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runUntilStable();
+    cluster.commitValues(5);
+    List.of(0, 1, 2).forEach(cluster::cutPower);
+    cluster.disks[0].restoreImage(backup);
+    cluster.placeGroups(List.of(0));
+
+    cluster.startNode(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).isEmpty();
+    assertThat(cluster.getStatus(0).raft().awaitedIds()).containsExactly(1, 2);
+    List.of(1, 2).forEach(cluster::startNode);
+    cluster.runUntilStable();
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+    assertThat(cluster.machines[0].values).isEqualTo(cluster.committedValues);
+  }
+
   @Test
-  void shouldLeadOnceADeadNodeIsRemovedFromThePlacement() {
+  void shouldLeadWithoutADeadNodeThatNoPlacementSinceItsOwnHasNamed() {
+    cluster.cutPower(0);
+    cluster.cutPower(1);
+    cluster.placeGroups(List.of(0, 2));
+
+    cluster.startNode(0);
+
+    cluster.commitValues(1);
+  }
+
+  /** Node 0 cannot tell whether the group grew to node 1 after a backup of its disk. */
+  @Test
+  void shouldLeadOnlyAfterTrustIfADeadNodeIsRemovedFromThePlacement() {
     cluster.cutPower(0);
     cluster.cutPower(1);
     cluster.placeGroups(List.of(0, 1));
@@ -61,6 +106,11 @@ class SoleVoterTest {
     assertThat(cluster.findLeaderIds()).isEmpty();
 
     cluster.placeGroups(List.of(0));
+    cluster.runUntilStable();
+    assertThat(cluster.findLeaderIds()).isEmpty();
+    assertThat(cluster.getStatus(0).raft().awaitedIds()).containsExactly(1);
+
+    cluster.callOnLoop(0, cluster.replicaHosts[0]::trustDisk);
     cluster.commitValues(1);
 
     assertThat(cluster.machines[0].values).isEqualTo(cluster.committedValues);

@@ -40,6 +40,11 @@ record ThreeNodeTopology(int groupCount, int loopCount, int revision, List<Integ
   }
 
   @Override
+  public List<Node> nodes() {
+    return NODE_IDS.stream().map(this::getNode).toList();
+  }
+
+  @Override
   public Node getNode(int nodeId) {
     return findNode(nodeId).orElseThrow();
   }

@@ -13,6 +13,7 @@ import com.rivanne.replication.peer.PeerNetwork;
 import com.rivanne.replication.peer.ReplicaReport;
 import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.replicationapi.Topology;
 import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
@@ -47,6 +48,8 @@ public final class ReplicaHost {
   private List<HostedReplica> markedReplicas = new ArrayList<>();
   private List<HostedReplica> flushingReplicas = new ArrayList<>();
   private long tickCount;
+  private int hostNodesRevision = -1;
+  private List<Integer> hostNodeIds = List.of();
 
   /** Starts the replicas of loop {@code loopIndex}. Call on that loop. */
   public ReplicaHost(Host host, int loopIndex, RecoveredNode node, StateMachineFactory factory) {
@@ -132,8 +135,23 @@ public final class ReplicaHost {
 
   private void startReplica(StoredReplica stored) {
     var replica = new HostedReplica(context, stored, this::markReplica);
+    replica.getRaft().setHostNodeIds(getHostNodeIds());
     addReplica(replica);
     nodeReplicas.addReplica(replica);
+  }
+
+  /** Returns the other nodes that could hold replicas of this node's groups. */
+  private List<Integer> getHostNodeIds() {
+    Topology cluster = context.getCluster();
+    if (hostNodesRevision != cluster.revision()) {
+      hostNodesRevision = cluster.revision();
+      hostNodeIds =
+          cluster.nodes().stream()
+              .map(Topology.Node::id)
+              .filter(context.network()::isPeer)
+              .toList();
+    }
+    return hostNodeIds;
   }
 
   private void deleteReplica(HostedReplica replica) {
@@ -188,7 +206,10 @@ public final class ReplicaHost {
       context.disk().setMemoryLow(nodeReplicas.sumFilterBytes() > getMaxFilterBytes());
       context.network().announceDiskCondition(context.disk().getCondition());
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
-      replicas.forEach(replica -> replica.checkHealth(backlogBytes));
+      for (HostedReplica replica : replicas) {
+        replica.getRaft().setHostNodeIds(getHostNodeIds());
+        replica.checkHealth(backlogBytes);
+      }
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);
       snapshots.startDueWork();
     }
