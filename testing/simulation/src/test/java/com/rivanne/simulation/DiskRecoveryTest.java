@@ -124,6 +124,22 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void shouldSettleWithAFollowerThatLacksSpaceWhileTheOtherHasStalledHistoryWorkers() {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> members = scenario.getMembers(0);
+    members.get(1).getHost().stallWorkers(WorkerKind.BACKGROUND, WorkerKind.FOREGROUND);
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(getAppliedIndex(scenario, members.get(1)))
+        .as("applied index of the stalled follower")
+        .isLessThan(getAppliedIndex(scenario, members.getLast()) - 100);
+
+    exhaustReserve(scenario, members.getLast());
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.collectStatus().findLagEpochs()).isLessThan(10);
+  }
+
+  @Test
   void shouldKeepSavingSpaceWhileTheLedgerIsDown() {
     Scenario scenario = new Scenario(1);
     SimulatedNode follower = scenario.getMembers(0).getLast();

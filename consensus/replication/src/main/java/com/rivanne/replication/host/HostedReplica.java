@@ -221,7 +221,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
    */
   void checkHealth(long loopBacklogBytes) {
     followPlacement();
-    compatibility.checkPeers();
+    compatibility.checkPeers(workerStalled);
     lifecycle.pollTransitions();
     lifecycle.getBackupPin().checkLease();
     snapshotRequests.pollStateMachine();

@@ -44,6 +44,7 @@ public final class CompatibilityMonitor {
   private long divergedIndex;
   private long proposalTerm;
   private int proposedVersion;
+  private boolean applyStalled;
   private volatile boolean halted;
 
   public CompatibilityMonitor(
@@ -93,7 +94,9 @@ public final class CompatibilityMonitor {
   }
 
   /** Called periodically. */
-  public void checkPeers() {
+  public void checkPeers(boolean workerStalled) {
+    StateMachineDriver driver = findDriver();
+    applyStalled = workerStalled && driver != null && driver.getHandle().isSuspended();
     haltIfIncompatible();
     raiseVersion();
     if (++checkCount % CHECKS_PER_REPORT == 0) {
@@ -162,7 +165,8 @@ public final class CompatibilityMonitor {
             latest,
             confirmed,
             checkLowSpaceVotersNeeded(),
-            isConnectedToConsumer(context.nodeId()));
+            isConnectedToConsumer(context.nodeId()),
+            applyStalled);
     for (int peerId : listPeerIds()) {
       PeerNetwork.Route route = context.network().openRoute(peerId);
       if (route != null) {
@@ -176,10 +180,20 @@ public final class CompatibilityMonitor {
     boolean consumerLacksMajority =
         raft.isLeader()
             && raft.getMembership().voterIds().stream().anyMatch(this::isConnectedToConsumer)
-            && !voterDisks.hasWritableMajority(this::isConnectedToConsumer);
+            && !voterDisks.hasWritableMajority(
+                id -> isConnectedToConsumer(id) && !isApplyStalled(id));
     reportsWithoutConsumerMajority = consumerLacksMajority ? reportsWithoutConsumerMajority + 1 : 0;
     return reportsWithoutConsumerMajority > CONSUMER_GRACE_IN_REPORTS
-        || (raft.isLeader() && !voterDisks.hasWritableMajority());
+        || (raft.isLeader() && !voterDisks.hasWritableMajority(id -> !isApplyStalled(id)));
+  }
+
+  /** Such a replica gives the consumer no output, and drops entries once its backlog is full. */
+  private boolean isApplyStalled(int nodeId) {
+    if (nodeId == binding.getContext().nodeId()) {
+      return applyStalled;
+    }
+    ReplicaReport report = findReport(nodeId);
+    return report != null && report.applyStalled();
   }
 
   private boolean isConnectedToConsumer(int nodeId) {

@@ -13,6 +13,7 @@ import com.rivanne.codec.ByteWriter;
  * @param needsLowSpaceVoters whether the sender leads, and cannot commit or deliver its output
  *     without voters that lack space
  * @param connectedToConsumer see {@code StateMachine.isConnectedToConsumer}
+ * @param applyStalled whether the sender's state machine is suspended while a worker is stalled
  */
 public record ReplicaReport(
     int clusterVersion,
@@ -20,7 +21,8 @@ public record ReplicaReport(
     DigestSample latest,
     DigestSample confirmed,
     boolean needsLowSpaceVoters,
-    boolean connectedToConsumer) {
+    boolean connectedToConsumer,
+    boolean applyStalled) {
 
   static ReplicaReport readFrom(ByteReader reader) {
     return new ReplicaReport(
@@ -29,7 +31,8 @@ public record ReplicaReport(
         DigestSample.readFrom(reader),
         DigestSample.readFrom(reader),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   void writeTo(ByteWriter writer) {
@@ -39,5 +42,6 @@ public record ReplicaReport(
     confirmed.writeTo(writer);
     writer.writeBoolean(needsLowSpaceVoters);
     writer.writeBoolean(connectedToConsumer);
+    writer.writeBoolean(applyStalled);
   }
 }
