@@ -1,10 +1,21 @@
-# Open: the layout records an instrument that no shard has
+# The layout recorded an instrument that no shard had
 
 **Found by.** An independent test of the operator's tools (a model).
 
-**Symptom.** `firm add` demands the removal of a row that was appended to the instrument file by hand. `up` then demands the row.
+**Symptom.** `firm add` demanded the removal of a row that was appended to the instrument file by hand. `up` then demanded the row.
 
-**Cause.** `LayoutGuard` records every row at each start.
+**Cause.** `LayoutGuard` recorded every row at each start.
 
-**Attempt.** Recording only the additions that the shards had confirmed made `CommandLineTest` fail: `up` refused a directory whose layout
-had an addition that its instrument file lacked. That change is reverted. The bug has no test yet.
+**Fix.** After its first use, it records only rows that the shards have confirmed to `firm add` or `instrument add`. These commands write
+each addition to `.layout` with the prefix `added`, which requires nothing. The row becomes a constraint at the first start whose
+instrument file has it. The additions also replace the recorded rows after the initial ones, which repairs an earlier `.layout`.
+
+**Wrong guess.** The first fix made an addition a constraint at once. `up` then refused an instrument file that predated the addition,
+which `CommandLineTest` uses, and the fix was reverted.
+
+**Test.** `LayoutGuardTest`.
+
+**Cost.** Added rows that were copied from another directory are checked only against the shards' logs.
+
+**Limit.** A directory's first use cannot tell initial rows from appended ones. A row that it, or an earlier release, has recorded must stay until the
+cluster has an added instrument and one of those commands has run in the directory.

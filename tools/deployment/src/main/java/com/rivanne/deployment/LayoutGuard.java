@@ -23,11 +23,16 @@ import java.util.stream.Collectors;
  */
 public final class LayoutGuard {
   private static final Pattern REVISION_CONSTRAINT = Pattern.compile(".* in revision (\\d+)");
+  private static final Pattern INSTRUMENT_CONSTRAINT =
+      Pattern.compile("(?:added )?instrument (\\d+) is .*");
+  // Marks an addition that becomes a constraint once the instrument file has its row at a check.
+  private static final String ADDITION_PREFIX = "added ";
 
   private LayoutGuard() {}
 
   /**
    * Checks the configuration against the constraints recorded earlier, and records any new ones.
+   * After the first call, it records only those new instrument rows that the shards have confirmed.
    */
   public static void checkLayout(ClusterDirectory directory) throws IOException {
     Path file = directory.getLayoutFile();
@@ -35,9 +40,11 @@ public final class LayoutGuard {
       // A copy from before the lock could be older than what another process has recorded since.
       ClusterConfig config = ClusterFileReader.readDeployment(directory).config();
       Set<String> constraints = listConstraints(config);
-      List<String> recordedConstraints =
-          FileStatus.exists(file) ? Files.readAllLines(file) : List.of();
-      for (String constraint : recordedConstraints) {
+      Set<String> recordedLines = readLines(file);
+      for (String constraint : recordedLines) {
+        if (constraint.startsWith(ADDITION_PREFIX)) {
+          continue;
+        }
         Matcher scope = REVISION_CONSTRAINT.matcher(constraint);
         boolean isSuperseded =
             scope.matches() && Long.parseLong(scope.group(1)) < config.revision();
@@ -50,10 +57,61 @@ public final class LayoutGuard {
                       directory.getInstrumentFile().getFileName()));
         }
       }
-      if (!constraints.equals(Set.copyOf(recordedConstraints))) {
-        DurableFiles.writeFile(file, String.join("\n", constraints) + "\n");
+      if (!recordedLines.isEmpty()) {
+        constraints.removeIf(
+            constraint ->
+                parseInstrumentId(constraint) >= 0
+                    && !recordedLines.contains(constraint)
+                    && !recordedLines.contains(ADDITION_PREFIX + constraint));
       }
+      recordedLines.stream()
+          .filter(line -> line.startsWith(ADDITION_PREFIX))
+          .filter(line -> !constraints.contains(line.substring(ADDITION_PREFIX.length())))
+          .forEach(constraints::add);
+      updateLines(file, recordedLines, constraints);
     }
+  }
+
+  /**
+   * Replaces the recorded rows after the initial instruments with {@code additions}, which the
+   * shards have confirmed. The caller holds the lock of {@code directory}.
+   */
+  static void recordAdditions(ClusterDirectory directory, List<InstrumentConfig> additions)
+      throws IOException {
+    Path file = directory.getLayoutFile();
+    Set<String> recordedLines = readLines(file);
+    if (additions.isEmpty() || recordedLines.isEmpty()) {
+      return;
+    }
+    Set<String> lines = new LinkedHashSet<>(recordedLines);
+    lines.removeIf(line -> parseInstrumentId(line) >= additions.getFirst().id());
+    for (InstrumentConfig instrument : additions) {
+      String constraint = formatInstrument(instrument);
+      lines.add(recordedLines.contains(constraint) ? constraint : ADDITION_PREFIX + constraint);
+    }
+    updateLines(file, recordedLines, lines);
+  }
+
+  private static Set<String> readLines(Path file) throws IOException {
+    return FileStatus.exists(file) ? new LinkedHashSet<>(Files.readAllLines(file)) : Set.of();
+  }
+
+  private static void updateLines(Path file, Set<String> recordedLines, Set<String> lines)
+      throws IOException {
+    if (!lines.equals(recordedLines)) {
+      DurableFiles.writeFile(file, String.join("\n", lines) + "\n");
+    }
+  }
+
+  /** Returns -1 if {@code line} is not about an instrument. */
+  private static int parseInstrumentId(String line) {
+    Matcher matcher = INSTRUMENT_CONSTRAINT.matcher(line);
+    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
+  }
+
+  private static String formatInstrument(InstrumentConfig instrument) {
+    return "instrument %s is %s on shard %s"
+        .formatted(instrument.id(), instrument.symbol(), instrument.shard());
   }
 
   private static Set<String> listConstraints(ClusterConfig config) {
@@ -70,9 +128,7 @@ public final class LayoutGuard {
       constraints.add("shard " + shard + " is on " + formatReplicas(config, shard) + scope);
     }
     for (InstrumentConfig instrument : config.instruments()) {
-      constraints.add(
-          "instrument %s is %s on shard %s"
-              .formatted(instrument.id(), instrument.symbol(), instrument.shard()));
+      constraints.add(formatInstrument(instrument));
     }
     return constraints;
   }

@@ -19,6 +19,7 @@ public final class ListingFiles {
             directory.getInstrumentFile(),
             InstrumentFile.formatInstruments(extended.instruments()));
       }
+      LayoutGuard.recordAdditions(directory, listing.instruments());
       if (extended.firmCount() > recorded.firmCount()) {
         String text =
             ClusterFileEdits.replaceValue(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.Listing;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.Machine;
 import java.io.IOException;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LayoutGuardTest {
+  private static final Listing BOLT_LISTING =
+      new Listing(0, List.of(new InstrumentConfig(1, "BOLT", 100, 0)));
+
   private final Deployment deployment =
       new ClusterPlan(1, 4, 1, 1, List.of(new InstrumentConfig(0, "ACME", 100, 0)))
           .createDeployment(Machine.detectResources());
@@ -64,6 +68,49 @@ class LayoutGuardTest {
       assertThatThrownBy(() -> LayoutGuard.checkLayout(directory))
           .hasMessageContaining("in revision 1; undo the edit");
     }
+  }
+
+  @Test
+  void shouldAcceptTheRemovalOfAnAppendedRowButNotOfAnInitialRow() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    checkSymbols("ACME", "BOLT");
+    checkSymbols("ACME", "BOLT", "PLANNED");
+
+    checkSymbols("ACME", "BOLT");
+
+    assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  @Test
+  void shouldRequireAnAddedRowOnceANodeHasStartedWithIt() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    checkSymbols("ACME");
+    ListingFiles.recordListing(directory, BOLT_LISTING);
+
+    checkSymbols("ACME");
+    checkSymbols("ACME", "PLANNED");
+    checkSymbols("ACME", "BOLT");
+
+    assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  @Test
+  void shouldDropRecordedRowsThatTheAdditionsOfTheShardsContradict() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    checkSymbols("ACME", "PLANNED", "LATER");
+    ClusterFileWriter.writeDeployment(directory, deployment);
+
+    ListingFiles.recordListing(directory, BOLT_LISTING);
+
+    LayoutGuard.checkLayout(directory);
+    assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  private void checkSymbols(String... symbols) throws IOException {
+    Files.writeString(
+        directory.getInstrumentFile(),
+        "symbol,tick_size\n" + String.join(",0.01\n", symbols) + ",0.01\n");
+    LayoutGuard.checkLayout(directory);
   }
 
   private void writePlacement(int revision, List<Integer> nodeIds) throws IOException {
