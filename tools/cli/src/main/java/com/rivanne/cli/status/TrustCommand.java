@@ -34,16 +34,14 @@ public final class TrustCommand extends ClusterCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<String> failures = new ArrayList<>();
-    for (NodeReport report : sendAssertions()) {
-      String name = report.node().name();
-      if (report.status() == null) {
-        failures.add(report.failure());
-      } else if (isStarting(report)) {
-        failures.add(name + " is still reading its disk");
-      } else if (report.getGroups().stream().anyMatch(GroupStatus::damaged)) {
-        failures.add(name + " has lost data, which it must copy from its peers");
-      } else {
-        getErr().println("Trusted the disk of " + name);
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      StatusCollector collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
+      List<NodeConfig> nodes = connection.getDeployment().selectNodes(nodeNames);
+      // A node applies the assertion to each intact group, so the refusal must precede it.
+      nodes = selectIntactNodes(pollUntilStarted(collector, nodes), failures);
+      List<NodeReport> reports = collector.sendRequests(nodes, StatusRequest.TRUST_DISK).join();
+      for (NodeConfig node : selectIntactNodes(reports, failures)) {
+        getErr().println("Trusted the disk of " + node.name());
       }
     }
     if (!failures.isEmpty()) {
@@ -52,20 +50,41 @@ public final class TrustCommand extends ClusterCommand {
     return ExitCode.SUCCESS;
   }
 
-  /** A node listens before it has read its disk, and takes the assertion only afterwards. */
-  private List<NodeReport> sendAssertions() throws IOException, InterruptedException {
-    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      List<NodeConfig> nodes = connection.getDeployment().selectNodes(nodeNames);
-      StatusCollector collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
-      long startNs = System.nanoTime();
-      while (true) {
-        List<NodeReport> reports = collector.sendRequests(nodes, StatusRequest.TRUST_DISK).join();
-        if (reports.stream().noneMatch(TrustCommand::isStarting)
-            || System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
-          return reports;
-        }
-        Thread.sleep(POLL_INTERVAL);
+  /** Adds the reason for each other node of {@code reports} to {@code failures}. */
+  private static List<NodeConfig> selectIntactNodes(
+      List<NodeReport> reports, List<String> failures) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (NodeReport report : reports) {
+      String name = report.node().name();
+      if (report.status() == null) {
+        failures.add(report.failure());
+      } else if (isStarting(report)) {
+        failures.add(name + " is still reading its disk");
+      } else if (report.getGroups().stream().anyMatch(group -> hasLostData(report.node(), group))) {
+        failures.add(name + " has lost data, which it must copy from its peers");
+      } else {
+        nodes.add(report.node());
       }
+    }
+    return nodes;
+  }
+
+  /** A replica that is joining its group starts without data, which says nothing of the disk. */
+  private static boolean hasLostData(NodeConfig node, GroupStatus group) {
+    return group.damaged() && !group.learnerIds().contains(node.id());
+  }
+
+  /** A node listens before it has read its disk, and takes the assertion only afterwards. */
+  private static List<NodeReport> pollUntilStarted(
+      StatusCollector collector, List<NodeConfig> nodes) throws InterruptedException {
+    long startNs = System.nanoTime();
+    while (true) {
+      List<NodeReport> reports = collector.sendRequests(nodes, StatusRequest.GET_STATUS).join();
+      if (reports.stream().noneMatch(TrustCommand::isStarting)
+          || System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+        return reports;
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
