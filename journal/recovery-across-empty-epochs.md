@@ -25,4 +25,4 @@ history, an expiry in an epoch that only the abandoned history had sealed. If it
 
 **Cost.** A new entry type.
 
-**Not built.** A ledger that lacks epochs with fills, or a day close, could be rebuilt from the shards' histories.
+For a ledger that lacks a day close or fills, see [missed day commands](ledger-recovery-across-a-day-close.md).

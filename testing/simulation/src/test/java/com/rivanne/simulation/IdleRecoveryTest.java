@@ -6,6 +6,9 @@ import com.rivanne.archive.DayCommands;
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.archive.backup.BackupWriter;
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.day.ClosedDay;
+import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.node.NodeSettings;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.protocol.CancelCause;
@@ -25,6 +28,7 @@ class IdleRecoveryTest {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final long CLOSE_TIME_MS = 1_800_000_000_000L;
 
   private final Scenario scenario = new Scenario(1);
 
@@ -105,9 +109,29 @@ class IdleRecoveryTest {
   }
 
   @Test
-  void shouldRefuseALedgerThatMissedADayClose() {
+  void shouldRecoverFromASurvivorThatHasPostponedADownloadToSaveSpace() {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    MemoryDisk disk = scenario.getMembers(0).getFirst().getDisk();
+    long freeBytes = NodeSettings.SMALL.replication().minFreeDiskBytes() / 5;
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    scenario.runFor(Duration.ofMinutes(2));
+    wipeMajority(0);
+
+    RecoveryPlan plan = scenario.createRecovery().createPlan();
+
+    assertThat(plan.refusals()).isEmpty();
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    scenario.createRecovery().executePlan(plan);
+    scenario.reopenAfterRecovery(/* historyChanged= */ true);
+    assertThat(checkReaders().reports()).containsExactlyInAnyOrderElementsOf(getLiveReports());
+  }
+
+  @Test
+  void shouldRefuseALedgerThatMissedTwoDayCloses() {
     stopSurvivors(LEDGER);
     closeDay(1);
+    closeDay(2);
     wipeMajority(LEDGER);
 
     assertThat(scenario.createRecovery().createPlan().refusals())
@@ -116,13 +140,38 @@ class IdleRecoveryTest {
         .contains("but shards saw epoch");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The ledger is not rebuilt from the shards' histories",
-      withExceptions = AssertionError.class)
-  void shouldRecoverALedgerThatMissedADayClose() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRecoverALedgerThatMissedADayClose(boolean archived) {
     stopSurvivors(LEDGER);
     closeDay(1);
+    if (archived) {
+      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
+    }
+    TradingCalendar lostCalendar = readCalendar();
+
+    recoverGroup(LEDGER);
+
+    assertThat(readCalendar().schedule()).isEqualTo(lostCalendar.schedule());
+    assertThat(readCalendar().closedDays())
+        .singleElement()
+        .matches(day -> day.requestTimeMs() == ClosedDay.UNKNOWN_TIME_MS)
+        .matches(lostCalendar.getClosedDay(1)::isSameClose);
+    checkReaders();
+    scenario.submitRequest(RequestGenerator.createProbe(0));
+    closeDay(2);
+    for (int day = archived ? 2 : 1; day <= 2; day++) {
+      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An epoch's hash covers Raft terms that the shards discard once it has settled",
+      withExceptions = AssertionError.class)
+  void shouldRecoverALedgerThatMissedFills() {
+    scenario.getMembers(LEDGER).subList(0, 2).forEach(SimulatedNode::losePower);
+    scenario.runFor(Duration.ofSeconds(5));
     wipeMajority(LEDGER);
 
     assertThat(scenario.createRecovery().createPlan().refusals()).isEmpty();
@@ -183,6 +232,11 @@ class IdleRecoveryTest {
 
   private long closeDay(int day) {
     var history = new ClusterHistory(scenario.operator, TIMEOUT);
-    return scenario.awaitResult(new DayCommands(history).closeDay(day, 0)).lastEpoch();
+    return scenario.awaitResult(new DayCommands(history).closeDay(day, CLOSE_TIME_MS)).lastEpoch();
+  }
+
+  private TradingCalendar readCalendar() {
+    var history = new ClusterHistory(scenario.operator, TIMEOUT);
+    return scenario.awaitResult(history.getLedger().readCalendar()).calendar();
   }
 }

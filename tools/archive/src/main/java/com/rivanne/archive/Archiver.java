@@ -63,7 +63,7 @@ public final class Archiver {
     // A cluster that was restored to an earlier day may lack some of the archive's instruments.
     if (!manifest.clusterId().equals(cluster.getSession().getConfig().clusterId())
         || manifest.day().day() >= calendar.getOpenDay()
-        || !calendar.getClosedDay(manifest.day().day()).equals(manifest.day())) {
+        || !calendar.getClosedDay(manifest.day().day()).isSameClose(manifest.day())) {
       throw new OperatorException(
           directory + " holds the archive of another cluster or another close");
     }
@@ -94,7 +94,7 @@ public final class Archiver {
     directory.syncWithFiles();
     DayArchive archive = new DayArchive(directory, executor);
     if (!archive.getClusterId().equals(cluster.getSession().getConfig().clusterId())
-        || !archive.getDay().equals(day)) {
+        || !archive.getDay().isSameClose(day)) {
       throw new OperatorException(
           directory
               + " holds the archive of another cluster or another close; nothing was deleted");

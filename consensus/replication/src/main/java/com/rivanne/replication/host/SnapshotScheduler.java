@@ -112,7 +112,7 @@ public final class SnapshotScheduler {
       }
       if ((replica.isSavingSpace() && !reclaimer.isReclaiming(replica))
           || download.exceedsFreeSpace()) {
-        download.endAttempt();
+        download.postponeAttempts();
       } else {
         downloads.add(download);
       }

@@ -230,9 +230,10 @@ public final class StateMachineLifecycle {
       releaseFiles();
     } else if (state instanceof Downloading(Reason reason, SnapshotDownload download)
         && reason != Reason.REPAIR
-        && download.hasExhaustedPeers()
+        && (download.hasExhaustedPeers()
+            || (download.isPostponed() && raft.getLeaderId() == RaftReplica.NO_LEADER))
         && hasDownloadRequestExpired()) {
-      // No peer serves the download, and no leader asks for it any more. The local files may now be
+      // The download cannot proceed, and no leader asks for it any more. The local files may now be
       // the only ones from which the group can recover, so the replica returns to them.
       download.endAttempt();
       restoreMachine(Reason.START);

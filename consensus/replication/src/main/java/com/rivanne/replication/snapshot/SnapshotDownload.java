@@ -34,6 +34,7 @@ public final class SnapshotDownload {
   private int attemptsSinceProgress;
   private long missingBytes;
   private boolean storing;
+  private boolean postponed;
 
   private record Progress(Snapshot target, List<Extent> missingExtents) {
     Progress(Snapshot target) {
@@ -77,6 +78,17 @@ public final class SnapshotDownload {
     return !storing && attemptsSinceProgress > listPeerIds().size();
   }
 
+  /** Returns whether the download is idle because of {@link #postponeAttempts}. */
+  public boolean isPostponed() {
+    return postponed && !storing;
+  }
+
+  /** Ends the attempt for lack of disk space. {@link #startAttempt} resumes the download. */
+  public void postponeAttempts() {
+    postponed = true;
+    endAttempt();
+  }
+
   /** Makes the next attempt ask for a newer snapshot. No attempt may be active. */
   public void discardTarget() {
     progress = null;
@@ -94,6 +106,7 @@ public final class SnapshotDownload {
   }
 
   public void startAttempt() {
+    postponed = false;
     if (progress != null && progress.missingExtents().isEmpty()) {
       saveTarget(progress.target());
       return;

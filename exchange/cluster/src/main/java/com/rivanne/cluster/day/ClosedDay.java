@@ -9,11 +9,24 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param day counts from 1
  * @param hash the ledger's hash through {@code closeEpoch}
- * @param requestTimeMs the operator's Unix time when it asked for the close, which is only a label
+ * @param requestTimeMs the operator's Unix time when it asked for the close, which is only a label;
+ *     {@link #UNKNOWN_TIME_MS} if a recovery of the ledger has lost it
  */
 public record ClosedDay(int day, long closeEpoch, EpochHash hash, long requestTimeMs) {
   /** The state of the ledger before the first day. */
   public static final ClosedDay NONE = new ClosedDay(0, 0, EpochHash.INITIAL, 0);
+
+  public static final long UNKNOWN_TIME_MS = 0;
+
+  /** As {@link #equals}, but an unknown {@code requestTimeMs} matches any other. */
+  public boolean isSameClose(ClosedDay other) {
+    return day == other.day
+        && closeEpoch == other.closeEpoch
+        && hash.equals(other.hash)
+        && (requestTimeMs == other.requestTimeMs
+            || requestTimeMs == UNKNOWN_TIME_MS
+            || other.requestTimeMs == UNKNOWN_TIME_MS);
+  }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(day);

@@ -2,6 +2,7 @@ package com.rivanne.cluster.day;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Limits;
 
 /**
  * What shards must know of the {@link TradingCalendar}. No component ever falls.
@@ -16,6 +17,11 @@ public record DaySchedule(int closingDay, long closeEpoch, int archivedDay) {
   /** Returns the later of two schedules of one ledger. */
   public DaySchedule selectLater(DaySchedule other) {
     return other.closingDay > closingDay || other.archivedDay > archivedDay ? other : this;
+  }
+
+  /** Returns the epoch that was the last settled one when the ledger scheduled the close. */
+  public long getSchedulingEpoch() {
+    return closeEpoch - Limits.MAX_LAG_EPOCHS - 1;
   }
 
   public void writeTo(ByteWriter writer) {

@@ -9,7 +9,8 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param survivorEpoch the last epoch that the survivor's whole log has sealed
  * @param settledEpoch the last epoch that any group has seen settle
- * @param calendar the ledger's as of {@code settledEpoch}; only a shard needs it
+ * @param calendar the ledger's as of {@code settledEpoch}. For the ledger itself it has only the
+ *     schedule, with at most one close that the survivor lacks.
  */
 public record RecoveryTarget(long survivorEpoch, long settledEpoch, TradingCalendar calendar) {
   public static RecoveryTarget decode(byte[] encoded) {

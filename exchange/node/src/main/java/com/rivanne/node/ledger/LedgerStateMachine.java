@@ -19,6 +19,7 @@ import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.settlement.LedgerStore;
 import com.rivanne.settlement.SettledEpoch;
 import com.rivanne.storage.Directory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -204,12 +205,10 @@ final class LedgerStateMachine implements StateMachine {
   @Override
   public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
     RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
-    byte[] closure = credentials.createClosureEntry(recoveryRound);
-    if (target.survivorEpoch() >= target.settledEpoch()) {
-      return List.of(closure);
-    }
-    var close = new LedgerEntry.Close(target.survivorEpoch(), target.settledEpoch(), 0, List.of());
-    return List.of(closure, close.toPayload());
+    List<byte[]> entries = new ArrayList<>(List.of(credentials.createClosureEntry(recoveryRound)));
+    MissedEpochs.createEntries(target, ledger.getCalendar().schedule().archivedDay())
+        .forEach(entry -> entries.add(entry.toPayload()));
+    return entries;
   }
 
   @Override

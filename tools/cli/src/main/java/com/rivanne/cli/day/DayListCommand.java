@@ -13,6 +13,7 @@ import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -64,7 +65,10 @@ public final class DayListCommand extends ClusterCommand {
     return ExitCode.SUCCESS;
   }
 
-  static String formatCloseTime(ClosedDay day) {
+  static @Nullable String formatCloseTime(ClosedDay day) {
+    if (day.requestTimeMs() == ClosedDay.UNKNOWN_TIME_MS) {
+      return null;
+    }
     return Instant.ofEpochSecond(TimeUnit.MILLISECONDS.toSeconds(day.requestTimeMs())).toString();
   }
 }

@@ -68,7 +68,7 @@ final class VerifyArchiveCommand extends ClusterCommand {
       previousArchive = archive;
       AuditReport report = archive.verifyContents(AuditRunner.getThreadCount()).join();
       report.findings().forEach(finding -> problems.add(finding.description()));
-      if (predecessor != null && !archive.getPreviousDay().equals(predecessor.getDay())) {
+      if (predecessor != null && !archive.getPreviousDay().isSameClose(predecessor.getDay())) {
         problems.add(
             "it does not continue day " + predecessor.getDay().day() + ", the archive before it");
       }

@@ -3,6 +3,7 @@ package com.rivanne.operator.recovery;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.recovery.SettlementPosition;
@@ -180,16 +181,18 @@ public final class MajorityRecovery {
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
-    Survivor survivor = selectSurvivor(status, status.getLedger(), TradingCalendar.INITIAL);
-    SettlementPosition ledger = survivor.decodePosition();
     SettlementPosition furthest =
         Collections.max(
             positionsByShard.values(), Comparator.comparingLong(SettlementPosition::settledEpoch));
+    Survivor survivor =
+        selectSurvivor(
+            status, status.getLedger(), new TradingCalendar(List.of(), furthest.schedule()));
+    SettlementPosition ledger = survivor.decodePosition();
     long epoch = ledger.settledEpoch();
     long discardedEpoch = furthest.settledEpoch();
     boolean lacksOnlyEmptyEpochs =
         epoch > 0
-            && ledger.schedule().equals(furthest.schedule())
+            && canRepeatDayCommands(ledger, furthest)
             && hasEqualTotals(ledger, positionsByShard, discardedEpoch);
     if (epoch < discardedEpoch && !lacksOnlyEmptyEpochs) {
       refusals.add(
@@ -197,6 +200,20 @@ public final class MajorityRecovery {
               .formatted(survivor.node().name(), epoch, discardedEpoch));
     }
     return new RecoveryPlan(List.of(survivor), Math.max(epoch, discardedEpoch), refusals);
+  }
+
+  /** A shard's schedule has the last epoch of only the latest close. */
+  private static boolean canRepeatDayCommands(SettlementPosition ledger, SettlementPosition shard) {
+    DaySchedule known = ledger.schedule();
+    DaySchedule latest = shard.schedule();
+    long schedulingEpoch = latest.getSchedulingEpoch();
+    boolean hasLatestClose =
+        known.closingDay() == latest.closingDay() && known.closeEpoch() == latest.closeEpoch();
+    boolean lacksOnlyLatestClose =
+        known.closingDay() + 1 == latest.closingDay()
+            && Math.max(ledger.settledEpoch(), known.closeEpoch()) <= schedulingEpoch
+            && schedulingEpoch < shard.settledEpoch();
+    return (hasLatestClose || lacksOnlyLatestClose) && known.archivedDay() <= latest.archivedDay();
   }
 
   private static boolean hasEqualTotals(

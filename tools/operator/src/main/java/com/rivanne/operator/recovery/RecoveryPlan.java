@@ -18,7 +18,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
    *
    * @param voters the {@code replicas} that vote after the recovery
    * @param keptIndex entries after it are kept only as far as settled fills need them
-   * @param calendar the ledger's, if {@code groupId} is a shard
+   * @param calendar see {@code RecoveryTarget}
    */
   public record Survivor(
       int groupId,
