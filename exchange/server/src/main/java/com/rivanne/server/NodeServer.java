@@ -107,13 +107,14 @@ public final class NodeServer {
       successorCheck.startListening(host);
       new RestoreJoinService(directory, resolver).startService(host, node, peers);
       var topology = new TopologyReplicator(directory, resolver, peers);
-      topology.startListening(host);
+      topology.startListening(host, node.role());
       topology.startPolling();
       // A gateway has no state, and votes in no group.
       if (!isAdmitted && node.role() != Role.GATEWAY) {
         waitForConfirmation(successorCheck, addresses);
-      } else if (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses)) {
-        // The directory may be a copy, whose process would retire that of the running successor.
+      } else if (addresses.isProxied()
+          || (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses))) {
+        // This may be another machine or a copied directory, whose process would retire the node's.
         successorCheck.requireNoOtherProcess();
       }
       if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))

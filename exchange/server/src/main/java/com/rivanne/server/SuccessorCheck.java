@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Lets the other nodes decide whether this process is the successor of a replaced node: they dial
- * the node's advertised address, and report the random token of the process that answers. A request
- * is a node ID, and its response is that node's token. Thread-safe.
+ * Lets the other nodes decide whether this process is the node, or a replaced node's successor:
+ * they dial the node's advertised address, and report the random token of the process that answers.
+ * A request is a node ID, and its response is that node's token. Thread-safe.
  */
 final class SuccessorCheck {
   private static final long NO_TOKEN = 0;
@@ -73,7 +73,7 @@ final class SuccessorCheck {
       long token = entry.getValue().join();
       if (token != NO_TOKEN && token != processToken) {
         throw new InputException(
-            "%s has been replaced: %s reaches another process at %s"
+            "%s runs elsewhere or has been replaced: %s reaches another process at %s"
                 .formatted(
                     node.name(),
                     entry.getKey().name(),

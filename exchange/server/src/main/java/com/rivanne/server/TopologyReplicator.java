@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ public final class TopologyReplicator {
   private final List<NodeConfig> ledgerNodes;
   private volatile boolean stopped;
   private volatile boolean isNode;
+  private volatile boolean isGateway;
+  // Whether the resolver has changes that cluster.toml lacks.
+  private volatile boolean hasUnstoredChanges;
 
   public TopologyReplicator(
       ClusterDirectory directory, ClusterFileResolver resolver, OperatorSession session) {
@@ -66,8 +70,9 @@ public final class TopologyReplicator {
   }
 
   /** Answers polls, and stores the revisions that the operator sends. */
-  public void startListening(Host host) {
+  public void startListening(Host host, Role role) {
     isNode = true;
+    isGateway = role == Role.GATEWAY;
     EventLoop loop = host.getEventLoops().getFirst();
     Executor worker = host.createWorker("topology", WorkerKind.DEDICATED);
     host.listen(
@@ -98,6 +103,9 @@ public final class TopologyReplicator {
             if (!stopped) {
               fetchTopology(List.of(ledgerNodes.get(index)), POLL_TIMEOUT);
             }
+            if (hasUnstoredChanges) {
+              storeAdoptedChanges();
+            }
           }
         };
     Thread.ofPlatform().daemon().name("topology-poller").start(poller);
@@ -121,6 +129,18 @@ public final class TopologyReplicator {
     return !deployments.isEmpty();
   }
 
+  /** Stores the gateways that were appended to the {@code cluster.toml} of a ledger node. */
+  public void fetchAppendedGateways(Duration timeout) throws IOException {
+    storeAppendedGateways(readDeployments(ledgerNodes, timeout).values());
+  }
+
+  private void storeAppendedGateways(Collection<Deployment> sources) throws IOException {
+    for (Deployment source : sources) {
+      TopologyEditor.storeAppendedGateways(directory, source);
+    }
+    resolver.reloadWithAppendedNodes();
+  }
+
   /**
    * Stores the ledger nodes' replacements and appended gateways. Throws if a ledger node has
    * another topology under this directory's revision, unless a majority has this directory's. A
@@ -130,9 +150,8 @@ public final class TopologyReplicator {
     Map<NodeConfig, Deployment> deployments = readDeployments(ledgerNodes, timeout);
     for (Deployment source : deployments.values()) {
       storeChanges(source, /* includesLocalNodes= */ true);
-      TopologyEditor.storeAppendedGateways(directory, source);
     }
-    resolver.reloadWithAppendedNodes();
+    storeAppendedGateways(deployments.values());
     Deployment local = resolver.getDeployment();
     deployments.values().removeIf(other -> other.config().revision() != local.config().revision());
     List<String> conflictingNames =
@@ -250,10 +269,7 @@ public final class TopologyReplicator {
         Optional<TopologyMessage> response = responses.take();
         if (response.isPresent()) {
           if (!response.get().text().isEmpty()) {
-            // Otherwise "up" on a replaced machine would start a second process as its successor.
-            storeChanges(
-                ClusterFileReader.parseDeployment(response.get().text(), directory),
-                /* includesLocalNodes= */ isNode);
+            applyChanges(ClusterFileReader.parseDeployment(response.get().text(), directory));
           }
           missingCount--;
         }
@@ -264,6 +280,29 @@ public final class TopologyReplicator {
       Thread.currentThread().interrupt();
     }
     return missingCount == 0;
+  }
+
+  /** A gateway has no replica that depends on the file, so it also uses what it cannot store. */
+  private void applyChanges(Deployment source) throws IOException {
+    try {
+      // Otherwise "up" on a replaced machine would start a second process as its successor.
+      storeChanges(source, /* includesLocalNodes= */ isNode);
+    } catch (IOException | StorageException exception) {
+      if (isGateway) {
+        hasUnstoredChanges = true;
+        resolver.adoptChanges(source);
+      }
+      throw exception;
+    }
+  }
+
+  private void storeAdoptedChanges() {
+    try {
+      storeChanges(resolver.getDeployment(), /* includesLocalNodes= */ true);
+      hasUnstoredChanges = false;
+    } catch (IOException | InputException | StorageException exception) {
+      LOGGER.debug("Still cannot update cluster.toml: {}", exception.getMessage());
+    }
   }
 
   /** Ends the thread of {@link #startPolling}. */
@@ -307,18 +346,24 @@ public final class TopologyReplicator {
    * directory's.
    */
   private void storeChanges(Deployment source, boolean includesLocalNodes) throws IOException {
-    if (source.config().revision() > resolver.getConfig().revision()) {
+    if (source.config().revision() > readStoredDeployment().config().revision()) {
       storeTopology(source);
     }
-    for (NodeConfig node : resolver.getConfig().nodes()) {
+    Deployment stored = readStoredDeployment();
+    for (NodeConfig node : stored.config().nodes()) {
       if (source.config().findNode(node.id()).isPresent()
-          && source.getAddresses(node).incarnation()
-              > resolver.getDeployment().getAddresses(node).incarnation()
+          && source.getAddresses(node).incarnation() > stored.getAddresses(node).incarnation()
           && (includesLocalNodes || !source.getAddresses(node).isLocal())) {
         Replacement.fromAddresses(node.id(), source.getAddresses(node)).applyTo(directory);
         resolver.reloadIfEdited();
       }
     }
+  }
+
+  private Deployment readStoredDeployment() throws IOException {
+    return hasUnstoredChanges
+        ? ClusterFileReader.readDeployment(directory)
+        : resolver.getDeployment();
   }
 
   private void storeTopology(Deployment deployment) throws IOException {

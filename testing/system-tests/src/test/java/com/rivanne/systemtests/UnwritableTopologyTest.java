@@ -1,35 +1,83 @@
 package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ConfigurationCopy;
+import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The only gateway runs in a directory of its own, whose cluster.toml it cannot write. */
 class UnwritableTopologyTest extends UpFixture {
-  @Test
-  void shouldCountANodeThatCannotWriteTheRevisionAsUnreachable() throws Exception {
+  private ClusterDirectory unwritable;
+  private Path temporaryFile;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    unwritable = new ClusterDirectory(directory.resolve("unwritable"));
     commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
     commands.runInProcess("down gateway-1").assertSuccess();
     var source = new ClusterDirectory(commands.clusterDirectory());
-    var unwritable = new ClusterDirectory(directory.resolve("unwritable"));
     ConfigurationCopy.writeFiles(
         ConfigurationCopy.readFiles(source), unwritable, ClusterFileReader.readDeployment(source));
     // A directory with an entry cannot be replaced by the temporary file.
-    Files.createDirectories(unwritable.root().resolve("cluster.toml.tmp/entry"));
-    try {
-      new Commands(unwritable.root()).runInProcess("up gateway-1").assertSuccess();
+    temporaryFile = unwritable.root().resolve("cluster.toml.tmp");
+    Files.createDirectories(temporaryFile.resolve("entry"));
+    new Commands(unwritable.root()).runInProcess("up gateway-1").assertSuccess();
+  }
 
-      assertThat(commands.runInProcess("add-node matching-4").assertSuccess().stderr())
-          .contains("warning: gateway-1 cannot store the revision", "Published revision 1");
-      assertThat(commands.runInProcess("remove-node matching-4").assertSuccess().stderr())
-          .contains("Removed matching-4");
-    } finally {
-      new NodeProcesses(unwritable).stopNodes(List.of("gateway-1"));
-    }
+  @AfterEach
+  void stopGateway() throws InterruptedException {
+    new NodeProcesses(unwritable).stopNodes(List.of("gateway-1"));
+  }
+
+  @Test
+  void shouldCountANodeThatCannotWriteTheRevisionAsUnreachable() {
+    assertThat(commands.runInProcess("add-node matching-4").assertSuccess().stderr())
+        .contains("warning: gateway-1 cannot store the revision", "Published revision 1");
+    assertThat(commands.runInProcess("remove-node matching-4").assertSuccess().stderr())
+        .contains("Removed matching-4");
+  }
+
+  @Test
+  void shouldRouteOrdersToNodesThatTheGatewayCannotRecord() throws Exception {
+    commands.runInProcess("add-node matching-4").assertSuccess();
+    commands.runInProcess("move 0 --from matching-1 --to matching-4").assertSuccess();
+    submitOrder("added");
+
+    commands.runInProcess("down matching-4").assertSuccess();
+    String address = new PortAllocator().allocatePort().listen().toString();
+    commands.runInProcess("replace matching-4 --address", address);
+    commands.runInProcess("up matching-4").assertSuccess();
+    submitOrder("replaced");
+
+    PathUtils.deleteDirectory(temporaryFile);
+    Polling.waitUntil(
+        "the gateway stores the replacement",
+        () -> contentOf(unwritable.getConfigFile().toFile()).contains(address));
+  }
+
+  /** Submits the order while matching-4 leads the shard. */
+  private void submitOrder(String clientOrderId) throws Exception {
+    Polling.waitForValue(
+        "matching-4 leads the shard, and the gateway reaches it",
+        () -> commands.runInProcess("status --format json").parseJson(),
+        status ->
+            status.at("/shards/0/leader").asText().equals("matching-4")
+                && status.get("problems").isEmpty());
+    Path orderFile = writeOrderFile("1," + clientOrderId + ",new,RV0001,buy,limit,day,1,1,\n");
+    commands
+        .runInProcess("replay", orderFile, "--timeout", Polling.TIMEOUT.toSeconds())
+        .assertSuccess();
   }
 }

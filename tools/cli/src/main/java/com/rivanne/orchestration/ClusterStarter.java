@@ -2,9 +2,11 @@ package com.rivanne.orchestration;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.recovery.ClientAccess;
+import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.console.CommandException;
 import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.PidFile;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.operator.status.StatusCollector;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Starts those of some local nodes that are stopped, and waits for them. Used once. */
@@ -63,7 +66,7 @@ public final class ClusterStarter {
     return new ClusterStarter(directory, connection, launcher, nodes, progress);
   }
 
-  /** Returns once the nodes answer status requests. */
+  /** Returns once the processes of this directory answer the status requests for the nodes. */
   public void startUntilListening(Duration timeout) throws IOException, InterruptedException {
     waitUntilResolved(this::findUnresponsiveNodes, timeout);
   }
@@ -80,9 +83,25 @@ public final class ClusterStarter {
 
   private List<String> findUnresponsiveNodes() {
     return collector.sendRequests(nodes, StatusRequest.GET_STATUS).join().stream()
-        .filter(report -> report.getState() == NodeReport.State.DOWN)
-        .map(NodeReport::failure)
+        .flatMap(report -> findResponseProblem(report).stream())
         .toList();
+  }
+
+  private Optional<String> findResponseProblem(NodeReport report) {
+    NodeStatus status = report.status();
+    if (status == null) {
+      return Optional.of(report.failure());
+    }
+    String name = report.node().name();
+    StartedNode started = startedNodes.get(report.node());
+    boolean isLocalProcess =
+        (started != null && started.process().pid() == status.processId())
+            || PidFile.findProcessId(directory, name).equals(OptionalLong.of(status.processId()));
+    return isLocalProcess
+        ? Optional.empty()
+        : Optional.of(
+            "process %d answers as %s, but does not run in %s"
+                .formatted(status.processId(), name, directory.root()));
   }
 
   private List<String> findClusterProblems() {

@@ -106,6 +106,25 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
     }
   }
 
+  /** Adopts the later revision and replacements of {@code source}, without a write to the file. */
+  public synchronized void adoptChanges(Deployment source) {
+    Deployment current = mergeLaterRevision(source);
+    List<NodeAddresses> merged = new ArrayList<>(current.addresses());
+    for (NodeConfig node : source.config().nodes()) {
+      if (current.config().findNode(node.id()).isPresent()
+          && source.getAddresses(node).incarnation() > current.getAddresses(node).incarnation()) {
+        merged.set(node.id(), source.getAddresses(node));
+      }
+    }
+    deployment = new Deployment(current.config(), merged, current.storage(), current.currency());
+  }
+
+  private Deployment mergeLaterRevision(Deployment source) {
+    return source.config().revision() > getConfig().revision()
+        ? TopologyEditor.mergeTopology(deployment, source)
+        : deployment;
+  }
+
   private void reloadRestoreId() {
     try {
       RestoreRecord.readFile(directory).ifPresent(record -> restoreId = record.restoreId());
@@ -117,10 +136,7 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
   private void reloadAddresses() {
     try {
       Deployment edited = ClusterFileReader.readDeployment(directory);
-      Deployment current =
-          edited.config().revision() > getConfig().revision()
-              ? TopologyEditor.mergeTopology(deployment, edited)
-              : deployment;
+      Deployment current = mergeLaterRevision(edited);
       List<NodeAddresses> merged = new ArrayList<>(current.addresses());
       for (NodeConfig node : current.config().nodes()) {
         NodeAddresses listed = edited.getAddresses(edited.getNode(node.name()));

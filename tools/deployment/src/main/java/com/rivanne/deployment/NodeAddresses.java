@@ -78,9 +78,12 @@ public record NodeAddresses(
 
   /** Returns whether the node binds the IP address and port that peers dial, so no other can. */
   boolean bindsAdvertisedAddress() {
-    return nodePort.advertised().isLiteral()
-        && isAdvertisedLocally()
-        && nodePort.advertised().port() == nodePort.listen().port();
+    return nodePort.advertised().isLiteral() && !isProxied();
+  }
+
+  /** Returns whether peers dial another machine or port than the one that the node binds. */
+  public boolean isProxied() {
+    return !isAdvertisedLocally() || nodePort.advertised().port() != nodePort.listen().port();
   }
 
   /** Returns whether the node has an address of this machine that no other machine has. */

@@ -10,19 +10,21 @@ import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.PidFile;
 import com.rivanne.deployment.security.CertificateAuthority;
+import com.rivanne.deployment.security.CertificateFiles;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.server.CertificateService;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,6 +38,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class RenewCommand extends ClusterCommand {
   private static final int MAX_DAY_COUNT = (int) CertificateAuthority.VALIDITY.toDays();
+  private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(5);
 
   @Parameters(paramLabel = "NAME", description = "Nodes, or 'operator' (default: all of them).")
   List<String> names = new ArrayList<>();
@@ -52,19 +55,16 @@ public final class RenewCommand extends ClusterCommand {
       throw new InputException("--days " + dayCount + " is outside 1.." + MAX_DAY_COUNT);
     }
     ClusterDirectory directory = getClusterDirectory();
-    Deployment deployment = ClusterFileReader.readDeployment(directory);
-    List<NodeConfig> nodes =
-        names.isEmpty()
-            ? deployment.config().nodes()
-            : names.stream()
-                .filter(name -> !name.equals(NodeCredential.OPERATOR_NAME))
-                .map(deployment::getNode)
-                .toList();
     // First, because the nodes refuse an operator whose certificate has expired.
     if (names.isEmpty() || names.contains(NodeCredential.OPERATOR_NAME)) {
-      renewCertificate(deployment, NodeCredential.OPERATOR_NAME);
+      renewCertificate(ClusterFileReader.readDeployment(directory), NodeCredential.OPERATOR_NAME);
     }
-    List<String> failures = renewNodes(deployment, nodes);
+    List<String> failures;
+    try (OperatorConnection connection = OperatorConnection.open(directory)) {
+      connection.getTopology().fetchAppendedGateways(TOPOLOGY_TIMEOUT);
+      Deployment deployment = connection.getDeployment();
+      failures = renewNodes(connection.getSession(), deployment, selectNodes(deployment));
+    }
     if (!failures.isEmpty()) {
       throw new CommandException(
           "these nodes still have their old certificates; repeat this command, or copy credentials/NODE.crt to their machines:\n  "
@@ -74,30 +74,54 @@ public final class RenewCommand extends ClusterCommand {
     return ExitCode.SUCCESS;
   }
 
-  /** Returns one line for each node that has not got its certificate. */
-  private List<String> renewNodes(Deployment deployment, List<NodeConfig> nodes)
-      throws IOException {
-    List<String> failures = new ArrayList<>();
-    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      Map<NodeConfig, CompletableFuture<?>> responses = new LinkedHashMap<>();
-      for (NodeConfig node : new LinkedHashSet<>(nodes)) {
-        responses.put(
-            node,
-            CertificateService.sendCertificate(
-                connection.getSession(), node, renewCertificate(deployment, node.name())));
+  private List<NodeConfig> selectNodes(Deployment deployment) {
+    return names.isEmpty()
+        ? deployment.config().nodes()
+        : names.stream()
+            .filter(name -> !name.equals(NodeCredential.OPERATOR_NAME))
+            .distinct()
+            .map(deployment::getNode)
+            .toList();
+  }
+
+  /**
+   * Returns one line for each node that has not got its certificate. A running node reports its
+   * key, because this directory lacks that of a node that another directory has added.
+   */
+  private List<String> renewNodes(
+      OperatorSession session, Deployment deployment, List<NodeConfig> nodes) throws IOException {
+    ClusterDirectory directory = getClusterDirectory();
+    var files = new CertificateFiles(directory);
+    Map<NodeConfig, CompletableFuture<X509Certificate>> responses = new LinkedHashMap<>();
+    for (NodeConfig node : nodes) {
+      if (files.hasCertificate(node.name())) {
+        renewCertificate(deployment, node.name());
       }
-      responses.forEach(
-          (node, response) -> {
-            try {
-              response.join();
-            } catch (CompletionException exception) {
-              if (!readsFileAtStart(deployment, node)) {
-                failures.add(String.valueOf(response.exceptionNow().getMessage()));
-              }
-            }
-          });
+      responses.put(node, CertificateService.fetchCertificate(session, node));
     }
+    for (var response : responses.entrySet()) {
+      NodeConfig node = response.getKey();
+      if (awaitSuccess(response.getValue())) {
+        PublicKey key = response.getValue().join().getPublicKey();
+        byte[] certificate =
+            CertificateAuthority.signKey(
+                directory, deployment, node.name(), key, Duration.ofDays(dayCount));
+        response.setValue(CertificateService.sendCertificate(session, node, certificate));
+      }
+    }
+    List<String> failures = new ArrayList<>();
+    responses.forEach(
+        (node, response) -> {
+          if (!awaitSuccess(response)
+              && !(files.hasCertificate(node.name()) && readsFileAtStart(deployment, node))) {
+            failures.add(String.valueOf(response.exceptionNow().getMessage()));
+          }
+        });
     return failures;
+  }
+
+  private static boolean awaitSuccess(CompletableFuture<?> response) {
+    return response.handle((_, failure) -> failure == null).join();
   }
 
   /** Returns whether {@code node} is stopped and starts from this cluster directory. */
@@ -108,8 +132,8 @@ public final class RenewCommand extends ClusterCommand {
         && PidFile.findProcessId(directory, node.name()).isEmpty();
   }
 
-  private byte[] renewCertificate(Deployment deployment, String name) throws IOException {
-    return CertificateAuthority.renewCertificate(
+  private void renewCertificate(Deployment deployment, String name) throws IOException {
+    CertificateAuthority.renewCertificate(
         getClusterDirectory(), deployment, name, Duration.ofDays(dayCount));
   }
 }

@@ -74,23 +74,32 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Signs the certificate of {@code name} again, and returns its encoding. The key stays, so one
-   * file changes atomically and no private key leaves its machine.
+   * Signs the certificate of {@code name} again. The key stays, so one file changes atomically and
+   * no private key leaves its machine.
    */
-  public static byte[] renewCertificate(
+  public static void renewCertificate(
       ClusterDirectory directory, Deployment deployment, String name, Duration validity)
       throws IOException {
     CertificateFiles files = new CertificateFiles(directory);
+    PublicKey key = files.readCertificate(name).getPublicKey();
+    files.writeCertificate(name, signKey(directory, deployment, name, key, validity));
+  }
+
+  /** Returns the encoding of a new certificate of {@code name} for {@code key}. Writes no file. */
+  public static byte[] signKey(
+      ClusterDirectory directory,
+      Deployment deployment,
+      String name,
+      PublicKey key,
+      Duration validity)
+      throws IOException {
     List<String> serverNames =
         name.equals(NodeCredential.OPERATOR_NAME)
             ? OPERATOR_SERVER_NAMES
             : listServerNames(deployment.getNode(name), deployment);
     try {
-      PublicKey key = files.readCertificate(name).getPublicKey();
-      byte[] certificate =
-          new CertificateAuthority(files).certifyKey(name, serverNames, key, validity);
-      files.writeCertificate(name, certificate);
-      return certificate;
+      return new CertificateAuthority(new CertificateFiles(directory))
+          .certifyKey(name, serverNames, key, validity);
     } catch (GeneralSecurityException | OperatorCreationException exception) {
       throw new IOException("cannot renew " + name + ": " + exception.getMessage(), exception);
     }

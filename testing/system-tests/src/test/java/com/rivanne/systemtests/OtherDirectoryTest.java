@@ -1,0 +1,117 @@
+package com.rivanne.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.deployment.ClusterFileReader;
+import com.rivanne.deployment.ConfigurationCopy;
+import com.rivanne.deployment.Deployment;
+import com.rivanne.deployment.Listener;
+import com.rivanne.deployment.NodeAddresses;
+import com.rivanne.deployment.planning.PortAllocator;
+import com.rivanne.deployment.security.CertificateAuthority;
+import com.rivanne.deployment.security.CertificateFiles;
+import com.rivanne.orchestration.NodeProcesses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands in a second cluster directory, which stands for another machine. */
+class OtherDirectoryTest extends UpFixture {
+  private final PortAllocator ports = new PortAllocator();
+  private ClusterDirectory cluster;
+  private ClusterDirectory other;
+  private Commands otherCommands;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new ClusterDirectory(commands.clusterDirectory());
+    other = new ClusterDirectory(directory.resolve("other"));
+    otherCommands = new Commands(other.root());
+    commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
+    ConfigurationCopy.writeFiles(
+        ConfigurationCopy.readFiles(cluster), other, ClusterFileReader.readDeployment(cluster));
+  }
+
+  @AfterEach
+  void stopOtherNodes() {
+    otherCommands.runInProcess("down");
+  }
+
+  @Test
+  void shouldRefuseToStartANodeThatRunsOnAnotherMachine() throws IOException {
+    bindOtherPorts("matching-2");
+
+    CommandOutput output = otherCommands.runInProcess("up matching-2");
+
+    assertThat(output.assertExitCode(1).stderr()).contains("reaches another process");
+    assertThat(new NodeProcesses(other).isRunning("matching-2")).isFalse();
+    assertThat(new NodeProcesses(cluster).isRunning("matching-2")).isTrue();
+  }
+
+  @Test
+  void shouldRenewANodeThatAnotherDirectoryHasAdded() throws IOException {
+    commands.runInProcess("add-node matching-4").assertSuccess();
+
+    otherCommands.runInProcess("renew --days 30").assertSuccess();
+    assertThat(readRemainingDays("matching-4")).isEqualTo(29);
+
+    // As "up" does, which gives the node a second key in this directory.
+    CertificateAuthority.issueMissingCertificates(other, ClusterFileReader.readDeployment(other));
+    otherCommands.runInProcess("renew matching-4 --days 20").assertSuccess();
+    assertThat(readRemainingDays("matching-4")).isEqualTo(19);
+    new CertificateFiles(other).verifyCredential("matching-4");
+  }
+
+  @Test
+  void shouldRenewAGatewayThatAnotherDirectoryHasAppended() throws IOException {
+    String text = Files.readString(other.getConfigFile());
+    Files.writeString(
+        cluster.getConfigFile(),
+        text
+            + """
+
+            [[nodes]]
+            name = "gateway-2"
+            role = "gateway"
+            event_loops = 1
+            address = "%s"
+            client_address = "%s"
+            """
+                .formatted(ports.allocatePort().listen(), ports.allocatePort().listen()));
+    commands.runInProcess("down").assertSuccess();
+    commands.runInProcess("up").assertSuccess();
+
+    otherCommands.runInProcess("renew --days 30").assertSuccess();
+
+    assertThat(readRemainingDays("gateway-2")).isEqualTo(29);
+  }
+
+  private long readRemainingDays(String nodeName) throws IOException {
+    Instant expiryTime =
+        new CertificateFiles(cluster).readCertificate(nodeName).getNotAfter().toInstant();
+    return Duration.between(Instant.now(), expiryTime).toDays();
+  }
+
+  /** Both directories share one network interface, so the node's ports are in use. */
+  private void bindOtherPorts(String nodeName) throws IOException {
+    Deployment deployment = ClusterFileReader.readDeployment(other);
+    NodeAddresses addresses = deployment.getAddresses(deployment.getNode(nodeName));
+    String address = "\"%s\"".formatted(addresses.nodePort().advertised());
+    String metricsAddress =
+        "\"%s\"".formatted(addresses.listeners().get(Listener.METRICS).listen());
+    Files.writeString(
+        other.getConfigFile(),
+        Files.readString(other.getConfigFile())
+            .replace(address, address + "\nlisten_address = " + allocateQuotedAddress())
+            .replace(metricsAddress, allocateQuotedAddress()));
+  }
+
+  private String allocateQuotedAddress() {
+    return "\"%s\"".formatted(ports.allocatePort().listen());
+  }
+}
