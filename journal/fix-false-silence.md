@@ -10,11 +10,13 @@ A gateway's pause of 2.5 s closed 9 of 10 sessions with `HeartBtInt` 1. Cancel-o
 **Fix.** Full output now holds input [as pending requests do](fix-cancel-on-disconnect.md): the gateway reads up to 64 KiB, and each
 message restarts the timeout. At most 200 ms between two ticks count as silence.
 
-Suspending the timeout while the output is full would keep a dead initiator's orders live. So one that fills the 64 KiB still has
-2.4 heartbeat intervals to make room for output.
+Suspending the timeout while the output is full would keep a dead initiator's orders live. So a first fix still timed out a reader that
+had filled the 64 KiB. The gateway now asks the kernel when the socket last received or sent data. Retransmissions do not count, and a
+frozen process stops both. Without epoll, the earlier rule remains.
 
-**Tests.** `FixLimitsTest.shouldTimeOutASlowReaderOnlyOnceItIsSilent` and `FixEngineTest.shouldNotCountItsOwnPauseAsSilence`.
+**Tests.** `FixLimitsTest.shouldTimeOutASlowReaderOnlyOnceItIsSilent`, `shouldTimeOutSlowReaderWithFullInputOnlyOnceItsSocketIsIdle` and `FixEngineTest.shouldNotCountItsOwnPauseAsSilence`.
 `shouldNotTimeOutSessionWhoseInputIsPaused` shifted the wall clock, which [no longer matters](fix-heartbeats-wall-clock.md), so it now lets
 simulated time pass behind a pending reset.
 
-**Cost.** Up to 64 KiB of input for each slow reader.
+**Cost.** Up to 64 KiB of input for each slow reader. One that has also filled the socket's receive buffer must read enough to open its TCP window
+within 2.4 heartbeat intervals.

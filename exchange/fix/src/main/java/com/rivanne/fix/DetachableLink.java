@@ -54,6 +54,11 @@ final class DetachableLink implements FixLink {
   }
 
   @Override
+  public long getPeerIdleTimeNs() {
+    return connection.getPeerIdleTimeNs();
+  }
+
+  @Override
   public void setReadingEnabled(boolean enabled) {
     if (!detached) {
       connection.setReadingEnabled(enabled);

@@ -99,6 +99,11 @@ final class FixChannel extends SimpleChannelInboundHandler<String> implements Fi
   }
 
   @Override
+  public long getPeerIdleTimeNs() {
+    return StreamPort.getPeerIdleTimeNs(channel);
+  }
+
+  @Override
   public void setReadingEnabled(boolean enabled) {
     channel.config().setAutoRead(enabled);
   }

@@ -12,6 +12,14 @@ public interface FixLink {
     return "";
   }
 
+  /**
+   * Returns the time since the initiator last sent or read bytes, also while reading is disabled,
+   * or Long.MAX_VALUE if that is not known. Call only while the output buffer is full.
+   */
+  default long getPeerIdleTimeNs() {
+    return Long.MAX_VALUE;
+  }
+
   void setReadingEnabled(boolean enabled);
 
   /** Sends what is queued, if the socket accepts it, and closes. */

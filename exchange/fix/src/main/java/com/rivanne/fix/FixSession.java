@@ -23,6 +23,8 @@ public final class FixSession {
   private static final int DRAIN_TIMEOUT_TICKS = 40;
   private static final int CANCEL_ON_DISCONNECT_DRAIN_TIMEOUT_TICKS = 10;
   private static final int MAX_HELD_BYTES = 64 << 10;
+  // Covers the time since the last tick, also if this one is late.
+  private static final long MAX_PEER_IDLE_NS = 3 * TICK_NS;
 
   private final Venue venue;
   private final DetachableLink link;
@@ -244,7 +246,8 @@ public final class FixSession {
       }
     }
     if (active != null && !closed) {
-      if (heldBytes >= MAX_HELD_BYTES && link.isWritable()) {
+      if (heldBytes >= MAX_HELD_BYTES
+          && (link.isWritable() || link.getPeerIdleTimeNs() <= MAX_PEER_IDLE_NS)) {
         // The gateway has stopped reading, so the silence is not the initiator's.
         active.restartHeartbeatTimeout();
       }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that the gateway has read, but not yet processed, when their connection closes. */
@@ -93,6 +94,39 @@ class FixDisconnectTest extends FixScenario {
     assertThat(initiator.logOn(gateway))
         .map(message -> selectFields(message, "35=|7="))
         .contains("35=2|7=" + firstSequence);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 4", "true, 12", "false, 4"})
+  void shouldKeepGracePeriodOfTakeoverWhenEarlierGatewayReturns(boolean paused, int seconds) {
+    SimulatedNode gateway = buyer.getGateway();
+    SimulatedNode earlierGateway =
+        cluster.getNodes(Role.GATEWAY).stream()
+            .filter(node -> node != gateway)
+            .findAny()
+            .orElseThrow();
+    new ScriptedInitiator(run, "OTHER", 1).logOn(earlierGateway, "7002=60000");
+    var network = run.simulator().getNetwork();
+    if (paused) {
+      earlierGateway.getHost().pauseProcess();
+    } else {
+      for (SimulatedNode node : cluster.getNodes()) {
+        if (node != earlierGateway) {
+          network.blockTraffic(earlierGateway.getId(), node.getId());
+          network.blockTraffic(node.getId(), earlierGateway.getId());
+        }
+      }
+    }
+    initiator.logOn(gateway, "7002=100");
+    initiator.sendMessage(ORDER + "a");
+    runFor(seconds);
+    earlierGateway.getHost().resumeProcess();
+    network.healPartitions();
+    runFor(10);
+
+    initiator.disconnect();
+
+    assertThat(listExecTypes()).containsExactly("0", "4");
   }
 
   private List<String> listExecTypes() {

@@ -57,6 +57,26 @@ class FixLimitsTest extends FixScenario {
   }
 
   @Test
+  void shouldTimeOutSlowReaderWithFullInputOnlyOnceItsSocketIsIdle() {
+    var initiator = new ScriptedInitiator(run, "OTHER", 1);
+    initiator.heartbeatSeconds = 2;
+    assertMessages(initiator.logOn(buyer.getGateway()), "35=A");
+    initiator.stopReading();
+    initiator.socketActive = true;
+    for (int index = 0; index < 1000; index++) {
+      initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
+    }
+
+    runFor(12);
+    assertThat(initiator.isGatewayReading()).isFalse();
+    assertThat(initiator.isClosedByGateway()).isFalse();
+
+    initiator.socketActive = false;
+    runFor(6);
+    assertThat(initiator.isClosedByGateway()).isTrue();
+  }
+
+  @Test
   void shouldNotRetainInvalidIdsOfRejectedRequests() {
     String terms = "|55=SIM0|54=1|40=2|44=10|38=10";
     assertAnswers(buyer, "35=D|11=a" + terms, "150=0");

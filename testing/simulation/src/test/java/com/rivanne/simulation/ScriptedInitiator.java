@@ -30,6 +30,8 @@ final class ScriptedInitiator {
   int nextSequence = 1;
   int nextExpectedSequence = 1;
   boolean answersTestRequests = true;
+  // Whether the gateway's socket shows traffic that the gateway has not read.
+  boolean socketActive;
   Consumer<Message> messageObserver = _ -> {};
   private final RunContext run;
   private final String sender;
@@ -144,6 +146,11 @@ final class ScriptedInitiator {
     @Override
     public boolean isWritable() {
       return writable;
+    }
+
+    @Override
+    public long getPeerIdleTimeNs() {
+      return socketActive ? 0 : Long.MAX_VALUE;
     }
 
     @Override

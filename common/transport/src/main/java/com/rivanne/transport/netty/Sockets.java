@@ -115,6 +115,20 @@ final class Sockets {
         && TimeUnit.MILLISECONDS.toNanos(info.lastDataRecv()) > minAgeNs;
   }
 
+  /**
+   * Returns the time since the peer last sent bytes or made room for more, whether or not this
+   * process has read them. Long.MAX_VALUE without epoll.
+   */
+  static long getPeerIdleTimeNs(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return Long.MAX_VALUE;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    // A retransmission also counts as sent data, but needs no living peer.
+    long sendIdleMs = info.retransmits() == 0 ? info.lastDataSent() : Long.MAX_VALUE;
+    return TimeUnit.MILLISECONDS.toNanos(Math.min(info.lastDataRecv(), sendIdleMs));
+  }
+
   /** Returns the message of the root cause of {@code failure}. */
   static String describeFailure(Throwable failure) {
     if (failure instanceof ClosedChannelException && failure.getCause() == null) {

@@ -52,6 +52,11 @@ public final class StreamPort {
     channel.attr(AUTHENTICATED).set(true);
   }
 
+  /** As {@code Sockets.getPeerIdleTimeNs}, for a {@code channel} whose output is backed up. */
+  public static long getPeerIdleTimeNs(Channel channel) {
+    return Sockets.getPeerIdleTimeNs(channel);
+  }
+
   public void bind(InetSocketAddress address, int maxConnectionCount) throws IOException {
     var listenerThread =
         new MultiThreadIoEventLoopGroup(
