@@ -19,3 +19,7 @@ the engine bursts or leaves before it has answered any TestRequest.
 
 **Cost.** In a day's first 2 minutes, the order of such an engine under a reused ID gets `unknown` before a Logout or a burst, and is not executed
 before a disconnect.
+
+**Still open.** A mass cancel can still repeat in this way. And if a reset follows that disconnect, the order gets no answer, like any
+request whose rejection was unconfirmed. Executing it is unsafe, and the final save precedes its result, so an answer would need every pending request
+in the session's state. `FixNewDayLogonTest` has an expected failure for each.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests under the previous day's IDs that precede the connection's next round trip. */
 class FixNewDayLogonTest extends FixScenario {
@@ -125,6 +126,47 @@ class FixNewDayLogonTest extends FixScenario {
   @Test
   void shouldNotExecuteRepeatSentAfterPauseBehindDelayedLogon() {
     assertDelayedRepeatIsNotExecuted(Duration.ofMillis(500), 0, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cancel is dated by the Logon's answer, which is no proof",
+      withExceptions = AssertionError.class)
+  void shouldNotRepeatMassCancelSentAfterPauseBehindDelayedLogon() {
+    disconnectBuyer();
+    buyer.setOutputDelay(Duration.ofSeconds(6));
+    logOnWithReset(true);
+    run.simulator().runFor(Duration.ofMillis(500));
+    buyer.sendMessage("35=q|11=n|530=7");
+    buyer.endConnection(false);
+    observer.sendMessage("35=q|11=n|530=7");
+    waitUntil(() -> observer.received.size() == 2);
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    runFor(4);
+    observer.received.clear();
+    observer.sendMessage(ORDER + "b");
+    runFor(6);
+
+    assertMessages(observer.received, "11=b|150=0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a session stores no answers, and a reset discards the request's resend",
+      withExceptions = AssertionError.class)
+  void shouldAnswerRequestThatWasUndecidedAtDisconnectAfterReset() {
+    closeDayWhileDisconnected();
+    logOnWithReset(true);
+    buyer.sendMessage(ORDER + "a");
+    buyer.endConnection(false);
+    runFor(3);
+
+    logOnWithReset(false);
+    runFor(3);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "11=|150=|379="))
+        .containsAnyOf("11=a|150=0|379=", "11=|150=|379=a");
   }
 
   /** An order executes on another session, and its copy arrives after the close. */
