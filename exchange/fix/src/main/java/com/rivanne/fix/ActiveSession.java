@@ -14,6 +14,7 @@ import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.BusinessRejectReason;
+import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
@@ -26,6 +27,8 @@ final class ActiveSession implements FixEngine.Listener {
 
   static final int MAX_SEQUENCE = 2_000_000_000;
 
+  // Each ResendRequest adds a probe to the RecentMessages.
+  private static final int MAX_CHUNKED_GAP = 256;
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   // Below the 2 s for which QuickFIX engines wait for the answer to a Logout.
@@ -386,6 +389,11 @@ final class ActiveSession implements FixEngine.Listener {
       // The engine makes the same check, and sends the Reject.
       quarantine.processResendRequest(request);
       return;
+    }
+    // An engine that asks for a jump in chunks would otherwise need up to 1,000,000 round trips.
+    int jumpEndSequence = messages.getFirstOutboundSequence() - 1;
+    if (jumpEndSequence - range.lastSequence() > MAX_CHUNKED_GAP) {
+      request.setInt(EndSeqNo.FIELD, jumpEndSequence);
     }
     switch (delivery.applyResendRequest(range)) {
       case RESEND -> answerResendRequest(request);

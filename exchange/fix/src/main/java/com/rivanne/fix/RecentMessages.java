@@ -16,6 +16,7 @@ final class RecentMessages implements MessageStore {
   private record SentMessage(int sequence, String text) {}
 
   private final Deque<SentMessage> messages = new ArrayDeque<>();
+  private final int firstOutboundSequence;
   private int nextOutboundSequence;
   private int nextInboundSequence;
   private int lastEvictedSequence = -1;
@@ -23,9 +24,13 @@ final class RecentMessages implements MessageStore {
   private boolean inboundCounted = true;
 
   RecentMessages(SessionState state) {
-
+    firstOutboundSequence = state.nextOutboundSequence();
     nextOutboundSequence = state.nextOutboundSequence();
     nextInboundSequence = state.nextInboundSequence();
+  }
+
+  int getFirstOutboundSequence() {
+    return firstOutboundSequence;
   }
 
   /** Returns whether a message of this connection from {@code sequence} on is no longer held. */

@@ -185,6 +185,17 @@ class FixSequenceTest {
   }
 
   @Test
+  void shouldFillWholeJumpForFirstChunk() {
+    int missedSequence = missFill();
+    // A takeover makes the numbers jump.
+    String logonSequence = getField(buyer.logOn(gateway).getFirst(), 34);
+
+    assertThat(requestResend(missedSequence, missedSequence + 99))
+        .map(message -> selectFields(message, "35=|36="))
+        .contains("35=4|36=" + logonSequence);
+  }
+
+  @Test
   void shouldRejectResendRangeWithoutSentMessage() {
     assertMessages(requestResend(0, 0), "35=3|371=7|373=5");
     assertMessages(requestResend(buyer.nextExpectedSequence, 0), "35=3|371=7|373=5");
