@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -50,17 +51,27 @@ class DownloadSpaceTest {
     cluster.assertReplicasConverge();
   }
 
+  /** The stored snapshot lists the deleted file, which no peer has any more. */
   @Test
   void shouldRecoverFromACrashAfterDeletingAnObsoleteFile() {
-    createObsoleteFile(50_000);
+    Arrays.stream(cluster.machines)
+        .forEach(machine -> machine.createExtraFile(OBSOLETE_FILE_NAME, 50_000));
+    cluster.commitValues(100);
     cluster.simulator.getNetwork().isolateHost(2);
     setFreeBytes(2400);
+    cluster.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
+    cluster.machines[0].releaseExtraFiles();
+    cluster.machines[1].releaseExtraFiles();
     cluster.commitValues(1000);
     cluster.simulator.getNetwork().healPartitions();
     cluster.runUntil(() -> !getFilesDirectory().hasFile(OBSOLETE_FILE_NAME));
     assertThat(cluster.getStatus(2).caughtUp()).isFalse();
 
+    // A power loss could otherwise undo the deletion.
+    getFilesDirectory().sync();
     cluster.cutPower(2);
+    assertThat(new SnapshotStore(getReplicaDirectory()).loadSnapshot().files())
+        .anyMatch(file -> file.name().equals(OBSOLETE_FILE_NAME));
     cluster.startNode(2);
 
     cluster.assertReplicasConverge();
@@ -82,14 +93,52 @@ class DownloadSpaceTest {
     assertThat(getFilesDirectory().hasFile(OBSOLETE_FILE_NAME)).isTrue();
   }
 
+  @Test
+  void shouldDownloadIntoTheSpaceOfAnInterruptedSave() {
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
+    cluster.cutPower(2);
+    cluster.commitValues(100);
+    setFreeBytes(80_000);
+    createFile(getReplicaDirectory(), "snapshot.tmp", 45_000);
+
+    cluster.startNode(2);
+
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
+  void shouldMeasureAWaitingDownloadAgainOnceTheSnapshotHasShrunk() {
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(40_000);
+    cluster.commitValues(100);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runUntilStable();
+    assertThat(cluster.getStatus(2).caughtUp()).isFalse();
+
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 0);
+    cluster.commitValues(100);
+
+    cluster.runUntil(() -> cluster.getStatus(2).caughtUp());
+    cluster.assertReplicasConverge();
+  }
+
   private void createObsoleteFile(int length) {
-    try (StorageFile file = getFilesDirectory().createFile(OBSOLETE_FILE_NAME)) {
+    createFile(getFilesDirectory(), OBSOLETE_FILE_NAME, length);
+  }
+
+  private static void createFile(Directory directory, String name, int length) {
+    try (StorageFile file = directory.createFile(name)) {
       file.write(0, new byte[length], 0, length);
     }
   }
 
+  private Directory getReplicaDirectory() {
+    return cluster.disks[2].getRoot().openSubdirectory("shard-0");
+  }
+
   private Directory getFilesDirectory() {
-    return cluster.disks[2].getRoot().openSubdirectory("shard-0").openSubdirectory("files");
+    return getReplicaDirectory().openSubdirectory("files");
   }
 
   private void setFreeBytes(long freeBytes) {

@@ -24,10 +24,14 @@ final class ListMachine implements StateMachine {
   int connectivity;
   // Zeros that are appended to the state of each snapshot.
   int statePaddingBytes;
+  private final Directory files;
   private final StorageFile file;
+  private final List<RetainedFile> extraFiles = new ArrayList<>();
+  private final List<String> obsoleteNames = new ArrayList<>();
 
   ListMachine(Replica replica, Directory files, ByteReader state) {
     this.replica = replica;
+    this.files = files;
     file = state == null ? files.createFile(FILE_NAME) : files.openFile(FILE_NAME);
     int valueCount = state == null ? 0 : state.readVarInt();
     for (long index = 0; index < valueCount; index++) {
@@ -44,6 +48,20 @@ final class ListMachine implements StateMachine {
     writer.writeInt(value);
     Checksums.appendChecksum(writer);
     return writer.toByteArray();
+  }
+
+  /** Writes a file of zeros, which snapshots list until {@link #releaseExtraFiles}. */
+  void createExtraFile(String name, int length) {
+    try (StorageFile extraFile = files.createFile(name)) {
+      extraFile.write(0, new byte[length], 0, length);
+      extraFile.sync();
+    }
+    extraFiles.add(new RetainedFile(name, length));
+  }
+
+  void releaseExtraFiles() {
+    extraFiles.forEach(extraFile -> obsoleteNames.add(extraFile.name()));
+    extraFiles.clear();
   }
 
   @Override
@@ -83,12 +101,15 @@ final class ListMachine implements StateMachine {
   @Override
   public CapturedSnapshot captureSnapshot() {
     int valueCount = values.size();
+    List<RetainedFile> retained = new ArrayList<>(extraFiles);
+    retained.add(new RetainedFile(FILE_NAME, (long) valueCount * RECORD_BYTES));
+    var capturedFiles = new CapturedSnapshot.Files(retained, List.copyOf(obsoleteNames));
+    obsoleteNames.clear();
     return state -> {
       state.writeVarInt(valueCount);
       state.writeBytes(new byte[statePaddingBytes]);
       file.sync();
-      var retained = new RetainedFile(FILE_NAME, (long) valueCount * RECORD_BYTES);
-      return new CapturedSnapshot.Files(List.of(retained), List.of());
+      return capturedFiles;
     };
   }
 

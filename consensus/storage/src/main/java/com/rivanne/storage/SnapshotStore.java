@@ -161,6 +161,11 @@ public final class SnapshotStore {
     directory.sync();
   }
 
+  /** Frees the space of a save that a crash has interrupted. No save may be in progress. */
+  public void deleteIncompleteSnapshot() {
+    directory.deleteFile(TEMPORARY_FILE_NAME);
+  }
+
   /**
    * Durably renames the snapshot, whose owner is unknown, so that it counts as lost.
    *

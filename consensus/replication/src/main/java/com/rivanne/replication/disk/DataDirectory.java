@@ -180,6 +180,7 @@ public final class DataDirectory {
     String groupName = cluster.getGroupName(groupId);
     List<Integer> configuredNodeIds = cluster.getReplicaNodeIds(groupId);
     SnapshotStore snapshots = new SnapshotStore(root.openSubdirectory(groupName));
+    snapshots.deleteIncompleteSnapshot();
 
     Snapshot snapshot = null;
     try {
