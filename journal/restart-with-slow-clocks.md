@@ -11,13 +11,11 @@ stores the latest such time, and no leader corrects to an earlier one. A jump fo
 earlier release, are never confirmed, so they are still corrected, also after a restart.
 
 **Tests.** `WallClockScenarioTest.shouldNotSetARightTimeBackAfterARestart`, `shouldNotSetARightTimeBackWhileRestartedClocksCatchUp` and
-`shouldCorrectAJumpForwardAfterAllNodesRestart`; `ConfirmedTimeTest`; `MatchingRoleTest.shouldSetAConfirmedTimeBackIfTheOperatorTrustsTheClocks`.
+`shouldCorrectAJumpForwardAfterAllNodesRestart`.
 
 **Cost.** A new entry type and snapshot version. Clocks that were ahead at a leader's start and are then corrected give the nodes the same readings
 as clocks that were right and fall behind. The time stands still in both cases, as in release 0.2.0, and the restart that the first case
 already needed now takes `-Drivanne.trustClocks=true`.
 
-**What remains.** Times after a jump forward of most clocks stay unconfirmed until the leader's node restarts, even if the jump was a correction.
-So do all times of an earlier release, until the first seal after the upgrade. Clocks that go back into such a span take the shard's time with them.
-`WallClockScenarioTest.shouldNotSetARightTimeBackAfterSlowClocksWereCorrected` is expected to fail for that, and
-`shouldReturnToRealTimeIfClocksWereAheadAtStart` for the cost above.
+**Replaced.** Times after a jump forward of most clocks stayed unconfirmed, even if the jump was a correction, and could still fall.
+[The time of the last event](report-times-that-fell.md) now takes the place of the confirmed time.

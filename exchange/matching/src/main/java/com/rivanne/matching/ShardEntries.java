@@ -33,6 +33,7 @@ import java.util.List;
  *       | 14 minLedgerTerm:varint
  *       | 15 confirmedTimeUs:varint entry
  *       | 16 day:varint shiftUs:i64
+ *       | 17 timeUs:varint lastSequence:varint openDay:varint
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -93,8 +94,10 @@ public final class ShardEntries {
     SET_GRACE_PERIODS,
     CATCH_UP,
     FENCE_CUTS,
+    // Equals TIME. Only earlier builds write it.
     CONFIRMED_TIME,
-    SET_OPEN_SHIFT
+    SET_OPEN_SHIFT,
+    RESET_UNUSED_TIME
   }
 
   private ShardEntries() {}
@@ -213,6 +216,18 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
+  /**
+   * As {@link #encodeResetTime}, but the entry has no effect if the shard records an event or opens
+   * a day before it. {@code timeUs} must be at least {@link ShardState#getLastUsedTimeUs}.
+   */
+  public static byte[] encodeResetUnusedTime(long timeUs, ShardState state) {
+    ByteWriter entry = beginEntry(Type.RESET_UNUSED_TIME, 0);
+    entry.writeVarLong(timeUs);
+    entry.writeVarLong(state.getLastEventSequence());
+    entry.writeVarInt(state.getDays().getOpenDay());
+    return entry.toByteArray();
+  }
+
   /** Encodes the entry that sets {@link TradingDays#getOpenShiftUs}, if {@code day} is open. */
   public static byte[] encodeSetOpenShift(int day, long shiftUs) {
     ByteWriter entry = beginEntry(Type.SET_OPEN_SHIFT, 0);
@@ -245,16 +260,7 @@ public final class ShardEntries {
 
   /** Stamps an entry that can cause reports with the leader's wall time. */
   public static byte[] addTime(byte[] payload, long timeUs) {
-    return prependTime(Type.TIME, payload, timeUs);
-  }
-
-  /** As {@link #addTime}, for a time that most nodes' clocks show and no jump forward caused. */
-  public static byte[] addConfirmedTime(byte[] payload, long timeUs) {
-    return prependTime(Type.CONFIRMED_TIME, payload, timeUs);
-  }
-
-  private static byte[] prependTime(Type type, byte[] payload, long timeUs) {
-    ByteWriter entry = beginEntry(type, payload.length);
+    ByteWriter entry = beginEntry(Type.TIME, payload.length);
     entry.writeVarLong(timeUs);
     entry.writeBytes(payload);
     return entry.toByteArray();
@@ -271,7 +277,7 @@ public final class ShardEntries {
   }
 
   /** Returns the type with which {@code entry} starts, without moving past it. */
-  static Type peekType(ByteReader entry) {
+  private static Type peekType(ByteReader entry) {
     int offset = entry.getPosition();
     Type type = readType(entry);
     entry.setPosition(offset);

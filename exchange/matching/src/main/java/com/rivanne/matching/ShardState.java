@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
-  private static final int SNAPSHOT_VERSION = 6;
+  private static final int SNAPSHOT_VERSION = 7;
   // More than one wrong clock can add to the time.
   private static final long MAX_TIME_LEAD_US = TimeUnit.SECONDS.toMicros(10);
 
@@ -57,7 +57,10 @@ public final class ShardState {
   private int clusterVersion = ClusterVersions.V1;
   // The offset of the request at which the current entry is suspended, or 0.
   private int resumeOffset;
-  private long confirmedTimeUs;
+  // As of the last complete entry. After a snapshot below version 7, the time is an upper bound
+  // that differs between replicas, so no entry's effect may depend on it.
+  private long lastEventTimeUs;
+  private long lastEventSequence;
 
   /**
    * Creates an empty shard, or restores one.
@@ -113,9 +116,10 @@ public final class ShardState {
       if (snapshotVersion >= 3) {
         history.getDays().getInstrumentIdBounds().restoreState(snapshot);
       }
-      if (snapshotVersion >= 4) {
-        confirmedTimeUs = snapshot.readVarLong();
-      }
+      // Versions 4 to 6 have another time in this field.
+      long storedTimeUs = snapshotVersion >= 4 ? snapshot.readVarLong() : 0;
+      lastEventTimeUs = snapshotVersion >= 7 ? storedTimeUs : history.getTimeUs();
+      lastEventSequence = history.getLastSequence();
       if (snapshotVersion >= 5) {
         days.getIdReuseDays().restoreState(snapshot);
       }
@@ -148,9 +152,13 @@ public final class ShardState {
     return timeUs > 0 && history.getTimeUs() - timeUs > MAX_TIME_LEAD_US;
   }
 
-  /** Returns the latest {@link ShardEntries#addConfirmedTime confirmed time}, or 0. */
-  public long getConfirmedTimeUs() {
-    return confirmedTimeUs;
+  /** Returns a time that is at least that of every event and of the open of the day. */
+  public long getLastUsedTimeUs() {
+    return Math.max(lastEventTimeUs, Math.max(days.getOpenTimeUs(), days.getVenueOpenTimeUs()));
+  }
+
+  long getLastEventSequence() {
+    return lastEventSequence;
   }
 
   public boolean isConfigured() {
@@ -212,7 +220,7 @@ public final class ShardState {
 
   /** As above. A suspended entry must stay at its position in its array. */
   public boolean applyEntry(ByteReader entry, ResultListener results) {
-    advanceTime(entry);
+    history.advanceTime(ShardEntries.readTime(entry));
     ShardEntries.readVerdicts(entry, verdicts);
     switch (ShardEntries.readType(entry)) {
       case VERDICTS, TIME, CONFIRMED_TIME ->
@@ -229,6 +237,8 @@ public final class ShardState {
         }
       }
       case RESET_TIME -> resetTime(entry.readVarLong());
+      case RESET_UNUSED_TIME ->
+ resetUnusedTime(entry.readVarLong(), entry.readVarLong(), entry.readVarInt());
       case SET_OPEN_SHIFT -> days.setOpenShift(entry.readVarInt(), entry.readLong());
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom).forEach(sessions::updateSession);
@@ -256,6 +266,10 @@ public final class ShardState {
           return false;
         }
       }
+    }
+    if (history.getLastSequence() != lastEventSequence) {
+      lastEventSequence = history.getLastSequence();
+      lastEventTimeUs = history.getTimeUs();
     }
     extendDigest();
     return true;
@@ -304,7 +318,7 @@ public final class ShardState {
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     long capturedOpenShiftUs = days.getOpenShiftUs();
-    long capturedConfirmedTimeUs = confirmedTimeUs;
+    long capturedEventTimeUs = lastEventTimeUs;
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
       writer.writeByte(SNAPSHOT_VERSION);
@@ -329,7 +343,7 @@ public final class ShardState {
         writer.writeVarLong(requiredSealEpoch);
       }
       capturedIdBounds.accept(writer);
-      writer.writeVarLong(capturedConfirmedTimeUs);
+      writer.writeVarLong(capturedEventTimeUs);
       capturedIdReuseDays.accept(writer);
       writer.writeLong(capturedOpenShiftUs);
       return files;
@@ -349,18 +363,18 @@ public final class ShardState {
     digest.addTotal(commands.getControls().revision());
   }
 
-  private void advanceTime(ByteReader entry) {
-    boolean confirmed = ShardEntries.peekType(entry) == ShardEntries.Type.CONFIRMED_TIME;
-    long timeUs = ShardEntries.readTime(entry);
-    history.advanceTime(timeUs);
-    if (confirmed) {
-      confirmedTimeUs = Math.max(confirmedTimeUs, timeUs);
+  private void resetUnusedTime(long timeUs, long expectedSequence, int expectedDay) {
+    if (history.getLastSequence() == expectedSequence
+        && days.getOpenDay() == expectedDay
+        && isFarAheadOf(timeUs)) {
+      history.resetTime(timeUs);
+      days.invalidateOpenAge();
     }
   }
 
   private void resetTime(long timeUs) {
     if (isFarAheadOf(timeUs)) {
-      confirmedTimeUs = Math.min(confirmedTimeUs, timeUs);
+      lastEventTimeUs = Math.min(lastEventTimeUs, timeUs);
       history.resetTime(timeUs);
       days.limitOpenTimes(timeUs);
     }

@@ -13,6 +13,7 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 public final class TradingDays {
   // Precedes the times of the open in a snapshot. The format without them starts with openDay.
   private static final int FORMAT_WITH_OPEN_TIMES = 0;
+  private static final long UNBOUNDED_SHIFT_US = -TimeUnit.DAYS.toMicros(36_500);
 
   private final ShardEpochs epochs;
   private final ShardHistory history;
@@ -70,6 +72,17 @@ public final class TradingDays {
   void setOpenShift(int day, long shiftUs) {
     if (day == openDay) {
       openShiftUs = shiftUs;
+    }
+  }
+
+  /**
+   * Call when the clocks have stepped back by an unknown amount. The open then has no maximum age,
+   * until a leader that saw it stores the step. A stored step forward stays, as the minimum's
+   * bound.
+   */
+  void invalidateOpenAge() {
+    if (openDay > 1 && openShiftUs <= 0) {
+      openShiftUs = UNBOUNDED_SHIFT_US;
     }
   }
 

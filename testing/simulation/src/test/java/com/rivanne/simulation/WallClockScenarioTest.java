@@ -67,9 +67,10 @@ class WallClockScenarioTest {
   }
 
   @Test
-  void shouldReturnToRealTimeOnceAllClocksAreCorrected() {
+  void shouldReportRealTimeDuringAndAfterAShortJumpOfAllClocks() {
     setAllClockErrors(Duration.ofDays(1));
-    Instant futureTime = submitOrder("during");
+    Instant jumpTime = submitOrderAtRealTime("during");
+    scenario.runFor(Duration.ofSeconds(40));
     setAllClockErrors(Duration.ZERO);
 
     Instant correctedTime = submitOrderAtRealTime("corrected");
@@ -77,9 +78,49 @@ class WallClockScenarioTest {
     scenario.getMembers(0).getFirst().killProcess();
     scenario.runFor(Duration.ofSeconds(3));
 
-    assertThat(submitOrderAtRealTime("failover")).isAfter(correctedTime).isBefore(futureTime);
-    assertThat(queryTime("during")).isEqualTo(futureTime);
+    assertThat(correctedTime).isAfter(jumpTime);
+    assertThat(submitOrderAtRealTime("failover")).isAfter(correctedTime);
+    assertThat(queryTime("during")).isEqualTo(jumpTime);
     assertThat(queryTime("corrected")).isEqualTo(correctedTime);
+  }
+
+  @Test
+  void shouldNotLowerReportTimesAfterALongJumpOfAllClocks() {
+    setAllClockErrors(Duration.ofDays(1));
+    scenario.runFor(Duration.ofSeconds(70));
+    Instant futureTime = submitOrder("during");
+
+    setAllClockErrors(Duration.ZERO);
+    assertThat(submitOrder("corrected")).isAfterOrEqualTo(futureTime);
+    restartAllNodes(Duration.ZERO);
+    assertThat(submitOrder("restarted")).isAfterOrEqualTo(futureTime);
+  }
+
+  @Test
+  void shouldReturnToRealTimeAfterALongJumpWithoutReports() {
+    setAllClockErrors(Duration.ofDays(1));
+    scenario.runFor(Duration.ofSeconds(70));
+
+    setAllClockErrors(Duration.ZERO);
+
+    submitOrderAtRealTime("corrected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReturnToRealTimeIfClocksWereAheadAtAStartWithoutReports(boolean restartsAgain) {
+    // Cancels the orders of the workload's cancel-on-disconnect sessions at the real time.
+    restartAllNodes(Duration.ZERO);
+    scenario.runFor(Duration.ofSeconds(10));
+    restartAllNodes(Duration.ofDays(1));
+
+    if (restartsAgain) {
+      restartAllNodes(Duration.ZERO);
+    } else {
+      setAllClockErrors(Duration.ZERO);
+    }
+
+    submitOrderAtRealTime("corrected");
   }
 
   @Test
@@ -132,17 +173,17 @@ class WallClockScenarioTest {
   @Test
   void shouldCorrectAJumpForwardAfterAllNodesRestart() {
     setAllClockErrors(Duration.ofDays(1));
-    Instant futureTime = submitOrder("during");
+    Instant jumpTime = submitOrder("during");
     scenario.runFor(Duration.ofSeconds(30));
 
     restartAllNodes(Duration.ZERO);
 
-    assertThat(submitOrderAtRealTime("corrected")).isBefore(futureTime);
+    assertThat(submitOrderAtRealTime("corrected")).isAfter(jumpTime);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Clocks that are ahead at a node's start confirm a false time",
+      value = "A report has the false time, and report times never fall",
       withExceptions = AssertionError.class)
   void shouldReturnToRealTimeIfClocksWereAheadAtStart() {
     restartAllNodes(Duration.ofDays(1));
@@ -154,9 +195,6 @@ class WallClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Times after a jump forward are unconfirmed, even if it was a correction",
-      withExceptions = AssertionError.class)
   void shouldNotSetARightTimeBackAfterSlowClocksWereCorrected() {
     restartAllNodes(Duration.ofSeconds(-40));
     setAllClockErrors(Duration.ZERO);

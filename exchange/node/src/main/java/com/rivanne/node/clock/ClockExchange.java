@@ -54,6 +54,7 @@ public final class ClockExchange {
   /** Answers the peers' requests until {@code host} stops. Thread-safe. */
   public static void startServing(Host host) {
     EventLoop loop = host.getEventLoops().getFirst();
+    JumpFilter jumpFilter = new JumpFilter(loop);
     host.listen(
         0,
         ServiceId.CLOCK,
@@ -63,7 +64,10 @@ public final class ClockExchange {
               long requestTimeNs = request.readLong();
               ByteWriter response = connection.beginFrame();
               response.writeLong(requestTimeNs);
-              response.writeLong(loop.getWallTimeUs());
+              jumpFilter.sampleClock();
+              long wallTimeUs = loop.getWallTimeUs();
+              response.writeLong(wallTimeUs);
+              response.writeLong(wallTimeUs - jumpFilter.filterTime(wallTimeUs));
               connection.endFrame();
             });
   }
@@ -146,7 +150,8 @@ public final class ClockExchange {
       unansweredCount = 0;
       long nowNs = loop.getTimeNs();
       if (nowNs - response.readLong() <= MAX_ROUND_TRIP_NS) {
-        sample = new Sample(response.readLong(), nowNs);
+        long wallTimeUs = response.readLong();
+        sample = new Sample(wallTimeUs, nowNs, response.hasRemaining() ? response.readLong() : 0);
         updateClock();
       }
     }

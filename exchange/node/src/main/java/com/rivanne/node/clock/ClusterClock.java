@@ -3,7 +3,6 @@ package com.rivanne.node.clock;
 import com.rivanne.transport.EventLoop;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,12 +16,24 @@ public final class ClusterClock {
   private static final long MAX_AGREEING_DIFFERENCE_US = TimeUnit.SECONDS.toMicros(5);
 
   private final EventLoop monotonicClock;
+  private final JumpFilter jumpFilter;
   private volatile Estimate estimate;
-  // The offset from the monotonic time that a majority first confirmed.
-  private volatile OptionalLong initialOffsetUs = OptionalLong.empty();
+  // As estimate, of the peers' filtered times.
+  private volatile Estimate filteredEstimate;
 
-  /** A peer's wall time, and this node's monotonic time at its receipt. */
-  record Sample(long wallTimeUs, long receiptTimeNs) {
+  /**
+   * A peer's wall time, this node's monotonic time at its receipt, and the jump that the peer's
+   * {@link JumpFilter} withholds.
+   */
+  record Sample(long wallTimeUs, long receiptTimeNs, long pendingJumpUs) {
+    Sample(long wallTimeUs, long receiptTimeNs) {
+      this(wallTimeUs, receiptTimeNs, 0);
+    }
+
+    Sample removePendingJump() {
+      return new Sample(wallTimeUs - pendingJumpUs, receiptTimeNs);
+    }
+
     long getOffsetUs() {
       return wallTimeUs - TimeUnit.NANOSECONDS.toMicros(receiptTimeNs);
     }
@@ -39,13 +50,22 @@ public final class ClusterClock {
   /** Creates a clock that is unbounded until {@link #setSamples}. */
   public ClusterClock(EventLoop monotonicClock, int peerCount) {
     this.monotonicClock = monotonicClock;
+    jumpFilter = new JumpFilter(monotonicClock);
     estimate = new Estimate(peerCount, List.of(), 0, 0, 0);
+    filteredEstimate = estimate;
   }
 
   /** Returns the microseconds since 1970 UTC. Call on {@code loop}. */
   public long getTimeUs(EventLoop loop) {
-    Estimate current = estimate;
-    long wallTimeUs = loop.getWallTimeUs();
+    return limitTime(loop.getWallTimeUs(), estimate);
+  }
+
+  /** As {@link #getTimeUs}, without the jumps that each node's {@link JumpFilter} withholds. */
+  public long getStampTimeUs(EventLoop loop) {
+    return limitTime(jumpFilter.filterTime(loop.getWallTimeUs()), filteredEstimate);
+  }
+
+  private long limitTime(long wallTimeUs, Estimate current) {
     if (current.samples().isEmpty()) {
       return wallTimeUs;
     }
@@ -74,40 +94,21 @@ public final class ClusterClock {
         > current.peerCount() + 1;
   }
 
-  /** As {@link #isConfirmed}, unless the clocks have jumped forward since they first agreed. */
-  public boolean isConfirmedWithoutJumpForward(long timeUs, EventLoop loop) {
-    OptionalLong firstOffsetUs = initialOffsetUs;
-    return firstOffsetUs.isPresent()
-        && getOffsetUs(timeUs) - firstOffsetUs.getAsLong() <= MAX_AGREEING_DIFFERENCE_US
-        && isConfirmed(timeUs, loop);
-  }
-
-  /**
-   * Returns the later of {@code timeUs} and the first confirmed time plus the monotonic time since.
-   * That is the latter after a jump back that no jump forward explains.
-   */
-  public long compensateJumpsBack(long timeUs) {
-    long offsetUs = getOffsetUs(timeUs);
-    return timeUs + Math.max(0, initialOffsetUs.orElse(offsetUs) - offsetUs);
-  }
-
   /** Replaces the samples with the latest one of each peer that has ever answered. */
   void setSamples(Collection<Sample> samples, int peerCount) {
-    updateEstimate(samples, peerCount);
-    long timeUs = getTimeUs(monotonicClock);
-    if (initialOffsetUs.isEmpty() && isConfirmed(timeUs, monotonicClock)) {
-      initialOffsetUs = OptionalLong.of(getOffsetUs(timeUs));
-    }
+    jumpFilter.sampleClock();
+    estimate = createEstimate(samples, peerCount);
+    filteredEstimate =
+        createEstimate(samples.stream().map(Sample::removePendingJump).toList(), peerCount);
   }
 
   private long getOffsetUs(long timeUs) {
     return timeUs - TimeUnit.NANOSECONDS.toMicros(monotonicClock.getTimeNs());
   }
 
-  private void updateEstimate(Collection<Sample> samples, int peerCount) {
+  private Estimate createEstimate(Collection<Sample> samples, int peerCount) {
     if (samples.isEmpty()) {
-      estimate = new Estimate(peerCount, List.of(), 0, 0, 0);
-      return;
+      return new Estimate(peerCount, List.of(), 0, 0, 0);
     }
     long nowNs = monotonicClock.getTimeNs();
     // Between these bounds, this node's clock is the lower median of all. Unreachable peers count,
@@ -123,8 +124,7 @@ public final class ClusterClock {
       lowerOffsetUs = Math.min(lowerOffsetUs, sortOffsets(recentSamples)[recentSamples.size() - 2]);
       lowerBoundEndNs = findOldestTimeNs(recentSamples, nowNs) + MAX_SAMPLE_AGE_NS;
     }
-    estimate =
-        new Estimate(
+    return new Estimate(
             peerCount,
             List.copyOf(samples),
             lowerOffsetUs,

@@ -29,6 +29,6 @@ record MatchingContext(
     Map<Integer, ShardState> startedShards) {
   /** Returns the time with which to stamp a log entry. */
   long getStampTimeUs() {
-    return clock.getTimeUs(loop);
+    return clock.getStampTimeUs(loop);
   }
 }

@@ -45,7 +45,8 @@ final class OpenTracker {
         || (storedShiftUs != 0 && !shardAge.isOpenedLocally())) {
       return;
     }
-    OpenAge.Reading now = readClocks(context);
+    // Stores a jump forward before the stamps follow it, because a restart would adopt it at once.
+    OpenAge.Reading now = createReading(context, context.clock().getTimeUs(context.loop()));
     long shiftUs = shardAge.computeShiftUs(days.getOpenTimeUs(), now);
     if (Math.abs(shiftUs - storedShiftUs) >= MIN_SHIFT_CHANGE_US
         && context.clock().isConfirmed(now.wallTimeUs(), context.loop())) {
@@ -76,7 +77,10 @@ final class OpenTracker {
   }
 
   private OpenAge.Reading readClocks(MatchingContext context) {
-    long timeUs = context.getStampTimeUs();
+    return createReading(context, context.getStampTimeUs());
+  }
+
+  private OpenAge.Reading createReading(MatchingContext context, long timeUs) {
     return new OpenAge.Reading(timeUs, context.loop().getTimeNs(), state.isFarAheadOf(timeUs));
   }
 }

@@ -231,10 +231,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   private byte[] addTime(byte[] payload) {
-    long timeUs = context.getStampTimeUs();
-    return context.clock().isConfirmedWithoutJumpForward(timeUs, context.loop())
-        ? ShardEntries.addConfirmedTime(payload, timeUs)
-        : ShardEntries.addTime(payload, timeUs);
+    return ShardEntries.addTime(payload, context.getStampTimeUs());
   }
 
   private void registerWithLoop() {

@@ -10,11 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets a led shard's time back if it is far ahead of the clocks of most nodes, unless those have
- * only jumped back, or are behind its confirmed time. Loop-owned.
+ * Sets a led shard's time back if it is far ahead of the clocks of most nodes, but not below the
+ * time of its last event. Loop-owned.
  */
 final class TimeCorrector {
-  /** The operator's statement that the clocks are right, even if a confirmed time is later. */
+  /** The operator's statement that the clocks are right, and that report times may fall. */
   static final String TRUST_CLOCKS_PROPERTY = "rivanne.trustClocks";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeCorrector.class);
@@ -37,22 +37,28 @@ final class TimeCorrector {
   }
 
   void checkTime() {
-    long clockTimeUs = clock.getTimeUs(loop);
-    long timeUs = clock.compensateJumpsBack(clockTimeUs);
-    if (!state.isFarAheadOf(timeUs)
+    long clockTimeUs = clock.getStampTimeUs(loop);
+    if (!state.isFarAheadOf(clockTimeUs)
         || loop.getTimeNs() - nextProposalTimeNs < 0
         || !clock.isConfirmed(clockTimeUs, loop)) {
       return;
     }
-    if (timeUs < state.getConfirmedTimeUs() && !clocksTrusted) {
-      logClocksBehind(state.getConfirmedTimeUs() - timeUs);
-    } else if (replica.proposeEntry(ShardEntries.encodeResetTime(timeUs)) != Replica.NOT_PROPOSED) {
+    long timeUs = clocksTrusted ? clockTimeUs : Math.max(clockTimeUs, state.getLastUsedTimeUs());
+    if (!state.isFarAheadOf(timeUs)) {
+      logClocksBehind(timeUs - clockTimeUs);
+    } else if (replica.proposeEntry(encodeReset(timeUs)) != Replica.NOT_PROPOSED) {
       nextProposalTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
       LOGGER.warn(
-          "setting the time of shard {} back by {} ms, to that of the nodes' clocks",
+          "setting the time of shard {} back by {} ms, because it is ahead of the nodes' clocks",
           replica.getGroupId(),
           TimeUnit.MICROSECONDS.toMillis(state.getHistory().getTimeUs() - timeUs));
     }
+  }
+
+  private byte[] encodeReset(long timeUs) {
+    return timeUs < state.getLastUsedTimeUs()
+        ? ShardEntries.encodeResetTime(timeUs)
+        : ShardEntries.encodeResetUnusedTime(timeUs, state);
   }
 
   private void logClocksBehind(long lagUs) {

@@ -43,7 +43,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -413,22 +412,25 @@ class MatchingRoleTest extends MatchingRoleFixture {
 
   @Test
   void shouldReportRealTimeAfterOneEntryWithAFutureTime() {
-    assertReportAgeAfterFutureStamp(ShardEntries::addTime, 0);
+    assertReportAgeAfterFutureStamp(ShardEntries.encodeSealEpoch(1, 0), 0);
   }
 
   @Test
-  void shouldKeepAConfirmedTimeThatIsAheadOfTheClocks() {
-    assertReportAgeAfterFutureStamp(ShardEntries::addConfirmedTime, -TimeUnit.DAYS.toMicros(1));
+  void shouldKeepTheTimeOfAnEventThatIsAheadOfTheClocks() {
+    assertReportAgeAfterFutureStamp(encodeOrderEntry(), -TimeUnit.DAYS.toMicros(1));
   }
 
   @Test
   @SetSystemProperty(key = TimeCorrector.TRUST_CLOCKS_PROPERTY, value = "true")
-  void shouldSetAConfirmedTimeBackIfTheOperatorTrustsTheClocks() {
-    assertReportAgeAfterFutureStamp(ShardEntries::addConfirmedTime, 0);
+  void shouldSetTheTimeOfAnEventBackIfTheOperatorTrustsTheClocks() {
+    assertReportAgeAfterFutureStamp(encodeOrderEntry(), 0);
   }
 
-  private void assertReportAgeAfterFutureStamp(
-      BiFunction<byte[], Long, byte[]> stampEncoder, long expectedAgeUs) {
+  private static byte[] encodeOrderEntry() {
+    return ShardEntries.encodeRequests(encodeOrders(2, 1), 0, false);
+  }
+
+  private void assertReportAgeAfterFutureStamp(byte[] payload, long expectedAgeUs) {
     commitEntries();
     selectFirm1();
     runOnHost(
@@ -436,8 +438,8 @@ class MatchingRoleTest extends MatchingRoleFixture {
         () -> {
           long futureTimeUs =
               matchingHost.getEventLoop(0).getWallTimeUs() + TimeUnit.DAYS.toMicros(1);
-          byte[] seal = stampEncoder.apply(ShardEntries.encodeSealEpoch(1, 0), futureTimeUs);
-          replica.unappliedEntries.add(new ScriptedReplica.Entry(1, seal));
+          byte[] entry = ShardEntries.addTime(payload, futureTimeUs);
+          replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry));
         });
     commitEntries();
     sendBatch(gateway, 1, 1, 1, 10);
