@@ -9,9 +9,15 @@
 
 **Fix.** After an unanswered attempt of the same call or batch, both report these two as `unknown` (`timeout`).
 
-**Test.** `ControlScenarioTest.shouldNotRejectAnOrderWhoseDelayedAttemptCanFollowTheAdditionOfItsFirm` shows the client's case.
+**Second fix.** The application's retry is a new call, whose rejection did not stop the delayed attempt. A gateway now forwards a request for a firm
+that can still be added. The shard's rejection advances the stream, so every earlier attempt is `out_of_order` from then on, while a retry has a new
+sequence and succeeds. Behind a refused predecessor the stream cannot advance, so a batch with the flag `LASTING_REJECTIONS` answers `out_of_order` there.
+The Java client never sends an unlisted symbol, so that has no delayed attempt.
 
-**Cost.** A request for a wrong firm that coincides with a failover needs one more retry to be rejected.
+**Tests.** `ControlScenarioTest.shouldNotExecuteTheDelayedAttemptOfARejectedOrderAfterTheAdditionOfItsFirm`,
+`ControlsTest.shouldRejectAnUnknownFirmOnlyIfNoEarlierAttemptOfTheStreamCanExecute` and `OutdatedListingTest.shouldLetTheShardDecideAFirmThatCanStillBeAdded`.
 
-**What remains.** That retry is a new call, whose rejection does not stop the delayed attempt. Over HTTP, that attempt has the same bytes as the
-[retry that must succeed](rejections-that-executed.md). Answering `unknown` for good would make clients retry a wrong firm without an end.
+**Cost.** A request for a wrong firm takes a log entry and needs its shard's leader. If it coincides with a failover, it needs one more retry to be rejected.
+
+**What remains.** A delayed attempt without a stream in common: over HTTP, from another client instance, or with an unlisted instrument ID in the
+binary protocol, which has no shard. It has the same bytes as the [retry that must succeed](rejections-that-executed.md).

@@ -8,7 +8,7 @@ on day 2.
 **Cause.** The rejection was recorded on day 1, and a retry searches only from the day that it names. If day 1 had used
 the ID, the answer was `duplicate_client_order_id`, with the same result.
 
-**Fix.** From cluster version 4, `PrematureRequests` keeps these requests until the named day is archived. Searching
+**Fix.** From cluster version 4, a `RejectionTable` keeps these requests until the named day is archived. Searching
 earlier days would fail once they are archived. A status that is not final would mislead older clients, which derive
 `rejected` from the code. When the table is full, the answer is `busy`.
 

@@ -12,13 +12,15 @@ executed the retried order, and the shard did not know whether it had.
 bound. `IdReuseDays` keeps each firm's last day with such a request, and the rejections of later days stand. Tracking starts on
 the day after the first batch with the flag `TRACK_ID_REUSE`, so old entries replay unchanged.
 
-**Still open.** For a firm with such a request, and on the day of the upgrade, the answer remains `unknown`. Take two histories
-that differ only in whether day 1 executed the retried order, and in which day 2 uses its ID with a named day. After the archiving
-the shard holds the same IDs in both, and `rejected` is false in one. Telling them apart needs every archived ID, or a search of
-all retained days and a stored result for each request that names its day. I built neither.
+**Second fix.** For a firm with such a request, and on the day of the upgrade, the answer remained `unknown`. The history cannot tell
+whether day 1 executed the retried order, but a rejection that was given before the archiving is the request's final result. A batch with the flag
+`LASTING_REJECTIONS` now stores those in a `RejectionTable`, until their day is archived. A request that had no such answer stays `unknown`.
 
-**Test.** `TradingDaysTest`: `shouldKeepRejectionsOfTheOpenDayForIdsThatNoArchivedDayHad` and
-`shouldNotRejectAnArchivedOrderWhoseIdIsSentAgain`. `shouldKeepARejectionOfTheOpenDayAfterTheFirmHasNamedADay` is expected to
-fail.
+**Still open.** The table holds 256 requests of a firm and 16,384 in all, because it is on the heap and in every snapshot. It also lacks the
+rejections that a shard without disk space gives outside its log. Refusing further ones as `busy` would withhold their results until an archiving.
 
-**Cost.** Shard snapshot version 5, and at most 8 bytes of memory for each firm on a shard.
+**Test.** `TradingDaysTest`: `shouldKeepRejectionsOfTheOpenDayForIdsThatNoArchivedDayHad`, `shouldNotRejectAnArchivedOrderWhoseIdIsSentAgain`,
+`shouldKeepARejectionOfTheOpenDayAfterTheFirmHasNamedADay` and `shouldKeepARejectionUntilItsDayIsArchivedIfTheFirmNamesADayAfterIt`.
+`shouldKeepAnyNumberOfRejectionsAfterTheFirmHasNamedADay` is expected to fail.
+
+**Cost.** Shard snapshot versions 5 and 7, the table, and at most 8 bytes of memory for each firm on a shard.

@@ -59,12 +59,24 @@ class OutdatedListingTest {
   }
 
   @Test
+  void shouldLetTheShardDecideAFirmThatCanStillBeAdded() {
+    GatewayFixture fixture = new GatewayFixture();
+    TestClient client = logOnForUnlistedFirms(fixture);
+    fixture.shards.get(0).refusal = Reason.UNKNOWN_FIRM;
+    client.sendOrder(GatewayFixture.FIRM_COUNT + 1, 0, 1);
+    fixture.runUntil(() -> !client.getReasons().isEmpty());
+    fixture.shards.get(0).refusal = Reason.NONE;
+    client.sendOrder(GatewayFixture.FIRM_COUNT + 1, 0, 2);
+    fixture.runUntil(() -> client.getReasons().size() == 2);
+
+    assertThat(client.getReasons()).containsExactly(Reason.UNKNOWN_FIRM, Reason.NONE);
+  }
+
+  @Test
   void shouldRefuseWhatTheConfirmedListingLacks() {
     GatewayFixture fixture = new GatewayFixture();
-    var unlimited = Credential.forToken("all", "all", FirmSet.ofRange(1, 1_000));
-    fixture.gateway.getAuthenticator().replaceCredentials(List.of(unlimited), Credential::name);
-    TestClient client = fixture.logOn("all");
-    client.sendOrder(GatewayFixture.FIRM_COUNT + 1, 0, 1);
+    TestClient client = logOnForUnlistedFirms(fixture);
+    client.sendOrder(1_001, 0, 1);
     client.sendQuery(1, ADDED.id(), 0, ClientOrderId.of("order"));
     subscribeMarketData(client);
     fixture.runUntil(() -> client.closed);
@@ -74,6 +86,12 @@ class OutdatedListingTest {
         .extracting(QueryResult::reason)
         .containsExactly(Reason.UNKNOWN_INSTRUMENT);
     assertThat(client.errorCode).isEqualTo(SessionError.Code.PROTOCOL_VIOLATION);
+  }
+
+  private static TestClient logOnForUnlistedFirms(GatewayFixture fixture) {
+    var unlimited = Credential.forToken("all", "all", FirmSet.ofRange(1, 1_000));
+    fixture.gateway.getAuthenticator().replaceCredentials(List.of(unlimited), Credential::name);
+    return fixture.logOn("all");
   }
 
   private static void subscribeMarketData(TestClient client) {

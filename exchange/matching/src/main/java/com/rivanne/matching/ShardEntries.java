@@ -75,6 +75,12 @@ public final class ShardEntries {
   /** A flag of a batch: {@link IdReuseDays} tracks its requests. */
   static final int TRACK_ID_REUSE = 64;
 
+  /**
+   * A flag of a batch: a rejection that the history does not record must last. That of a used ID is
+   * stored, and that of an unknown firm or instrument is given only once its stream has passed it.
+   */
+  static final int LASTING_REJECTIONS = 128;
+
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
 
@@ -144,6 +150,7 @@ public final class ShardEntries {
         REFUSE_UNOPENED
             | SEPARATE_ID_BOUNDS
             | TRACK_ID_REUSE
+            | LASTING_REJECTIONS
             | USE_UP_OWN_ID
             | HISTORY_FIRST
             | HOLD_UNDECIDABLE

@@ -126,6 +126,9 @@ public final class ShardState {
       if (snapshotVersion >= 6) {
         days.setOpenShift(days.getOpenDay(), snapshot.readLong());
       }
+      if (snapshotVersion >= 7) {
+        days.getUsedIdRejections().restoreState(snapshot);
+      }
     }
     bookPreloader =
         new BookPreloader(markets.getOrders(), markets::getBooks, RecordWindow.CAPACITY);
@@ -315,6 +318,7 @@ public final class ShardState {
         history.getDays().getInstrumentIdBounds().captureState();
     Consumer<ByteWriter> capturedRevocations = revocations.captureState();
     Consumer<ByteWriter> capturedIdReuseDays = days.getIdReuseDays().captureState();
+    Consumer<ByteWriter> capturedUsedIdRejections = days.getUsedIdRejections().captureState();
     int capturedClusterVersion = clusterVersion;
     long capturedDigest = digest.getValue();
     long capturedOpenShiftUs = days.getOpenShiftUs();
@@ -346,6 +350,7 @@ public final class ShardState {
       writer.writeVarLong(capturedEventTimeUs);
       capturedIdReuseDays.accept(writer);
       writer.writeLong(capturedOpenShiftUs);
+      capturedUsedIdRejections.accept(writer);
       return files;
     };
   }
@@ -446,9 +451,12 @@ public final class ShardState {
     }
     Reason refusal = findRefusal(request, inOrder, (flags & ShardEntries.DISK_FULL) != 0);
     if (reportDecision(request, lookup, flags, results)) {
-      if ((flags & ShardEntries.HOLD_UNDECIDABLE) == 0
-          || days.checkArchivedDays(request, lookup, clusterVersion) == Reason.NONE) {
+      boolean decidable = days.checkArchivedDays(request, lookup, clusterVersion) == Reason.NONE;
+      if ((flags & ShardEntries.HOLD_UNDECIDABLE) == 0 || decidable) {
         advanceStream(record, inOrder);
+      }
+      if (hasLastingRejections(flags) && decidable) {
+        days.recordUsedIdRejection(request, lookup);
       }
       return true;
     }
@@ -462,7 +470,9 @@ public final class ShardState {
         results.onResult(Reason.NO_LEADER, OrderIds.NONE, 0);
         return true;
       }
-      results.onResult(referenceError, OrderIds.NONE, 0);
+      // Only the send order keeps a delayed attempt from executing after the addition.
+      boolean mayExecute = hasLastingRejections(flags) && !inOrder && !streams.hasPassed(record);
+      results.onResult(mayExecute ? Reason.OUT_OF_ORDER : referenceError, OrderIds.NONE, 0);
     } else if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
@@ -485,8 +495,8 @@ public final class ShardState {
   private boolean reportDecision(
       OrderRequest request, Lookup lookup, int flags, ResultListener results) {
     Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
-    int rejectionDay = days.getPrematureRequests().findRecordedDay(request);
-    if (rejectionDay != PrematureRequests.NOT_REJECTED
+    int rejectionDay = days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
+    if (rejectionDay != RejectionTable.NOT_REJECTED
         && !((flags & ShardEntries.HISTORY_FIRST) != 0
             && mayRepeatEarlierDay(request, lookup, archiveError))) {
       results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
@@ -499,6 +509,10 @@ public final class ShardState {
       return false;
     }
     return true;
+  }
+
+  private boolean hasLastingRejections(int flags) {
+    return (flags & ShardEntries.LASTING_REJECTIONS) != 0 && clusterVersion >= ClusterVersions.V4;
   }
 
   private void advanceStream(RequestRecord record, boolean inOrder) {
@@ -518,12 +532,12 @@ public final class ShardState {
       history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
     }
     if (isPremature(request)) {
-      days.getPrematureRequests().addRequest(request, openDay);
+      days.getPrematureRequests().addRequest(request, request.getTradingDay(), openDay);
     }
     results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);
   }
 
-  /** Returns whether the rejection of {@code request} belongs in {@link PrematureRequests}. */
+  /** Returns whether the rejection of {@code request} belongs in the table of premature requests. */
   private boolean isPremature(OrderRequest request) {
     return days.isFuture(request.getTradingDay()) && clusterVersion >= ClusterVersions.V4;
   }

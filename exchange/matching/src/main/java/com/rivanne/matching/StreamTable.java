@@ -55,6 +55,11 @@ final class StreamTable {
         && (!record.isPredecessorRequired() || record.getSequence() == highestSequence + 1);
   }
 
+  /** Returns whether the stream has passed {@code record}, which {@link #isInOrder} just read. */
+  boolean hasPassed(RequestRecord record) {
+    return record.getSequence() <= (slots[selectedSlot + STATE] & ~IDLE_FLAG);
+  }
+
   /** Records that {@code record}, which {@link #isInOrder} has just accepted, is decided. */
   void advanceStream(RequestRecord record, int maxStreams) {
     if (slots[selectedSlot + STATE] != 0) {

@@ -31,7 +31,12 @@ public final class TradingDays {
   private final ShardEpochs epochs;
   private final ShardHistory history;
   private final BulkCanceller canceller;
-  private final PrematureRequests prematureRequests = new PrematureRequests();
+  // Rejected because their day had not begun. Duplicate detection for that day does not search the
+  // day that recorded them, which may be archived by then.
+  private final RejectionTable prematureRequests = new RejectionTable();
+  // Rejected because another request had their ID. Only this shows, once an earlier day is
+  // archived, that the rejection has been given.
+  private final RejectionTable usedIdRejections = new RejectionTable();
   private final IdReuseDays idReuseDays = new IdReuseDays();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
@@ -112,10 +117,11 @@ public final class TradingDays {
         lookup == Lookup.FOUND
             && (!outdated || history.getFoundSendDay() <= request.getTradingDay());
     if (clusterVersion >= ClusterVersions.V4 && request.getDaySource() != DaySource.CALLER) {
-      // No archived day had the ID, so it cannot have executed this request.
+      // Either no archived day had the ID, or this request already has its final result.
       if (lookup == Lookup.FOUND
           && (repeated || undated)
-          && idReuseDays.hasOnlyNewIds(request.getFirm(), history.getFoundDay())) {
+          && (idReuseDays.hasOnlyNewIds(request.getFirm(), history.getFoundDay())
+              || hasUsedIdRejection(request))) {
         return Reason.NONE;
       }
       if ((repeated && isFirstResult(lookup)) || !mightConcernArchivedId(request, outdated)) {
@@ -163,7 +169,28 @@ public final class TradingDays {
     return idReuseDays;
   }
 
-  PrematureRequests getPrematureRequests() {
+  /** Call when a log entry answers {@code request} from the history, as {@code lookup} found it. */
+  void recordUsedIdRejection(OrderRequest request, Lookup lookup) {
+    if (lookup == Lookup.FOUND
+        && !isFirstResult(lookup)
+        && request.getDaySource() != DaySource.CALLER
+        && history.getFoundDay() > 1
+        && usedIdRejections.hasCapacity(request.getFirm())
+        && !hasUsedIdRejection(request)) {
+      usedIdRejections.addRequest(request, history.getFoundDay(), history.getFoundDay());
+    }
+  }
+
+  private boolean hasUsedIdRejection(OrderRequest request) {
+    return usedIdRejections.findRecordedDay(request, history.getFoundDay())
+        != RejectionTable.NOT_REJECTED;
+  }
+
+  RejectionTable getUsedIdRejections() {
+    return usedIdRejections;
+  }
+
+  RejectionTable getPrematureRequests() {
     return prematureRequests;
   }
 
@@ -224,6 +251,7 @@ public final class TradingDays {
     if (schedule.archivedDay() > 0) {
       if (schedule.archivedDay() >= firstRetainedDay) {
         prematureRequests.removeArchivedRequests(schedule.archivedDay());
+        usedIdRejections.removeArchivedRequests(schedule.archivedDay());
       }
       firstRetainedDay = schedule.archivedDay() + 1;
       history.getDays().archiveThrough(schedule.archivedDay());

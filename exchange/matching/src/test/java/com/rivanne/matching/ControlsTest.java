@@ -299,6 +299,20 @@ class ControlsTest {
   }
 
   @Test
+  void shouldRejectAnUnknownFirmOnlyIfNoEarlierAttemptOfTheStreamCanExecute() {
+    var first = TestShard.createRecord(createBuy("first", 1, 100), 77, 1, false);
+    var unlisted = TestShard.createRecord(createBuy("unlisted", 1, 100).setFirm(6), 77, 2, true);
+
+    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.OUT_OF_ORDER);
+    assertThat(shard.submitRecord(first).reason()).isEqualTo(Reason.NONE);
+    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.UNKNOWN_FIRM);
+    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.UNKNOWN_FIRM);
+    shard.applyCommand(new ExtendListing(new Listing(6, List.of()), true));
+
+    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.OUT_OF_ORDER);
+  }
+
+  @Test
   void shouldReplayTheRejectionOfAnUnopenedInstrumentInAnEntryWithoutFlags() {
     OrderRequest order = createBuy("order", 1, 100).setInstrumentId(3);
     byte[] entry = ShardEntries.encodeRequests(shard.encodeRecords(List.of(order)), 0, false);

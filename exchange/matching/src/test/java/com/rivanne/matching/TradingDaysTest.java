@@ -432,9 +432,6 @@ class TradingDaysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A request that names its day is not compared with earlier days",
-      withExceptions = AssertionError.class)
   void shouldKeepARejectionOfTheOpenDayAfterTheFirmHasNamedADay() {
     submitUndated(createOrder("900"));
     closeDay();
@@ -443,6 +440,43 @@ class TradingDaysTest {
     archiveThrough(1);
 
     assertThat(submitUndated(createOrder("3"))).isEqualTo(rejection);
+  }
+
+  @Test
+  void shouldKeepARejectionUntilItsDayIsArchivedIfTheFirmNamesADayAfterIt() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitUndated(createCancel("2", "1"));
+    Answer rejection = submitUndated(createOrder("1"));
+    assertThat(rejection).isEqualTo(new Answer(Reason.CANCELLED_BEFORE_ARRIVAL, 0, 2));
+    submitNamed(createOrder("4"), 2);
+    closeDay();
+    shard.restartFromSnapshot();
+    archiveThrough(1);
+
+    assertThat(submitUndated(createOrder("1"))).isEqualTo(rejection);
+    assertThat(submitUndated(createOrder("1").setQuantity(9)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    archiveThrough(2);
+    assertThat(submitUndated(createOrder("1")))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard stores 256 rejections of a firm for used IDs",
+      withExceptions = AssertionError.class)
+  void shouldKeepAnyNumberOfRejectionsAfterTheFirmHasNamedADay() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitNamed(createOrder("3"), 2);
+    for (int quantity = 2; quantity < 258; quantity++) {
+      submitUndated(createOrder("3").setQuantity(quantity));
+    }
+    Answer rejection = submitUndated(createOrder("3").setQuantity(258));
+    archiveThrough(1);
+
+    assertThat(submitUndated(createOrder("3").setQuantity(258))).isEqualTo(rejection);
   }
 
   private static OrderRequest createOrder(String id) {

@@ -305,7 +305,7 @@ class ControlScenarioTest {
   }
 
   @Test
-  void shouldNotRejectAnOrderWhoseDelayedAttemptCanFollowTheAdditionOfItsFirm() {
+  void shouldNotExecuteTheDelayedAttemptOfARejectedOrderAfterTheAdditionOfItsFirm() {
     RivanneClient client = connectClient(ports, ClientOptions.DEFAULT);
     int clientHostId = scenario.cluster.getClientHosts().getLast().getHostId();
     Request order =
@@ -315,14 +315,17 @@ class ControlScenarioTest {
         .isEqualTo(Reason.UNKNOWN_FIRM);
     network.blockTraffic(clientHostId, gateways.getFirst().getId());
 
-    Result result = scenario.awaitResult(client.submitRequest(order));
+    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
+        .isEqualTo(Reason.TIMEOUT);
+    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
+        .isEqualTo(Reason.UNKNOWN_FIRM);
     scenario.awaitResult(
         venue.extendListing(listing -> new Listing(firm + 1, listing.instruments())));
     network.healPartitions();
     scenario.runFor(Duration.ofSeconds(5));
 
-    assertThat(scenario.awaitResult(observer.queryOrders(query))).hasSize(1);
-    assertThat(result.reason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(scenario.awaitResult(observer.queryOrders(query))).isEmpty();
+    assertThat(scenario.awaitResult(client.submitRequest(order)).isAccepted()).isTrue();
   }
 
   @Test

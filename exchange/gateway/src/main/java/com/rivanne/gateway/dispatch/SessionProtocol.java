@@ -1,5 +1,6 @@
 package com.rivanne.gateway.dispatch;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -358,6 +359,12 @@ public final class SessionProtocol {
         return;
       }
       Reason refusal = readOnly ? Reason.NOT_AUTHORIZED : authorizeFirm(request.getFirm());
+      if (refusal == Reason.UNKNOWN_FIRM
+          && isUnlistedFirm(request.getFirm())
+          && request.getFirm() <= ClusterConfig.MAX_FIRM_COUNT) {
+        // The firm can be added. The shard's rejection advances the stream past earlier attempts.
+        refusal = Reason.NONE;
+      }
       if (refusal == Reason.NONE && !permits.tryAdmitRequest(shard, request)) {
         refusal = Reason.RATE_LIMITED;
       }

@@ -11,11 +11,10 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * The requests that were rejected because their trading day had not begun. Duplicate detection for
- * that day does not search the day that recorded them, which may be archived by then. Owned by the
- * shard's event loop; changed only by log entries.
+ * A bounded set of rejected requests whose results the history cannot give. Each is kept until a
+ * given trading day is archived. Owned by the shard's event loop; changed only by log entries.
  */
-final class PrematureRequests {
+final class RejectionTable {
   static final int NOT_REJECTED = 0;
 
   private static final int MAX_COUNT_PER_FIRM = 256;
@@ -29,21 +28,21 @@ final class PrematureRequests {
   private record Key(int firm, int day, String content) {}
 
   /** Returns the day that rejected an equal request, or {@link #NOT_REJECTED}. */
-  int findRecordedDay(OrderRequest request) {
+  int findRecordedDay(OrderRequest request, int lastDay) {
     return recordedDays.isEmpty() || countsByFirm.get(request.getFirm()) == 0
         ? NOT_REJECTED
-        : recordedDays.getOrDefault(createKey(request), NOT_REJECTED);
+        : recordedDays.getOrDefault(createKey(request, lastDay), NOT_REJECTED);
   }
 
   boolean hasCapacity(int firm) {
     return recordedDays.size() < MAX_COUNT && countsByFirm.get(firm) < MAX_COUNT_PER_FIRM;
   }
 
-  void addRequest(OrderRequest request, int recordedDay) {
-    addKey(createKey(request), recordedDay);
+  void addRequest(OrderRequest request, int lastDay, int recordedDay) {
+    addKey(createKey(request, lastDay), recordedDay);
   }
 
-  /** Removes the requests that carry a day through {@code archivedDay}. */
+  /** Removes the requests whose last day is at most {@code archivedDay}. */
   void removeArchivedRequests(int archivedDay) {
     recordedDays.keySet().removeIf(key -> key.day() <= archivedDay);
     countsByFirm.clear();
@@ -79,7 +78,7 @@ final class PrematureRequests {
   }
 
   /** Snapshots hold the content. It omits a cancel's side, which only some interfaces state. */
-  private static Key createKey(OrderRequest request) {
+  private static Key createKey(OrderRequest request, int lastDay) {
     StringBuilder content = new StringBuilder().append(request.getInstrumentId());
     content.append('\n').append(request.getAction().ordinal());
     content.append('\n').append(request.getClientOrderId());
@@ -90,6 +89,6 @@ final class PrematureRequests {
       content.append('\n').append(request.getAttributes()).append(' ').append(request.getOptions());
       content.append(' ').append(request.getPrice()).append(' ').append(request.getQuantity());
     }
-    return new Key(request.getFirm(), request.getTradingDay(), content.toString());
+    return new Key(request.getFirm(), lastDay, content.toString());
   }
 }
