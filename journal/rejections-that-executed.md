@@ -22,5 +22,10 @@ firm sends it again after the addition. Three promises conflict here: that answe
 a retry succeeds once the operator has added it, and a rejection is final. Recording the rejection breaks the second, and with it
 the replay of a file after a forgotten listing. Another status breaks the first, and makes clients retry a misspelled symbol without an
 end. Both specific promises stay. `ControlsTest.shouldNotExecuteARejectedRequestAfterItsFirmIsAdded` shows the exception.
-Release 0.2.0 documents that the retry succeeds, so no rule can make the rejection final and keep its programs working. An attempt that the client
-library itself repeated is [fixed](delayed-attempt-after-an-addition.md).
+Release 0.2.0 documents that the retry succeeds, so no rule can make the rejection final and keep its programs working. A delayed attempt of
+the same Java client or stream is [fixed](delayed-attempt-after-an-addition.md).
+
+**Failed attempt.** I gave both reasons the status `unavailable`, without automatic retries, and ran a cluster. HTTP answered a misspelled
+symbol with 503 every time, which its guide tells a client to send again. In a `replay`, one row with a wrong firm was undecided, so another firm's
+valid order for that instrument got `out_of_order`, and the exit code was 1. Treating the answer as final in those places makes it a rejection under
+another name. It is not in the product.
