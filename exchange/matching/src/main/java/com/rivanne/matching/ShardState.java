@@ -241,7 +241,7 @@ public final class ShardState {
       }
       case RESET_TIME -> resetTime(entry.readVarLong());
       case RESET_UNUSED_TIME ->
- resetUnusedTime(entry.readVarLong(), entry.readVarLong(), entry.readVarInt());
+          resetUnusedTime(entry.readVarLong(), entry.readVarLong(), entry.readVarInt());
       case SET_OPEN_SHIFT -> days.setOpenShift(entry.readVarInt(), entry.readLong());
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom).forEach(sessions::updateSession);
@@ -495,7 +495,8 @@ public final class ShardState {
   private boolean reportDecision(
       OrderRequest request, Lookup lookup, int flags, ResultListener results) {
     Reason archiveError = days.checkArchivedDays(request, lookup, clusterVersion);
-    int rejectionDay = days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
+    int rejectionDay =
+        days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
     if (rejectionDay != RejectionTable.NOT_REJECTED
         && !((flags & ShardEntries.HISTORY_FIRST) != 0
             && mayRepeatEarlierDay(request, lookup, archiveError))) {
@@ -537,7 +538,9 @@ public final class ShardState {
     results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);
   }
 
-  /** Returns whether the rejection of {@code request} belongs in the table of premature requests. */
+  /**
+   * Returns whether the rejection of {@code request} belongs in the table of premature requests.
+   */
   private boolean isPremature(OrderRequest request) {
     return days.isFuture(request.getTradingDay()) && clusterVersion >= ClusterVersions.V4;
   }

@@ -77,6 +77,18 @@ class FixVenueClockTest extends FixScenario {
   }
 
   @Test
+  void shouldAnswerUnknownIfAnIdleShardReturnsToTheTimeOfSlowClocks() {
+    submitOrderAndCloseDay();
+    runFor(5);
+    long creationTimeNs = run.getTimeNs();
+    runFor(90);
+    restartNodes(cluster.getNodes(), Duration.ofSeconds(-60));
+    restartNodes(cluster.getNodes(), Duration.ofSeconds(-60));
+
+    assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
+  }
+
+  @Test
   void shouldGiveFirstOutcomeToRepeatAfterRestartWithRightClocks() {
     long creationTimeNs = submitOrderAndCloseDay();
     restartNodes(cluster.getNodes());
@@ -106,6 +118,10 @@ class FixVenueClockTest extends FixScenario {
   /** Returns a time of day 2. */
   private long closeDayWithShardTimeAhead() {
     restartNodes(cluster.getNodes(), Duration.ofMinutes(2));
+    // A shard without an event at the false time would return to the real one.
+    SimulatedInitiator initiator = logOn("EARLY", "RIVANNE", Map.of(7001, "1"));
+    initiator.sendMessage("35=q|11=early|530=7");
+    waitUntil(() -> !initiator.received.isEmpty());
     restartNodes(cluster.getNodes());
     submitOrderAndCloseDay();
     long timeNs = run.getTimeNs();

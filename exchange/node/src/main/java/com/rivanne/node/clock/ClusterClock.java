@@ -125,11 +125,11 @@ public final class ClusterClock {
       lowerBoundEndNs = findOldestTimeNs(recentSamples, nowNs) + MAX_SAMPLE_AGE_NS;
     }
     return new Estimate(
-            peerCount,
-            List.copyOf(samples),
-            lowerOffsetUs,
-            offsetsUs[offsetsUs.length / 2],
-            lowerBoundEndNs);
+        peerCount,
+        List.copyOf(samples),
+        lowerOffsetUs,
+        offsetsUs[offsetsUs.length / 2],
+        lowerBoundEndNs);
   }
 
   private static long[] sortOffsets(Collection<Sample> samples) {
