@@ -15,5 +15,11 @@ old check, so stored snapshots and backups stay valid. A file's last extent gets
 
 **Cost.** Random damage passes with a probability of 2^-31, not 2^-32. An old extent is checksummed twice.
 
-**Open.** An extent that an earlier release wrote, and to which nothing is appended, keeps its weak checksum. Computing a new one from
-the stored bytes would certify any damage that they have. `shouldRefuseTheEntriesOfAnotherFileUnderALegacyChecksum` is expected to fail.
+**Second fix.** An extent that an earlier release wrote, and to which nothing is appended, keeps its weak checksum. Computing a new one from
+the stored bytes would certify any damage that they have. `LegacyIndexCheck` now compares such an extent with its data file, whose own checksums are
+sound: the first key is that of the file's name, keys rise, and the last and every 16th entry match their payloads. A sector has 21 entries. Scrubbing,
+repair, downloads, `backup`, `restore` and the first append all use it. A manifest lists each data file before its index, so that is verified first.
+
+Its tests are `shouldRefuseTheEntriesOfAnotherFileUnderALegacyChecksum`, `shouldRefuseEntriesWithOtherKeysAndEqualPayloadsUnderALegacyChecksum` and
+`shouldNotGiveANewChecksumToTheEntriesOfAnotherFile`. On a cluster of release 0.2.0, the damaged replica now repairs itself after the upgrade.
+Verifying an old index reads a sixteenth of its data file again, and `restore` refuses an old backup that has this damage.

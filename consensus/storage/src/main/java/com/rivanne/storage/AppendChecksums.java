@@ -24,13 +24,13 @@ final class AppendChecksums {
 
   /** Accounts for a write to {@code file}, which must start at the end of the previous one. */
   synchronized void recordAppend(
-      StorageFile file, long position, byte[] source, int offset, int byteCount) {
+      Directory files, StorageFile file, long position, byte[] source, int offset, int byteCount) {
     if (position != length) {
       throw new CorruptDataException(
           fileName, "an append starts at position " + position + ", expected " + length);
     }
     if (tailChecksum == null) {
-      tailChecksum = resumeTailChecksum(file);
+      tailChecksum = resumeTailChecksum(files, file);
     }
     while (length < position + byteCount) {
       int tailBytes = getTailBytes();
@@ -57,13 +57,13 @@ final class AppendChecksums {
   }
 
   /** A {@link Checksum} cannot start from a stored value, so it is given the stored bytes again. */
-  private Checksum resumeTailChecksum(StorageFile file) {
+  private Checksum resumeTailChecksum(Directory files, StorageFile file) {
     Checksum checksum = Extent.createChecksum();
     int tailBytes = getTailBytes();
     if (tailBytes > 0) {
       Extent tail = new Extent(fileName, length - tailBytes, tailBytes, checksums.getLast());
       byte[] bytes = file.readBytes(tail.position(), tailBytes);
-      if (!tail.matchesBytes(bytes)) {
+      if (!tail.matchesBytes(bytes, files)) {
         throw new CorruptDataException(
             fileName, "checksum mismatch in the last extent, at offset " + tail.position());
       }

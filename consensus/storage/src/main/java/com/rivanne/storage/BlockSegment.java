@@ -3,7 +3,6 @@ package com.rivanne.storage;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /**
  * The extent of one pair of files of a {@link BlockLog}: a data file with the concatenated payloads
@@ -14,32 +13,6 @@ record BlockSegment(String baseName, long firstKey, long lastKey, int blockCount
   static final String DATA_SUFFIX = ".blocks";
   static final String INDEX_SUFFIX = ".index";
   static final int INDEX_ENTRY_BYTES = 24;
-
-  private static final Pattern INDEX_FILE_NAME =
-      Pattern.compile(".+-[0-9a-f]{16}" + Pattern.quote(INDEX_SUFFIX));
-
-  static boolean isIndexFileName(String fileName) {
-    return INDEX_FILE_NAME.matcher(fileName).matches();
-  }
-
-  /**
-   * Returns whether the whole entries in {@code bytes}, which an index file has at {@code
-   * filePosition}, describe adjacent payloads.
-   */
-  static boolean areEntriesAdjacent(long filePosition, byte[] bytes) {
-    IndexEntry previous = null;
-    int firstOffset = Math.floorMod(-filePosition, INDEX_ENTRY_BYTES);
-    for (int offset = firstOffset;
-        offset + INDEX_ENTRY_BYTES <= bytes.length;
-        offset += INDEX_ENTRY_BYTES) {
-      IndexEntry entry = IndexEntry.decodeFields(bytes, offset);
-      if (previous != null && entry.position() != previous.getEndPosition()) {
-        return false;
-      }
-      previous = entry;
-    }
-    return true;
-  }
 
   static BlockSegment createEmpty(String logName, long firstKey) {
     String baseName = logName + "-" + HexFormat.of().toHexDigits(firstKey);
@@ -87,7 +60,7 @@ record BlockSegment(String baseName, long firstKey, long lastKey, int blockCount
       return decodeFields(bytes, offset);
     }
 
-    private static IndexEntry decodeFields(byte[] bytes, int offset) {
+    static IndexEntry decodeFields(byte[] bytes, int offset) {
       ByteReader reader = new ByteReader(bytes, offset, INDEX_ENTRY_BYTES);
       return new IndexEntry(
           reader.readLong(), reader.readInt(), reader.readInt(), reader.readInt());

@@ -10,14 +10,18 @@ import java.util.zip.Checksum;
 public record Extent(String fileName, long position, int length, int checksum) {
   public static final int MAX_BYTES = 1 << 20;
 
-  /** Returns whether {@code bytes} are the contents of this extent. */
-  public boolean matchesBytes(byte[] bytes) {
+  /**
+   * Returns whether {@code bytes} are the contents of this extent. May block.
+   *
+   * @param files must already hold the extents that precede this one in its manifest
+   */
+  public boolean matchesBytes(byte[] bytes, Directory files) {
     if (bytes.length != length) {
       return false;
     }
     Checksum actual = createChecksum();
     actual.update(bytes);
-    return (int) actual.getValue() == checksum || matchesLegacyChecksum(bytes);
+    return (int) actual.getValue() == checksum || matchesLegacyChecksum(bytes, files);
   }
 
   /**
@@ -31,9 +35,8 @@ public record Extent(String fileName, long position, int length, int checksum) {
   /**
    * Earlier releases stored the CRC-32C, and a manifest does not record which of the two it has.
    */
-  private boolean matchesLegacyChecksum(byte[] bytes) {
+  private boolean matchesLegacyChecksum(byte[] bytes, Directory files) {
     return Checksums.computeChecksum(bytes, 0, length) == checksum
-        && (!BlockSegment.isIndexFileName(fileName)
-            || BlockSegment.areEntriesAdjacent(position, bytes));
+        && LegacyIndexCheck.matchesDataFile(this, bytes, files);
   }
 }

@@ -8,15 +8,15 @@ final class ExtentWriter {
   private ExtentWriter() {}
 
   /** Implements {@link SnapshotStore#writeExtent} for a peer's {@code prefix} of the extent. */
-  static boolean writeExtent(StorageFile file, Extent extent, byte[] prefix, int blockBytes) {
+  static boolean writeExtent(StorageFile file, Extent extent, byte[] prefix, Directory files) {
     byte[] expected = appendLocalSuffix(file, extent, prefix);
-    if (expected == null || !extent.matchesBytes(expected)) {
+    if (expected == null || !extent.matchesBytes(expected, files)) {
       return false;
     }
     int storedLength = Math.clamp(file.getLength() - extent.position(), 0, extent.length());
     byte[] stored;
     try {
-      verifyBlockIsReadable(file, extent.position() + storedLength, blockBytes);
+      verifyBlockIsReadable(file, extent.position() + storedLength, files.getBlockBytes());
       stored = storedLength == 0 ? new byte[0] : file.readBytes(extent.position(), storedLength);
     } catch (CorruptDataException e) {
       return overwriteUnreadableExtent(file, extent, expected);
@@ -74,7 +74,7 @@ final class ExtentWriter {
     // Without the eviction, the page cache would answer instead of the device.
     file.evictPrefix(extent.position() + Extent.MAX_BYTES);
     try {
-      return extent.matchesBytes(file.readBytes(extent.position(), extent.length()));
+      return Arrays.equals(expected, file.readBytes(extent.position(), extent.length()));
     } catch (CorruptDataException e) {
       return false;
     }

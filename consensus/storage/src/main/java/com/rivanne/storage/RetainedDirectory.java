@@ -102,7 +102,7 @@ final class RetainedDirectory implements Directory {
 
     @Override
     public void write(long position, byte[] source, int offset, int length) {
-      getChecksums(file.getName()).recordAppend(file, position, source, offset, length);
+      getChecksums(file.getName()).recordAppend(delegate, file, position, source, offset, length);
       file.write(position, source, offset, length);
     }
 

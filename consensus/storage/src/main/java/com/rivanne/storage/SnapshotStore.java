@@ -195,7 +195,8 @@ public final class SnapshotStore {
     try (StorageFile file = filesDirectory.openFile(extent.fileName())) {
       long endPosition = extent.position() + extent.length();
       ExtentWriter.verifyBlockIsReadable(file, endPosition, filesDirectory.getBlockBytes());
-      return extent.matchesBytes(file.readBytes(extent.position(), extent.length()));
+      return extent.matchesBytes(
+          file.readBytes(extent.position(), extent.length()), filesDirectory);
     } catch (CorruptDataException e) {
       return false;
     }
@@ -224,7 +225,7 @@ public final class SnapshotStore {
   public boolean writeExtent(Extent extent, ByteReader copy) {
     try (StorageFile file = openOrCreateFile(extent.fileName())) {
       return ExtentWriter.writeExtent(
-          file, extent, copy.readBytes(copy.getRemaining()), filesDirectory.getBlockBytes());
+          file, extent, copy.readBytes(copy.getRemaining()), filesDirectory);
     }
   }
 

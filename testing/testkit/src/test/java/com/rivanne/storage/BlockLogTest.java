@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockLogTest {
   private final MemoryDisk disk = new MemoryDisk(1);
@@ -167,9 +166,7 @@ class BlockLogTest {
     byte[] original = readExtent(store, extent);
     byte[] foreign = createForeignIndex();
 
-    try (StorageFile file = disk.getRoot().openSubdirectory("files").openFile(extent.fileName())) {
-      file.write(0, foreign, 0, foreign.length);
-    }
+    overwriteExtent(extent, foreign);
 
     assertThat(store.hasExtent(extent)).isFalse();
     assertThat(store.writeExtent(extent, new ByteReader(foreign))).isFalse();
@@ -182,26 +179,72 @@ class BlockLogTest {
     SnapshotStore store = new SnapshotStore(disk.getRoot());
     Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
     byte[] bytes = readExtent(store, extent);
-    assertThat(extent.matchesBytes(bytes)).isTrue();
+    assertThat(extent.matchesBytes(bytes, store.getFilesDirectory())).isTrue();
 
     int entryBytes = BlockSegment.INDEX_ENTRY_BYTES;
     System.arraycopy(bytes, 4 * entryBytes, bytes, 0, 2 * entryBytes);
 
-    assertThat(extent.matchesBytes(bytes)).isFalse();
+    assertThat(extent.matchesBytes(bytes, store.getFilesDirectory())).isFalse();
   }
 
   @Test
-  @ExpectedToFail("An earlier release's checksum cannot tell; see journal/extent-checksums.md")
   void shouldRefuseTheEntriesOfAnotherFileUnderALegacyChecksum() {
     SnapshotStore store = new SnapshotStore(disk.getRoot());
     Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
+    byte[] original = readExtent(store, extent);
+    byte[] foreign = createForeignIndex();
+    assertThat(store.hasExtent(extent)).isTrue();
 
-    assertThat(extent.matchesBytes(createForeignIndex())).isFalse();
+    overwriteExtent(extent, foreign);
+
+    assertThat(store.hasExtent(extent)).isFalse();
+    assertThat(store.writeExtent(extent, new ByteReader(foreign))).isFalse();
+    assertThat(store.writeExtent(extent, new ByteReader(original))).isTrue();
+    assertThat(store.hasExtent(extent)).isTrue();
+  }
+
+  @Test
+  void shouldRefuseEntriesWithOtherKeysAndEqualPayloadsUnderALegacyChecksum() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
+    SnapshotStore otherStore = new SnapshotStore(disk.getRoot().openSubdirectory("other"));
+
+    overwriteExtent(extent, readExtent(otherStore, writeIndexExtent(otherStore, 1, 100)));
+
+    assertThat(store.hasExtent(extent)).isFalse();
+  }
+
+  @Test
+  void shouldNotGiveANewChecksumToTheEntriesOfAnotherFile() {
+    SnapshotStore store = new SnapshotStore(disk.getRoot());
+    Extent extent = toLegacyExtent(store, writeIndexExtent(store, 1));
+    overwriteExtent(extent, createForeignIndex());
+    String dataName = extent.fileName().replace(".index", ".blocks");
+    long dataLength = store.getFileLengths().get(dataName);
+    store.restoreFiles(
+        List.of(
+            store.createManifest(List.of(new RetainedFile(dataName, dataLength))).getFirst(),
+            new ManifestEntry(extent.fileName(), extent.length(), List.of(extent.checksum()))));
+
+    try (StorageFile file = store.getFilesDirectory().openFile(extent.fileName())) {
+      assertThatThrownBy(() -> file.write(extent.length(), new byte[1], 0, 1))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  private void overwriteExtent(Extent extent, byte[] bytes) {
+    try (StorageFile file = disk.getRoot().openSubdirectory("files").openFile(extent.fileName())) {
+      file.write(0, bytes, 0, bytes.length);
+    }
   }
 
   private Extent writeIndexExtent(SnapshotStore store, int payloadBytes) {
+    return writeIndexExtent(store, payloadBytes, 0);
+  }
+
+  private Extent writeIndexExtent(SnapshotStore store, int payloadBytes, long firstKey) {
     BlockLog retainedLog = openLog(store.getFilesDirectory());
-    for (long key = 0; key < 8; key++) {
+    for (long key = firstKey; key < firstKey + 8; key++) {
       retainedLog.appendBlock(key, new byte[payloadBytes]);
     }
     return store

@@ -6,6 +6,7 @@ import com.rivanne.operator.AsyncLoop;
 import com.rivanne.replicationapi.BackupRequest;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.Directory;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
@@ -115,10 +116,14 @@ final class GroupDownload {
         .thenCompose(_ -> pin.source().readExtent(extent))
         .thenAcceptAsync(
             bytes -> {
+              Directory files = store.getFilesDirectory();
+              if (!extent.matchesBytes(bytes, files)) {
+                throw pin.source().createFailure("sent a corrupt copy of " + extent.fileName());
+              }
               Extent replaced = previousExtents.get(new Location(extent));
               boolean keepsPrevious =
                   replaced == null
-                      || replaced.matchesBytes(Arrays.copyOf(bytes, replaced.length()));
+                      || replaced.matchesBytes(Arrays.copyOf(bytes, replaced.length()), files);
               if (!keepsPrevious || !store.writeExtent(extent, new ByteReader(bytes))) {
                 throw backup.createDivergenceException();
               }

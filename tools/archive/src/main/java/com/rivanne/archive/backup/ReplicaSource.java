@@ -44,13 +44,7 @@ record ReplicaSource(
 
   CompletableFuture<byte[]> readExtent(Extent extent) {
     return sendRequest(Step.READ_FILE, extent.fileName(), extent.position(), extent.length())
-        .thenApply(
-            response -> {
-              if (!extent.matchesBytes(response.result())) {
-                throw createFailure("sent a corrupt copy of " + extent.fileName());
-              }
-              return response.result();
-            });
+        .thenApply(BackupResponse::result);
   }
 
   /** Never fails, because a pin also expires. */
@@ -101,7 +95,7 @@ record ReplicaSource(
             });
   }
 
-  private OperatorException createFailure(String problem) {
+  OperatorException createFailure(String problem) {
     onFailure.run();
     return new OperatorException(
         "the replica of %s on %s %s"
