@@ -4,12 +4,14 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.testkit.SimulatedNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that the gateway has read, but not yet processed, when their connection closes. */
 class FixDisconnectTest extends FixScenario {
@@ -19,6 +21,7 @@ class FixDisconnectTest extends FixScenario {
   private static final int BURST_SIZE = 2100;
 
   private final ScriptedInitiator initiator = new ScriptedInitiator(run, "OTHER", 1);
+  private final SimulatedNetwork network = run.simulator().getNetwork();
 
   @ParameterizedTest
   @ValueSource(strings = {"", "7002=1"})
@@ -99,27 +102,45 @@ class FixDisconnectTest extends FixScenario {
   @ParameterizedTest
   @CsvSource({"true, 4", "true, 12", "false, 4"})
   void shouldKeepGracePeriodOfTakeoverWhenEarlierGatewayReturns(boolean paused, int seconds) {
-    SimulatedNode gateway = buyer.getGateway();
-    SimulatedNode earlierGateway =
-        cluster.getNodes(Role.GATEWAY).stream()
-            .filter(node -> node != gateway)
-            .findAny()
-            .orElseThrow();
-    new ScriptedInitiator(run, "OTHER", 1).logOn(earlierGateway, "7002=60000");
-    var network = run.simulator().getNetwork();
+    SimulatedNode earlierGateway = logOnAtOtherGateway();
     if (paused) {
       earlierGateway.getHost().pauseProcess();
     } else {
-      for (SimulatedNode node : cluster.getNodes()) {
-        if (node != earlierGateway) {
-          network.blockTraffic(earlierGateway.getId(), node.getId());
-          network.blockTraffic(node.getId(), earlierGateway.getId());
-        }
-      }
+      cluster.getNodes().stream()
+          .filter(node -> node != earlierGateway)
+          .forEach(node -> network.partitionHosts(earlierGateway.getId(), node.getId()));
     }
-    initiator.logOn(gateway, "7002=100");
+
+    assertGracePeriodOfTakeover(earlierGateway, seconds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the internal connection logs on again before a save shows the takeover",
+      withExceptions = AssertionError.class)
+  void shouldKeepGracePeriodOfTakeoverWhenEarlierSessionReconnectsInternally() {
+    SimulatedNode earlierGateway = logOnAtOtherGateway();
+    earlierGateway.getHost().pauseProcess();
+    // As if only one of the gateway's threads had stalled, and another had timed it out.
+    network.resetConnections(earlierGateway.getId(), earlierGateway.getId());
+
+    assertGracePeriodOfTakeover(earlierGateway, 1);
+  }
+
+  private SimulatedNode logOnAtOtherGateway() {
+    SimulatedNode gateway =
+        cluster.getNodes(Role.GATEWAY).stream()
+            .filter(node -> node != buyer.getGateway())
+            .findFirst()
+            .orElseThrow();
+    new ScriptedInitiator(run, "OTHER", 1).logOn(gateway, "7002=60000");
+    return gateway;
+  }
+
+  private void assertGracePeriodOfTakeover(SimulatedNode earlierGateway, int faultSeconds) {
+    initiator.logOn(buyer.getGateway(), "7002=100");
     initiator.sendMessage(ORDER + "a");
-    runFor(seconds);
+    runFor(faultSeconds);
     earlierGateway.getHost().resumeProcess();
     network.healPartitions();
     runFor(10);
