@@ -18,5 +18,5 @@ pause still starts a whole period, since time without a leader does not count.
 **Tests.** `ControlScenarioTest.shouldContinueTheGracePeriodWhenAResumedNodeLeadsAgain` and
 `shouldEndTheGracePeriodOnlyIfAResumedGatewayStillHasTheSession`.
 
-**Cost.** A cancellation that is due while the session is unconfirmed waits, for up to 3 s. If a client vanishes without a close during
-its gateway's pause, the resumed gateway counts it as connected until it has been silent for another 3 s.
+**Cost.** A cancellation that is due while the session is unconfirmed waits, for up to 3 s. A client that vanishes without a close during
+its gateway's pause needed [another fix](client-vanishes-during-a-pause.md).

@@ -83,6 +83,7 @@ public final class ShardRouter implements MatchingLink.Listener {
     throttle = context.throttle();
     ClusterConfig cluster = context.cluster();
     SessionTable sessions = registry.getTable();
+    sessions.setInputListener(presence::onClientInput);
     BatchPool pool = new BatchPool(context, sessions);
     ReportSubscribers subscribers = new ReportSubscribers(context, sessions.getBuffers());
     shards = new Shard[cluster.getShardCount()];
@@ -169,6 +170,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   }
 
   public void onTick() {
+    presence.onTick(getUnreachableShards().isEmpty());
     updateLinks();
     links.values().forEach(MatchingLink::onTick);
     for (Shard shard : shards) {

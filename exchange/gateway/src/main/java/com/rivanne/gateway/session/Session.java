@@ -74,6 +74,7 @@ public final class Session {
   private long throttleEndNs;
   private boolean pageTimerScheduled;
   private boolean closed;
+  private boolean closedWithError;
 
   public Session(LoopContext context, SessionTable table, Connection connection) {
     loop = context.loop();
@@ -245,6 +246,7 @@ public final class Session {
     if (isLoggedOn()) {
       messageCount++;
       silentSweepCount = 0;
+      table.reportInput(this);
       if (frameBytes >= FRAME_BYTES_PER_WORK_UNIT) {
         chargeWork(frameBytes / FRAME_BYTES_PER_WORK_UNIT);
       }
@@ -444,7 +446,12 @@ public final class Session {
         "code", code, "message", message, "address", connection.describeAddress());
     sendError(code, message);
     connection.close();
+    closedWithError = true;
     markClosed();
+  }
+
+  boolean wasClosedWithError() {
+    return closedWithError;
   }
 
   public void markClosed() {

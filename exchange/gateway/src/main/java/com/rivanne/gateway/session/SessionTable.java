@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class SessionTable {
   private @Nullable CredentialUsage[] usages = new CredentialUsage[1];
   // Unanswered requests, by slot and then by shard.
   private int[] requestCounts;
+  private LongConsumer inputListener = _ -> {};
 
   SessionTable(int shardCount) {
     this.shardCount = shardCount;
@@ -35,6 +37,19 @@ public final class SessionTable {
 
   public AnswerBuffers getBuffers() {
     return buffers;
+  }
+
+  /**
+   * Sets what gets the ID of a cancel-on-disconnect session at each frame or close of its client.
+   */
+  public void setInputListener(LongConsumer listener) {
+    inputListener = listener;
+  }
+
+  void reportInput(Session session) {
+    if (session.cancelsOnDisconnect()) {
+      inputListener.accept(session.getSessionId());
+    }
   }
 
   public Session getSession(int slot) {
@@ -53,6 +68,9 @@ public final class SessionTable {
 
   /** Releases the slot of a closed session, now or in a later {@link #releaseIdleSlots}. */
   void removeSession(Session session) {
+    if (!session.wasClosedWithError()) {
+      reportInput(session);
+    }
     if (!tryReleaseSlot(session)) {
       closedSessions.add(session);
     }

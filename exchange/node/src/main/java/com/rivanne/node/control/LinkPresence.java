@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.node.control.SessionPresence.SessionLogon;
 import com.rivanne.transport.Connection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class LinkPresence {
 
   private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
   private final Set<Long> unconfirmedIds = new HashSet<>();
+  // The unconfirmed sessions that only an event of the gateway can confirm, and no ping.
+  private final Set<Long> idsAwaitingEvent = new HashSet<>();
+  private final Map<Long, SessionLogon> closedLogons = new HashMap<>();
   private final SessionPresence allLinks;
   private final Connection connection;
   private final GatewayClock gatewayClock = new GatewayClock();
@@ -51,16 +55,18 @@ public final class LinkPresence {
     silentTicks = 0;
     for (SessionEvent event : update.events()) {
       GracePeriod session = event.period();
-      long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
+      SessionLogon logon = convertEvent(event);
+      idsAwaitingEvent.remove(session.sessionId());
       if (session.periodMs() == PresenceUpdate.DISCONNECTED) {
-        removeSession(session.sessionId(), timeNs);
+        removeSession(session.sessionId(), logon.timeNs());
       } else {
-        var logon = new SessionLogon(session.periodMs(), timeNs);
         logons.put(session.sessionId(), logon);
         unconfirmedIds.remove(session.sessionId());
         allLinks.onConnect(session.sessionId(), logon);
       }
     }
+    update.unconfirmedLogons().forEach(this::addUnconfirmedLogon);
+    update.closedLogons().forEach(this::addClosedLogon);
     if (source == null) {
       source = new GatewayLoop(gatewayId, update.loopIndex());
       allLinks.getLinksBefore(this).stream()
@@ -100,6 +106,10 @@ public final class LinkPresence {
     return isResponsive() && logons.containsKey(sessionId);
   }
 
+  @Nullable SessionLogon findClosedLogon(long sessionId) {
+    return closedLogons.get(sessionId);
+  }
+
   long getPeriodMs(long sessionId) {
     return Objects.requireNonNull(logons.get(sessionId)).periodMs();
   }
@@ -131,13 +141,39 @@ public final class LinkPresence {
     }
   }
 
+  private SessionLogon convertEvent(SessionEvent event) {
+    return new SessionLogon(
+        event.period().periodMs(),
+        gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs()));
+  }
+
+  private void addUnconfirmedLogon(SessionEvent event) {
+    long sessionId = event.period().sessionId();
+    SessionLogon logon = convertEvent(event);
+    logons.put(sessionId, logon);
+    idsAwaitingEvent.add(sessionId);
+    if (unconfirmedIds.add(sessionId)) {
+      allLinks.recordConnectionEnd(sessionId, logon, logon.timeNs());
+    }
+    allLinks.onConnect(sessionId, logon);
+  }
+
+  private void addClosedLogon(SessionEvent event) {
+    long sessionId = event.period().sessionId();
+    SessionLogon logon = convertEvent(event);
+    closedLogons.put(sessionId, logon);
+    if (allLinks.mayBeConnected(sessionId)) {
+      allLinks.onConnect(sessionId, logon);
+    }
+  }
+
   private void recordPing(long timeNs) {
     silentTicks = 0;
     pingTimeNs = timeNs;
     if (++pingCountSinceGap == PINGS_PER_CONFIRMATION) {
       logons.forEach(
           (sessionId, logon) -> {
-            if (unconfirmedIds.remove(sessionId)) {
+            if (!idsAwaitingEvent.contains(sessionId) && unconfirmedIds.remove(sessionId)) {
               allLinks.onConnect(sessionId, logon);
             }
           });

@@ -121,10 +121,13 @@ public final class SessionPresence {
   void onConnect(long sessionId, SessionLogon logon) {
     // An earlier connection can outlast a later one, and a new link repeats its logon.
     SessionLogon latest =
-        latestLogons.merge(
-            sessionId,
-            logon,
-            (known, added) -> known.timeNs() - added.timeNs() > 0 ? known : added);
+        links.stream()
+            .map(link -> link.findClosedLogon(sessionId))
+            .filter(Objects::nonNull)
+            .reduce(
+                selectLaterLogon(latestLogons.getOrDefault(sessionId, logon), logon),
+                SessionPresence::selectLaterLogon);
+    latestLogons.put(sessionId, latest);
     links.forEach(link -> link.replaceLogon(sessionId, latest));
     watchers.forEach(watcher -> watcher.watchSession(sessionId));
   }
@@ -152,6 +155,10 @@ public final class SessionPresence {
         new ConnectionEnd(
             known == null ? endNs : selectLaterTimeNs(endNs, known.timeNs()),
             computeDeadlineTick(logon.periodMs())));
+  }
+
+  private static SessionLogon selectLaterLogon(SessionLogon known, SessionLogon added) {
+    return known.timeNs() - added.timeNs() > 0 ? known : added;
   }
 
   private static long selectLaterTimeNs(long firstNs, long secondNs) {

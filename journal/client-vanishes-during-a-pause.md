@@ -1,0 +1,23 @@
+# A resumed gateway restarted the grace period of a client that had vanished
+
+**Found by** the fix of [a resumed node](resumed-node-restarts-grace-period.md) (a model).
+
+**Symptom.** A client with a period of 20 s fell silent, without a close, while its gateway was paused for 15 s. Its order was due after
+23 s, and still live after 31 s.
+
+**Cause.** The third ping after a gap confirmed every session that the gateway had not closed. But a gateway counts a client's silence only
+while it runs, so it closed this one 3 s later, and that started a whole period.
+
+**Fix.** A gateway loop that finds over 2 s between its ticks reports its sessions as unconfirmed, also on new links. Pings do not confirm
+those. The gateway does, at the client's first frame or close that comes over 0.4 s after the pause, since earlier input can be old.
+
+Confirming after 3 s of pings would need no new message. But a live client that left within those 3 s would get only the rest of the old period.
+
+**Tests.** `GracePeriodScenarioTest.shouldContinueTheGracePeriodOfAClientThatVanishedWhileItsGatewayWasPaused` and
+`shouldStartAWholePeriodIfAClientClosesAfterItsGatewayHasResumed`.
+
+**Cost.** A list at the end of `PresenceUpdate`. A cancellation that falls due after the pause waits until the gateway has heard from the
+client or closed its connection, for up to 3.5 s.
+
+**Not covered.** A FIX session is connected through the gateway's own client, whose heartbeats confirm it. The period of a FIX engine that
+vanishes during a pause therefore starts again when the gateway detects its silence.
