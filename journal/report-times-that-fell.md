@@ -14,13 +14,17 @@ shard's time stood still, even if no report had the false time.
   close precedes it. The time of an earlier snapshot stands for its last event.
 - Each node withholds a jump forward of its own clock for a minute, so a short fault of all clocks reaches no report.
   The shift of a day's open still uses the unfiltered clocks, because a restart adopts the jump at once.
+- A time that still stands where version 4 found it is set back even below the last event. One leader's clock decided it, and most clocks
+  now contradict it. The first form of this fix left such a shard of release 0.2.0 standing, and so undid a part of [the fix of a clock jump](clock-jump.md).
+  The price: if most clocks are behind at the upgrade, a right time falls. The shard's state is the same in both cases, and the first takes one fault.
 
 | Option | Why not |
 |---|---|
 | Filter the median, not each node's clock | A leader whose monotonic clock stopped during a suspension would see all clocks jump, and stamp a stale time |
 | A longer delay | A right jump, such as the first synchronization after a boot, leaves false times for as long |
 
-**Tests.** `WallClockScenarioTest`, `TimeResetTest` and `MatchingRoleTest.shouldKeepTheTimeOfAnEventThatIsAheadOfTheClocks`. Two
+**Tests.** `WallClockScenarioTest`, `TimeResetTest`, and `MatchingRoleTest.shouldKeepTheTimeOfAnEventThatIsAheadOfTheClocks` and
+`shouldSetBackAFutureTimeFromBeforeVersion4`. Two
 scenarios had required a fall, and now require the real time throughout.
 
 **Cost.** Entry type 17, shard snapshot version 7, and 8 bytes in a clock sample. Stamps follow a right jump a minute late. A false

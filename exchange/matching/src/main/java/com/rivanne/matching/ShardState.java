@@ -61,6 +61,8 @@ public final class ShardState {
   // that differs between replicas, so no entry's effect may depend on it.
   private long lastEventTimeUs;
   private long lastEventSequence;
+  // The time when version 4 started.
+  private long inheritedTimeUs;
 
   /**
    * Creates an empty shard, or restores one.
@@ -128,6 +130,7 @@ public final class ShardState {
       }
       if (snapshotVersion >= 7) {
         days.getUsedIdRejections().restoreState(snapshot);
+        inheritedTimeUs = snapshot.readVarLong();
       }
     }
     bookPreloader =
@@ -158,6 +161,11 @@ public final class ShardState {
   /** Returns a time that is at least that of every event and of the open of the day. */
   public long getLastUsedTimeUs() {
     return Math.max(lastEventTimeUs, Math.max(days.getOpenTimeUs(), days.getVenueOpenTimeUs()));
+  }
+
+  /** Returns whether the time is still that of an earlier version, which trusted any one clock. */
+  public boolean hasInheritedTime() {
+    return history.getTimeUs() == inheritedTimeUs;
   }
 
   long getLastEventSequence() {
@@ -323,6 +331,7 @@ public final class ShardState {
     long capturedDigest = digest.getValue();
     long capturedOpenShiftUs = days.getOpenShiftUs();
     long capturedEventTimeUs = lastEventTimeUs;
+    long capturedInheritedTimeUs = inheritedTimeUs;
     return writer -> {
       CapturedSnapshot.Files files = capturedHistory.writeTo(writer);
       writer.writeByte(SNAPSHOT_VERSION);
@@ -351,6 +360,7 @@ public final class ShardState {
       capturedIdReuseDays.accept(writer);
       writer.writeLong(capturedOpenShiftUs);
       capturedUsedIdRejections.accept(writer);
+      writer.writeVarLong(capturedInheritedTimeUs);
       return files;
     };
   }
@@ -388,6 +398,9 @@ public final class ShardState {
   private void raiseVersion(int version) {
     if (clusterVersion == ClusterVersions.V1) {
       commands.getBands().clearLastPrices();
+    }
+    if (clusterVersion < ClusterVersions.V4 && version >= ClusterVersions.V4) {
+      inheritedTimeUs = history.getTimeUs();
     }
     clusterVersion = Math.max(clusterVersion, version);
     if (clusterVersion >= ClusterVersions.V2) {

@@ -45,7 +45,9 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.SetSystemProperty;
 
 class MatchingRoleTest extends MatchingRoleFixture {
@@ -426,6 +428,40 @@ class MatchingRoleTest extends MatchingRoleFixture {
     assertReportAgeAfterFutureStamp(encodeOrderEntry(), 0);
   }
 
+  @Test
+  void shouldSetBackAFutureTimeFromBeforeVersion4() {
+    upgradeWithATimeAheadOfTheClocks();
+
+    assertReportAge(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slow clocks at the upgrade cannot be told from a false time of the earlier release",
+      withExceptions = AssertionError.class)
+  void shouldKeepARightTimeIfTheClocksAreBehindAtTheUpgrade() {
+    upgradeWithATimeAheadOfTheClocks();
+
+    assertReportAge(-TimeUnit.DAYS.toMicros(1));
+  }
+
+  private void upgradeWithATimeAheadOfTheClocks() {
+    commitEntries();
+    Stream.of(
+            ShardEntries.encodeRaiseVersion(ClusterVersions.V3),
+            stampFutureTime(encodeOrderEntry()),
+            machine.createVersionEntry(ClusterVersions.V4))
+        .forEach(entry -> replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry)));
+
+    commitEntries();
+    selectFirm1();
+  }
+
+  private byte[] stampFutureTime(byte[] payload) {
+    long timeUs = matchingHost.getEventLoop(0).getWallTimeUs() + TimeUnit.DAYS.toMicros(1);
+    return ShardEntries.addTime(payload, timeUs);
+  }
+
   private static byte[] encodeOrderEntry() {
     return ShardEntries.encodeRequests(encodeOrders(2, 1), 0, false);
   }
@@ -435,13 +471,12 @@ class MatchingRoleTest extends MatchingRoleFixture {
     selectFirm1();
     runOnHost(
         matchingHost,
-        () -> {
-          long futureTimeUs =
-              matchingHost.getEventLoop(0).getWallTimeUs() + TimeUnit.DAYS.toMicros(1);
-          byte[] entry = ShardEntries.addTime(payload, futureTimeUs);
-          replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry));
-        });
+        () -> replica.unappliedEntries.add(new ScriptedReplica.Entry(1, stampFutureTime(payload))));
     commitEntries();
+    assertReportAge(expectedAgeUs);
+  }
+
+  private void assertReportAge(long expectedAgeUs) {
     sendBatch(gateway, 1, 1, 1, 10);
     commitEntries();
 
