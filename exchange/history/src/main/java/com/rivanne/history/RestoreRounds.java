@@ -4,6 +4,12 @@ package com.rivanne.history;
  * Marks the round of a restore or a recovery in the argument of {@link ShardHistory#skipSequences}.
  */
 public final class RestoreRounds {
+  /**
+   * The round of a shard's first restore, unless it has had more recoveries. Each round skips a
+   * gap, so with equal rounds only the clock orders the restores of different backups.
+   */
+  public static final long FIRST_RESTORE_ROUND = 16;
+
   private static final long RESTORE_FLAG = 1L << 62;
   private static final long RECOVERY_FLAG = 1L << 61;
   private static final long STRIDE_FLAG = 1L << 60;

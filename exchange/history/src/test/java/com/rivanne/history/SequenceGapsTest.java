@@ -103,6 +103,19 @@ class SequenceGapsTest {
     assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
   }
 
+  @Test
+  @ExpectedToFail("A second restore skips as many sequences as a restore's clock does in 55 days")
+  void shouldNotRestoreIntoTheSequencesOfARestoreOfARestoredCluster() {
+    ShardHistory first = restoreShard(FIRST_RESTORE, 0);
+    Instant secondTime = FIRST_RESTORE.plusSeconds(3600);
+    applyRestore(first, 2, secondTime);
+
+    ShardHistory later = restoreShard(secondTime.plusSeconds(9 * GAP_DURATION_S), 0);
+
+    assertThat(Math.abs(first.getLastSequence() - later.getLastSequence()))
+        .isGreaterThan(SEQUENCES_PER_HOUR);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 5, 30})
   void shouldSkipBeyondSeveralRecoveriesThatTheSurvivorMissed(int missedCount) {

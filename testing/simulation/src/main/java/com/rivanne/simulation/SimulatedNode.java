@@ -328,7 +328,12 @@ final class SimulatedNode {
     dataLost = false;
     if (config.role() != Role.GATEWAY) {
       Node.restoreDataDirectory(
-          disk.getRoot(), cluster, getId(), NodeSettings.SMALL, backup::restoreGroup);
+          disk.getRoot(),
+          cluster,
+          getId(),
+          NodeSettings.SMALL,
+          backup::restoreGroup,
+          backup.origin().restoreId() == 0);
     }
   }
 

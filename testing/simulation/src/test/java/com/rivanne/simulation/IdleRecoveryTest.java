@@ -78,6 +78,21 @@ class IdleRecoveryTest {
   }
 
   @Test
+  void shouldOrderTheRestoresOfBackupsFromBeforeAndAfterARecoveryByTheirTime() {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    Backup earlierBackup = writeBackup();
+    stopSurvivors(0);
+    recoverGroup(0);
+    restoreBackup(writeBackup());
+    long firstSequence = readLastSequence();
+
+    restoreBackup(earlierBackup);
+
+    assertThat(readLastSequence() - firstSequence).isBetween(1L, 1L << 30);
+  }
+
+  @Test
   void shouldCloseEachMissedDayInItsLastEpoch() {
     stopSurvivors(0);
     scenario.runFor(Duration.ofSeconds(25));
@@ -187,23 +202,31 @@ class IdleRecoveryTest {
     return history;
   }
 
+  private long readLastSequence() {
+    scenario.runFor(Duration.ofSeconds(1));
+    var history = new ClusterHistory(scenario.operator, TIMEOUT);
+    return scenario.awaitResult(history.getShard(0).readHead()).lastSequence();
+  }
+
   private void restoreCluster() {
+    restoreBackup(writeBackup());
+    scenario.reopenAfterRecovery(/* historyChanged= */ true);
+  }
+
+  private Backup writeBackup() {
     var operator = scenario.operator;
-    Backup backup =
-        scenario.awaitResult(
-            new BackupWriter(
-                    operator,
-                    new MemoryDisk(1).getRoot(),
-                    operator.getEventLoop(),
-                    TIMEOUT,
-                    1 << 20)
-                .writeBackup());
+    return scenario.awaitResult(
+        new BackupWriter(
+                operator, new MemoryDisk(1).getRoot(), operator.getEventLoop(), TIMEOUT, 1 << 20)
+            .writeBackup());
+  }
+
+  private void restoreBackup(Backup backup) {
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     nodes.forEach(SimulatedNode::killProcess);
     nodes.forEach(node -> node.restoreClusterBackup(backup));
     nodes.forEach(SimulatedNode::restartProcess);
     scenario.waitUntilUp();
-    scenario.reopenAfterRecovery(/* historyChanged= */ true);
   }
 
   private List<Report> getLiveReports() {
