@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.Listing;
 import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.deployment.ClusterFileResolver;
 import com.rivanne.deployment.ClusterFileWriter;
 import com.rivanne.deployment.InstrumentFile;
+import com.rivanne.deployment.ListingFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +128,17 @@ class ClusterConfigurationTest {
     Path file = writeInstruments("symbol,tick_size\nA,0.01\nB,0.05\n" + symbol + "," + tickSize);
     assertThat(InstrumentFile.readInstruments(file, 1, IgnoredColumns.NONE))
         .hasSize(instrumentCount);
+  }
+
+  @Test
+  void shouldReadBackAnAddedInstrumentThatResemblesATotalRow() throws IOException {
+    Path file = writeInstruments("symbol,tick_size\nA,0.01\nB,0.05");
+    runCommand("init", "--instruments", file.toString()).assertSuccess();
+    var added = new InstrumentConfig(2, "SUM", 600, 2);
+
+    ListingFiles.recordListing(directory, new Listing(0, List.of(added)));
+
+    assertThat(ClusterFileReader.readDeployment(directory).config().instruments()).endsWith(added);
   }
 
   @Test

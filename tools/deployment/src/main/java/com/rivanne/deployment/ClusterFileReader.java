@@ -4,7 +4,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
-import com.rivanne.console.input.IgnoredColumns;
 import com.rivanne.console.input.TomlTable;
 import com.rivanne.deployment.NodeAddresses.Port;
 import com.rivanne.transport.netty.NodeCredential;
@@ -67,8 +66,8 @@ public final class ClusterFileReader {
             root.parseString("cluster_id", UUID::fromString),
             List.copyOf(reader.nodesByName.values()),
             shardReplicas,
-            InstrumentFile.readInstruments(
-                directory.getInstrumentFile(), shardReplicas.size(), IgnoredColumns.ALL),
+            InstrumentFile.readStoredInstruments(
+                directory.getInstrumentFile(), shardReplicas.size()),
             root.getInt("firm_count", 1, ClusterConfig.MAX_FIRM_COUNT),
             root.getInt("election_timeout_ms", MIN_ELECTION_TIMEOUT_MS, MAX_ELECTION_TIMEOUT_MS),
             root.hasKey("revision") ? root.getInt("revision", 0, Integer.MAX_VALUE - 1) : 0);

@@ -65,7 +65,17 @@ public final class InstrumentFile {
 
   public static List<InstrumentConfig> readInstruments(
       Path file, int shardCount, IgnoredColumns ignoredColumns) throws IOException {
-    List<InstrumentTerms> rows = readTerms(file, shardCount, ignoredColumns);
+    return toInstruments(readTerms(file, shardCount, ignoredColumns), shardCount);
+  }
+
+  /** Reads the file of a cluster directory, in which a row with a shard is never a total. */
+  static List<InstrumentConfig> readStoredInstruments(Path file, int shardCount)
+      throws IOException {
+    return toInstruments(
+        readTerms(file, shardCount, IgnoredColumns.ALL, /* isStored= */ true), shardCount);
+  }
+
+  private static List<InstrumentConfig> toInstruments(List<InstrumentTerms> rows, int shardCount) {
     return IntStream.range(0, rows.size())
         .mapToObj(id -> rows.get(id).toInstrument(id, shardCount))
         .toList();
@@ -73,6 +83,12 @@ public final class InstrumentFile {
 
   public static List<InstrumentTerms> readTerms(
       Path file, int shardCount, IgnoredColumns ignoredColumns) throws IOException {
+    return readTerms(file, shardCount, ignoredColumns, /* isStored= */ false);
+  }
+
+  private static List<InstrumentTerms> readTerms(
+      Path file, int shardCount, IgnoredColumns ignoredColumns, boolean isStored)
+      throws IOException {
     List<InstrumentTerms> instruments = new ArrayList<>();
     Set<String> symbols = new HashSet<>();
     try (CsvReader csv =
@@ -84,7 +100,7 @@ public final class InstrumentFile {
       while (csv.readRow()) {
         int id = instruments.size();
         String symbol = readSymbol(csv);
-        if (isTotalRow(symbol, csv, instruments)) {
+        if (!(isStored && csv.hasValue(SHARD)) && isTotalRow(symbol, csv, instruments)) {
           continue;
         }
         if (!symbols.add(symbol)) {
