@@ -8,7 +8,7 @@ another leader, which hides the fault only while one of its replicas is on a nod
 **Cause.** A node learned a revision or a replacement only by writing the file and reading it again.
 
 **Fix.** A gateway also adopts in memory what it cannot write, and repeats the write each second. After a restart it fetches the changes again.
-Matching and ledger nodes still need the write, because their replicas must not run ahead of the file.
+A ledger node still needs the write, because a revision counts only once a majority of them has stored it.
 
 **Test.** `UnwritableTopologyTest.shouldRouteOrdersToNodesThatTheGatewayCannotRecord`.
 

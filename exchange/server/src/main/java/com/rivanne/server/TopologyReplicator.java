@@ -37,6 +37,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +57,8 @@ public final class TopologyReplicator {
   private final OperatorSession session;
   private final List<NodeConfig> ledgerNodes;
   private volatile boolean stopped;
-  private volatile boolean isNode;
-  private volatile boolean isGateway;
+  // Null in an operator's command.
+  private volatile @Nullable Role role;
   // Whether the resolver has changes that cluster.toml lacks.
   private volatile boolean hasUnstoredChanges;
 
@@ -71,8 +72,7 @@ public final class TopologyReplicator {
 
   /** Answers polls, and stores the revisions that the operator sends. */
   public void startListening(Host host, Role role) {
-    isNode = true;
-    isGateway = role == Role.GATEWAY;
+    this.role = role;
     EventLoop loop = host.getEventLoops().getFirst();
     Executor worker = host.createWorker("topology", WorkerKind.DEDICATED);
     host.listen(
@@ -282,15 +282,21 @@ public final class TopologyReplicator {
     return missingCount == 0;
   }
 
-  /** A gateway has no replica that depends on the file, so it also uses what it cannot store. */
+  /**
+   * A node also uses what it cannot store, unless others rely on its file: on the revision of a
+   * ledger node, or on the replacements that a voter has admitted.
+   */
   private void applyChanges(Deployment source) throws IOException {
     try {
       // Otherwise "up" on a replaced machine would start a second process as its successor.
-      storeChanges(source, /* includesLocalNodes= */ isNode);
+      storeChanges(source, /* includesLocalNodes= */ role != null);
     } catch (IOException | StorageException exception) {
-      if (isGateway) {
+      if (role == Role.GATEWAY || role == Role.MATCHING) {
         hasUnstoredChanges = true;
-        resolver.adoptChanges(source);
+        resolver.adoptRevision(source);
+      }
+      if (role == Role.GATEWAY) {
+        resolver.adoptReplacements(source);
       }
       throw exception;
     }

@@ -106,9 +106,14 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
     }
   }
 
-  /** Adopts the later revision and replacements of {@code source}, without a write to the file. */
-  public synchronized void adoptChanges(Deployment source) {
-    Deployment current = mergeLaterRevision(source);
+  /** Adopts the revision of {@code source} if it is later, without a write to the file. */
+  public synchronized void adoptRevision(Deployment source) {
+    deployment = mergeLaterRevision(source);
+  }
+
+  /** Adopts the later replacements of {@code source}, without a write to the file. */
+  public synchronized void adoptReplacements(Deployment source) {
+    Deployment current = deployment;
     List<NodeAddresses> merged = new ArrayList<>(current.addresses());
     for (NodeConfig node : source.config().nodes()) {
       if (current.config().findNode(node.id()).isPresent()
