@@ -40,7 +40,8 @@ class StatusWatcherTest {
                   false,
                   0,
                   activity,
-                  List.of()),
+                  List.of(),
+                  /* spaceLow= */ false),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

@@ -74,8 +74,19 @@ class WarmUpPolicyTest {
     activity.recordBatch(1, answerCount, 0);
     var status =
         new NodeStatus(
-            1, 1, started, false, 0, List.of(), List.of(), List.of(), false, 0, activity,
-            List.of());
+            1,
+            1,
+            started,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            false,
+            0,
+            activity,
+            List.of(),
+            /* spaceLow= */ false);
     return new NodeReport(node, status, "");
   }
 

@@ -58,10 +58,15 @@ public final class TopologyChange {
         getDeployment().config().getNodes(Role.MATCHING).stream()
             .filter(node -> !excludedNodes.contains(node))
             .toList();
+    List<NodeReport> reports = collector.sendRequests(nodes, StatusRequest.GET_STATUS).join();
     return new PlacementPlanner(
         getDeployment(),
-        collector.sendRequests(nodes, StatusRequest.GET_STATUS).join().stream()
+        reports.stream()
             .filter(report -> report.getState() != NodeReport.State.DOWN)
+            .map(NodeReport::node)
+            .toList(),
+        reports.stream()
+            .filter(report -> report.status() != null && report.status().spaceLow())
             .map(NodeReport::node)
             .toList());
   }

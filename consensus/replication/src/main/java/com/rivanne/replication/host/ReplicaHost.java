@@ -11,6 +11,7 @@ import com.rivanne.replication.loop.LoopContext;
 import com.rivanne.replication.peer.PeerChannel;
 import com.rivanne.replication.peer.PeerNetwork;
 import com.rivanne.replication.peer.ReplicaReport;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.replicationapi.ReplicationServiceId;
 import com.rivanne.replicationapi.Topology;
@@ -107,6 +108,10 @@ public final class ReplicaHost {
   /** Returns the times from this loop's submissions to the log until it learned of their sync. */
   public DurationHistogram getSyncDurations() {
     return context.disk().getSyncDurations();
+  }
+
+  public DiskCondition getDiskCondition() {
+    return context.disk().getCondition();
   }
 
   public List<ReplicaStatus> getStatuses() {

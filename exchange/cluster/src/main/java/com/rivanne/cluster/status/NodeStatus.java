@@ -18,6 +18,8 @@ import java.util.List;
  *     matching node receives no cuts from it
  * @param frozenShards the shards whose time is far ahead of the clocks; omitted on the wire if
  *     empty
+ * @param spaceLow whether its disk is below the reserve, also if it has no replica; omitted on the
+ *     wire if false
  */
 public record NodeStatus(
     long processId,
@@ -31,7 +33,8 @@ public record NodeStatus(
     boolean ledgerUnreachable,
     long uptimeMs,
     Activity activity,
-    List<Integer> frozenShards) {
+    List<Integer> frozenShards,
+    boolean spaceLow) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -46,7 +49,8 @@ public record NodeStatus(
         reader.readBoolean(),
         reader.readVarLong(),
         Activity.readFrom(reader),
-        reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of());
+        reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of(),
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -61,8 +65,11 @@ public record NodeStatus(
     writer.writeBoolean(ledgerUnreachable);
     writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
-    if (!frozenShards.isEmpty()) {
+    if (!frozenShards.isEmpty() || spaceLow) {
       ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
+    }
+    if (spaceLow) {
+      writer.writeBoolean(true);
     }
   }
 

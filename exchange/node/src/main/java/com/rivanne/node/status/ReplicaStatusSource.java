@@ -8,6 +8,7 @@ import com.rivanne.raft.RaftStatus;
 import com.rivanne.raft.Trust;
 import com.rivanne.replication.host.ReplicaHost;
 import com.rivanne.replication.host.ReplicaStatus;
+import com.rivanne.replicationapi.DiskCondition;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,6 +56,11 @@ public final class ReplicaStatusSource implements StatusSource {
   @Override
   public List<Integer> getFrozenShards() {
     return frozenShards.get();
+  }
+
+  @Override
+  public boolean isSpaceLow() {
+    return replicas.getDiskCondition() == DiskCondition.SPACE_LOW;
   }
 
   @Override

@@ -75,6 +75,7 @@ public final class StatusService {
     private boolean started;
     private boolean closedToClients;
     private boolean ledgerUnreachable;
+    private boolean spaceLow;
     private int tradingDay;
     private boolean collecting;
 
@@ -91,6 +92,7 @@ public final class StatusService {
       collecting = true;
       started = true;
       ledgerUnreachable = false;
+      spaceLow = false;
       groups.clear();
       frozenShards.clear();
       unreachableShards.clear();
@@ -117,6 +119,7 @@ public final class StatusService {
         started &= source.isStarted();
         closedToClients = source.isClosedToClients();
         ledgerUnreachable |= source.isLedgerUnreachable();
+        spaceLow |= source.isSpaceLow();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -149,7 +152,8 @@ public final class StatusService {
               ledgerUnreachable,
               TimeUnit.NANOSECONDS.toMillis(loops.getFirst().getTimeNs() - startTimeNs),
               activity,
-              List.copyOf(frozenShards))
+              List.copyOf(frozenShards),
+              spaceLow)
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

@@ -27,6 +27,10 @@ public interface StatusSource {
     return false;
   }
 
+  default boolean isSpaceLow() {
+    return false;
+  }
+
   default boolean isStarted() {
     return true;
   }

@@ -17,11 +17,19 @@ public final class PlacementPlanner {
 
   private final Deployment deployment;
   private final List<NodeConfig> availableNodes;
+  private final List<NodeConfig> lowSpaceNodes;
   private final List<List<Integer>> shardReplicas = new ArrayList<>();
   private final int[] replicaCounts;
 
   /** Replicas move only to {@code availableNodes}. */
   public PlacementPlanner(Deployment deployment, List<NodeConfig> availableNodes) {
+    this(deployment, availableNodes, List.of());
+  }
+
+  /** Those of {@code lowSpaceNodes} get a replica only by name, or if a drain has no other node. */
+  public PlacementPlanner(
+      Deployment deployment, List<NodeConfig> availableNodes, List<NodeConfig> lowSpaceNodes) {
+    this.lowSpaceNodes = lowSpaceNodes;
     this.deployment = deployment;
     this.availableNodes = availableNodes;
     replicaCounts = new int[deployment.addresses().size()];
@@ -61,7 +69,9 @@ public final class PlacementPlanner {
           availableNodes.stream()
               .map(target -> new Move(shard, source, target))
               .filter(this::isAllowed)
-              .min(Comparator.comparingDouble(move -> getLoad(move.target(), 1)))
+              .min(
+                  Comparator.comparing((Move move) -> lowSpaceNodes.contains(move.target()))
+                      .thenComparingDouble(move -> getLoad(move.target(), 1)))
               .orElseThrow(
                   () ->
                       new CommandException(
@@ -99,7 +109,7 @@ public final class PlacementPlanner {
             .toList();
     for (NodeConfig source : nodes.reversed()) {
       for (NodeConfig target : nodes) {
-        if (getLoad(target, 1) < getLoad(source, 0)) {
+        if (!lowSpaceNodes.contains(target) && getLoad(target, 1) < getLoad(source, 0)) {
           Optional<Move> best =
               listShards(source).stream()
                   .map(shard -> new Move(shard, source, target))

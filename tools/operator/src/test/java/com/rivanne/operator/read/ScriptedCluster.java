@@ -215,7 +215,8 @@ public final class ScriptedCluster {
               false,
               0,
               new Activity(0),
-              List.of())
+              List.of(),
+              /* spaceLow= */ false)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

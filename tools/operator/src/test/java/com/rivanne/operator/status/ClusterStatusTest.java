@@ -231,7 +231,8 @@ class ClusterStatusTest {
             false,
             uptimeMs,
             activity,
-            List.of())
+            List.of(),
+            /* spaceLow= */ false)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -239,7 +240,19 @@ class ClusterStatusTest {
   private static NodeStatus createStartingNode() {
     Activity activity = new Activity(CONFIG.getShardCount());
     return new NodeStatus(
-        1, 2, false, false, 0, List.of(), List.of(), List.of(), false, 0, activity, List.of());
+        1,
+        2,
+        false,
+        false,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        false,
+        0,
+        activity,
+        List.of(),
+        /* spaceLow= */ false);
   }
 
   private ClusterStatus createStatus() {
