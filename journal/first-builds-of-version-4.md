@@ -11,7 +11,10 @@ upgrade is a full stop like any other. A backup's manifest has version 3. Before
 release's: `restore` reads it, and `backup` leaves it alone. Archives keep their version, because their formats and the
 code that reads them have not changed.
 
-**Tests.** `DataDirectoryVersionTest` with version 3, and `BackupTest` with a manifest of version 2.
+`ddc2b944` was on main too, and was followed by entry type 17, batch flag 128 and shard snapshot version 7. Each of the three
+numbers therefore rose once more, to 7, 5 and 4, and `stored-clusters/0.3.0-ddc2b944` holds what that build wrote.
+
+**Tests.** `DataDirectoryVersionTest` with versions 3 and 4, and `BackupTest` with manifests of versions 2 and 3.
 `stored-clusters/cluster-version-4` was written by `b517ea05`, and
 `StoredClusterTest` requires its recorded answers. The script that writes it had stopped at the first `unknown` row.
 

@@ -28,7 +28,8 @@ class BackupTest extends UpFixture {
     commands.runInProcess("up --shards 2 --gateways 1 --firms 10").assertSuccess();
     return List.of(
         DynamicTest.dynamicTest("another cluster", this::checkOtherClusterIsKept),
-        DynamicTest.dynamicTest("manifest of version 2", this::checkManifestVersion2),
+        DynamicTest.dynamicTest("manifest of version 2", () -> checkEarlierManifest(2)),
+        DynamicTest.dynamicTest("manifest of version 3", () -> checkEarlierManifest(3)),
         DynamicTest.dynamicTest("instruments", () -> checkRepair("cluster", "cluster-instruments")),
         DynamicTest.dynamicTest("key", () -> checkRepair("cluster/credentials", "ledger-1.key")),
         DynamicTest.dynamicTest("snapshot", () -> checkRepair("shard-0", "snapshot-")),
@@ -49,14 +50,16 @@ class BackupTest extends UpFixture {
     assertThat(keyFile).hasBinaryContent(key);
   }
 
-  /** Version 2 has the same layout and cluster version, but its build cannot run new snapshots. */
-  private void checkManifestVersion2() throws IOException {
-    Path backup = takeBackup("version-2");
+  /**
+   * The version has the same layout and cluster version, but its build cannot run new snapshots.
+   */
+  private void checkEarlierManifest(int version) throws IOException {
+    Path backup = takeBackup("version-" + version);
     Directory root = LocalDirectory.open(backup);
-    var format = new FileFormat("RVBM", 2);
+    var format = new FileFormat("RVBM", version);
     for (String fileName : List.of("manifest", "manifest.copy")) {
       assertThatThrownBy(() -> format.readFile(root, fileName))
-          .hasMessageContaining("supports version 2");
+          .hasMessageContaining("supports version " + version);
       try (StorageFile file = root.openFile(fileName)) {
         format.writeHeader(file);
       }

@@ -40,8 +40,8 @@ public record Backup(
   private static final String MANIFEST_NAME = "manifest";
   // Identifies the history if the manifest is damaged, so that the next backup can repair it.
   private static final String MANIFEST_COPY_NAME = "manifest.copy";
-  // Version 3 has the layout of 2, whose builds cannot run the snapshots that are written now.
-  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 3);
+  // Versions 2 to 4 have one layout. Builds of the earlier ones cannot run the current snapshots.
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("RVBM", 4);
   private static final FileFormat SNAPSHOT_FORMAT = new FileFormat("RVBS", 1);
 
   /** Returns the last backup that was completed in {@code root}, or null. */
