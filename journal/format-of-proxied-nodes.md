@@ -15,3 +15,20 @@ discards it if peers report that the node's groups have run.
 **Test.** `DeferredFormatTest`.
 
 **Cost.** That later `up` waits up to 3 s for the peers.
+
+## `format NODE` skipped the check of the peers
+
+**Found by** an independent test of the operator's tools (a model), by reading.
+
+**Symptom.** With a marker for a node that had since run, `format NODE` created its groups anew. The blank disk then counted as old
+instead of damaged. With the other current replica down, `trust` accepted it, and a lagging replica led the shard without the
+acknowledged orders, until it stopped with "shard 0 has lost committed state". The marker of this run was written by a script.
+
+**Cause.** Only `up` asked the peers whether the node's groups had run.
+
+**Fix.** The check is in the step that both commands share. `format` then refuses, and the node copies its data.
+
+**Test.** `ObsoleteFormatTest` failed without the fix.
+
+**Limits.** The check needs a running peer in each of the node's groups. A new cluster's `unformatted` marker has no such check, because
+a node's bundle lacks the operator's key: `format` in a second copy of such a bundle still creates the groups anew.

@@ -87,6 +87,7 @@ public final class ClusterSetup {
   private boolean formatNodes(
       Deployment deployment, List<NodeConfig> nodes, List<NodeConfig> deferredNodes)
       throws IOException {
+    cancelObsoleteFormats(deployment, nodes);
     var deferredFormats = new DeferredFormats(directory, deployment);
     try (var _ = directory.lockFiles()) {
       boolean isFirstFormat = directory.isUnformatted();
@@ -121,7 +122,6 @@ public final class ClusterSetup {
    */
   public void formatLocalNodes(Deployment deployment, List<NodeConfig> nodes) throws IOException {
     List<NodeConfig> localNodes = deployment.addLocalNodes(nodes);
-    cancelObsoleteFormats(deployment, localNodes);
     formatNodes(
         deployment,
         localNodes,
