@@ -30,20 +30,23 @@ public final class LocalDirectory implements Directory {
 
   private final Path path;
 
-  private final OpenOption[] accessOptions;
+  private final boolean isReadOnly;
 
   private LocalDirectory(Path path) {
-    this(path, new OpenOption[] {READ, WRITE});
+    this(path, /* isReadOnly= */ false);
   }
 
-  private LocalDirectory(Path path, OpenOption[] accessOptions) {
+  private LocalDirectory(Path path, boolean isReadOnly) {
     this.path = path;
-    this.accessOptions = accessOptions;
+    this.isReadOnly = isReadOnly;
   }
 
-  /** Opens an existing directory whose files are only read, and so may be write-protected. */
+  /**
+   * Opens an existing directory whose files are only read, and so may be write-protected. Its
+   * {@link #openSubdirectory} neither creates nor syncs a directory.
+   */
   public static Directory openForReading(Path path) {
-    return new LocalDirectory(path.toAbsolutePath().normalize(), new OpenOption[] {READ});
+    return new LocalDirectory(path.toAbsolutePath().normalize(), /* isReadOnly= */ true);
   }
 
   /** Opens {@code path}, durably creating it and its missing ancestors. */
@@ -59,13 +62,16 @@ public final class LocalDirectory implements Directory {
   @Override
   public Directory openSubdirectory(String name) {
     Path subdirectory = resolveName(name);
+    if (isReadOnly) {
+      return openForReading(subdirectory);
+    }
     try {
       SpaceRetry.runOperation(subdirectory, () -> Files.createDirectories(subdirectory));
     } catch (IOException e) {
       throw new StorageException("cannot create directory " + subdirectory, e);
     }
     sync();
-    return new LocalDirectory(subdirectory, accessOptions);
+    return new LocalDirectory(subdirectory);
   }
 
   @Override
@@ -75,7 +81,7 @@ public final class LocalDirectory implements Directory {
 
   @Override
   public StorageFile openFile(String name) {
-    return openWithOptions(name, accessOptions);
+    return isReadOnly ? openWithOptions(name, READ) : openWithOptions(name, READ, WRITE);
   }
 
   @Override

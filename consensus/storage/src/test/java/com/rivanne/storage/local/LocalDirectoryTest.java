@@ -52,6 +52,15 @@ class LocalDirectoryTest {
   }
 
   @Test
+  void shouldCreateNoSubdirectoryWhenOpenedForReading() {
+    Directory files =
+        LocalDirectory.openForReading(path).openSubdirectory("shard-0").openSubdirectory("files");
+
+    assertThat(path).isEmptyDirectory();
+    assertThatThrownBy(() -> files.openFile("history")).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
   void shouldReportAFailedStatInsteadOfOmittingTheFile() throws IOException {
     Directory directory = LocalDirectory.open(path);
     // The stat of a link to itself fails with ELOOP.
