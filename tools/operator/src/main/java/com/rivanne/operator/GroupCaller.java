@@ -8,6 +8,8 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +73,7 @@ public final class GroupCaller {
   public <T> CompletableFuture<T> sendRequest(
       Consumer<ByteWriter> encoder, Function<ByteReader, T> decoder) {
     Call<T> call = new Call<>(encoder, decoder);
-    call.startAttempt(preferredIndex);
+    call.startRound(preferredIndex);
     return call.result;
   }
 
@@ -102,16 +104,29 @@ public final class GroupCaller {
     private final Map<Integer, String> failuresByIndex = new TreeMap<>();
     private final Consumer<ByteWriter> encoder;
     private final Function<ByteReader, T> decoder;
-    private List<Endpoint.Service> endpoints = listEndpoints();
-    private int failureCount;
+    // Indexes into endpoints: those that this round has yet to try, and those that have refused.
+    private final Deque<Integer> pendingIndexes = new ArrayDeque<>();
+    private final Deque<Integer> refusingIndexes = new ArrayDeque<>();
+    private List<Endpoint.Service> endpoints = List.of();
+    private long attemptStartTimeNs;
 
     Call(Consumer<ByteWriter> encoder, Function<ByteReader, T> decoder) {
       this.encoder = encoder;
       this.decoder = decoder;
     }
 
-    void startAttempt(int firstIndex) {
-      int index = firstIndex % endpoints.size();
+    void startRound(int firstIndex) {
+      endpoints = listEndpoints();
+      refusingIndexes.clear();
+      for (int offset = 0; offset < endpoints.size(); offset++) {
+        pendingIndexes.add((firstIndex + offset) % endpoints.size());
+      }
+      startAttempt();
+    }
+
+    private void startAttempt() {
+      int index = pendingIndexes.remove();
+      attemptStartTimeNs = session.getEventLoop().getTimeNs();
       var _ =
           session
               .sendRequest(
@@ -127,25 +142,33 @@ public final class GroupCaller {
         }
         case UnusableResponseException unusable -> {
           String nodeName = session.getConfig().getNodeName(endpoints.get(index).nodeId());
+          refusingIndexes.add(index);
           retryAfterFailure(index, nodeName + ": " + unusable.getMessage());
         }
         case ArchivedException archived -> result.completeExceptionally(archived);
-        case OperatorException unanswered ->
-            retryAfterFailure(index, String.valueOf(unanswered.getMessage()));
+        case OperatorException unanswered -> {
+          requeueOutdatedRefusals();
+          retryAfterFailure(index, String.valueOf(unanswered.getMessage()));
+        }
         default -> result.completeExceptionally(failure);
+      }
+    }
+
+    /** A replica that refused may have been elected during the wait for a silent node. */
+    private void requeueOutdatedRefusals() {
+      if (session.getEventLoop().getTimeNs() - attemptStartTimeNs >= RETRY_DELAY.toNanos()) {
+        refusingIndexes.reversed().forEach(pendingIndexes::addFirst);
+        refusingIndexes.clear();
       }
     }
 
     private void retryAfterFailure(int index, String description) {
       failuresByIndex.put(index, description);
-      int nextIndex = (index + 1) % endpoints.size();
       EventLoop loop = session.getEventLoop();
-      if (++failureCount < endpoints.size()) {
-        startAttempt(nextIndex);
+      if (!pendingIndexes.isEmpty()) {
+        startAttempt();
       } else if (loop.getTimeNs() - startTimeNs < timeout.toNanos()) {
-        failureCount = 0;
-        endpoints = listEndpoints();
-        loop.schedule(RETRY_DELAY.toNanos(), () -> startAttempt(nextIndex));
+        loop.schedule(RETRY_DELAY.toNanos(), () -> startRound(index + 1));
       } else {
         result.completeExceptionally(
             new OperatorException(
