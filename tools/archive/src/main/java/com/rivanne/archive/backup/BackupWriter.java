@@ -7,11 +7,11 @@ import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.recovery.AccessClient;
+import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.RateLimiter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +19,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class BackupWriter {
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final int LEAD_EPOCHS_PER_ATTEMPT = 8;
+  // A silent matching node delays each attempt by the timeout divided by this.
+  private static final int STATUS_TIMEOUT_DIVISOR = 4;
 
   private final OperatorSession session;
   private final Directory root;
@@ -113,9 +117,13 @@ public final class BackupWriter {
 
   private CompletableFuture<Backup> runAttempt(
       @Nullable Backup previous, BackupOrigin origin, long backupId, int leadEpochs) {
-    var selections =
-        listGroupIds().stream().map(groupId -> selectReplica(groupId, backupId)).toList();
-    return AsyncLoop.collectAll(selections)
+    return findPlacement()
+        .thenCompose(
+            placement ->
+                AsyncLoop.collectAll(
+                    listGroupIds().stream()
+                        .map(groupId -> selectReplica(groupId, placement.apply(groupId), backupId))
+                        .toList()))
         .thenCompose(
             replicas -> {
               CompletableFuture<Backup> backup =
@@ -178,11 +186,30 @@ public final class BackupWriter {
     return settledEpoch;
   }
 
-  private CompletableFuture<ReplicaSource> selectReplica(int groupId, long backupId) {
+  /** Returns each group's voters, which differ from the configured nodes during a move. */
+  private CompletableFuture<IntFunction<List<Integer>>> findPlacement() {
+    ClusterConfig config = session.getConfig();
+    return config.revision() == 0
+        ? CompletableFuture.completedFuture(config::getReplicaNodeIds)
+        : new StatusCollector(session, timeout.dividedBy(STATUS_TIMEOUT_DIVISOR)).fetchVoterIds();
+  }
+
+  /**
+   * Voters come first, because another node may still be downloading the group. Among those with
+   * equally many failures, one that stays after a move precedes one that leaves.
+   */
+  private CompletableFuture<ReplicaSource> selectReplica(
+      int groupId, List<Integer> voterIds, long backupId) {
+    ClusterConfig config = session.getConfig();
     Map<Integer, Integer> failureCounts = Map.copyOf(failureCountByNodeId);
     List<Integer> nodeIds =
-        new ArrayList<>(session.getConfig().getReplicaNodeIds(groupId).reversed());
-    nodeIds.sort(Comparator.comparingInt(nodeId -> failureCounts.getOrDefault(nodeId, 0)));
+        Stream.concat(config.getReplicaNodeIds(groupId).reversed().stream(), voterIds.stream())
+            .distinct()
+            .filter(nodeId -> config.findNode(nodeId).isPresent())
+            .sorted(
+                Comparator.comparing((Integer nodeId) -> !voterIds.contains(nodeId))
+                    .thenComparingInt(nodeId -> failureCounts.getOrDefault(nodeId, 0)))
+            .toList();
     CompletableFuture<ReplicaSource> selection =
         CompletableFuture.failedFuture(new OperatorException("no replica"));
     for (int nodeId : nodeIds) {

@@ -1,17 +1,14 @@
 package com.rivanne.operator.audit;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
-import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.read.ShardClient;
-import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.StatusCollector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +74,8 @@ public final class Audit {
     List<CompletableFuture<ShardAudit>> shards = range.openShards();
     List<CompletableFuture<Void>> checks = new ArrayList<>();
     checks.add(range.recomputeEpochs(shards, parallelism, _ -> {}));
-    CompletableFuture<IntFunction<List<Integer>>> placement = findPlacement();
+    CompletableFuture<IntFunction<List<Integer>>> placement =
+        new StatusCollector(session, timeout).fetchVoterIds();
     for (CompletableFuture<ShardAudit> shard : shards) {
       checks.add(
           results.reportIfUnreadable(
@@ -90,13 +88,6 @@ public final class Audit {
       checks.add(trackReplica(range.verifyHashChain(replica, config.getNode(nodeId).name())));
     }
     return AsyncLoop.collectAll(checks).thenAccept(_ -> {});
-  }
-
-  /** Returns each shard's voters, which differ from the configured nodes during a move. */
-  private CompletableFuture<IntFunction<List<Integer>>> findPlacement() {
-    return new StatusCollector(session, timeout)
-        .sendRequests(config.getNodes(Role.MATCHING), StatusRequest.GET_STATUS)
-        .thenApply(reports -> new ClusterStatus(config, reports)::getVoterIds);
   }
 
   private CompletableFuture<Void> compareShardReplicas(

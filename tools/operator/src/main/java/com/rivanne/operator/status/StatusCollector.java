@@ -1,6 +1,8 @@
 package com.rivanne.operator.status;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.cluster.status.StatusRequest;
@@ -10,6 +12,7 @@ import com.rivanne.transport.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Asks nodes for their status. A node that does not answer is reported as down. Thread-safe. */
 public final class StatusCollector {
@@ -25,6 +28,13 @@ public final class StatusCollector {
   public CompletableFuture<ClusterStatus> collectStatus() {
     return sendRequests(session.getConfig().nodes(), StatusRequest.GET_STATUS)
         .thenApply(reports -> new ClusterStatus(session.getConfig(), reports));
+  }
+
+  /** Asks all matching nodes, and returns {@link ClusterStatus#getVoterIds} for their reports. */
+  public CompletableFuture<IntFunction<List<Integer>>> fetchVoterIds() {
+    ClusterConfig config = session.getConfig();
+    return sendRequests(config.getNodes(Role.MATCHING), StatusRequest.GET_STATUS)
+        .thenApply(reports -> new ClusterStatus(config, reports)::getVoterIds);
   }
 
   /** Returns one report for each of {@code nodes}, in their order. */
