@@ -13,5 +13,4 @@ without any space would also stop the node's other groups.
 **Tests.** `DiskHealthTest.shouldDownloadASnapshotOnAFollowerThatLacksSpaceOnceTheLeaderNeedsIt` and
 `shouldNotStartADownloadThatWouldFillTheDisk`.
 
-**Cost.** A download may use the last quarter of the reserve. Each is compared with the free space on its own, so concurrent
-ones can still use all of it.
+**Cost.** A download may use the last quarter of the reserve. [Concurrent ones](concurrent-downloads.md) share it.

@@ -13,4 +13,4 @@ fits, also above the reserve.
 
 **Test.** `DownloadSpaceTest.shouldNotWriteAStateThatExceedsTheFreeSpace`.
 
-**Cost.** A waiting download keeps the state in memory. Concurrent downloads are still compared with the free space one by one.
+**Cost.** A waiting download keeps the state in memory.

@@ -3,12 +3,17 @@ package com.rivanne.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.replication.host.ReplicaLoad;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 lacks disk space. Its reserve is exhausted below 2,500 free bytes. */
@@ -93,6 +98,40 @@ class DownloadSpaceTest {
     assertThat(getFilesDirectory().hasFile(OBSOLETE_FILE_NAME)).isTrue();
   }
 
+  /** Each snapshot fits alone. The large part is either its state or its retained file. */
+  @ParameterizedTest
+  @CsvSource({"50000, 1, 2", "0, 60, 1", "0, 60, 2"})
+  void shouldNotFillTheDiskWithConcurrentDownloads(
+      int stateBytes, int valuesPerEntry, int loopCount) {
+    var groups = new ListCluster(2, ListCluster.CONFIG, loopCount);
+    groups.simulator.getNetwork().isolateHost(2);
+    groups.runUntilStable();
+    for (ListMachine machine : groups.allMachines) {
+      machine.statePaddingBytes = stateBytes;
+    }
+    for (int entryIndex = 0; entryIndex < 100; entryIndex++) {
+      byte[] payload = encodeValues(valuesPerEntry);
+      for (ListMachine leader : groups.allMachines) {
+        if (leader.replica.isLeader()) {
+          groups
+              .hosts[0]
+              .getEventLoop(leader.replica.getGroupId() % loopCount)
+              .execute(() -> leader.replica.proposeEntry(payload));
+        }
+      }
+      groups.simulator.runFor(Duration.ofMillis(200));
+    }
+    groups.setFreeBytes(80_000, 2);
+    groups.disks[2].setSpaceRetryDelay(() -> fail("a write waits for space"));
+
+    groups.simulator.getNetwork().healPartitions();
+    groups.runUntilStable();
+
+    assertThat(groups.nodeReplicas[2].getLoads()).filteredOn(ReplicaLoad::ready).hasSize(1);
+    groups.setFreeBytes(Integer.MAX_VALUE, 2);
+    assertThat(groups.nodeReplicas[2].getLoads()).hasSize(2).allMatch(ReplicaLoad::ready);
+  }
+
   @Test
   void shouldDownloadIntoTheSpaceOfAnInterruptedSave() {
     Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
@@ -121,6 +160,12 @@ class DownloadSpaceTest {
 
     cluster.runUntil(() -> cluster.getStatus(2).caughtUp());
     cluster.assertReplicasConverge();
+  }
+
+  private static byte[] encodeValues(int valueCount) {
+    ByteWriter payload = new ByteWriter();
+    IntStream.range(0, valueCount).mapToObj(ListMachine::encodeValue).forEach(payload::writeBytes);
+    return payload.toByteArray();
   }
 
   private void createObsoleteFile(int length) {

@@ -29,6 +29,7 @@ public final class LoopDisk {
   private final EventLoop loop;
   private final WriteAheadLog log;
   private final WalAppender appender;
+  private final DownloadSpace downloadSpace;
   private final long stallTimeoutNs;
   private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
   private final DurationHistogram syncDurations = new DurationHistogram();
@@ -40,7 +41,9 @@ public final class LoopDisk {
   private boolean reserveExhausted;
   private boolean memoryLow;
 
-  public LoopDisk(EventLoop loop, WriteAheadLog log, long stallTimeoutNs) {
+  public LoopDisk(
+      EventLoop loop, WriteAheadLog log, DownloadSpace downloadSpace, long stallTimeoutNs) {
+    this.downloadSpace = downloadSpace;
     this.loop = loop;
     this.log = log;
     this.appender = log.createAppender(loop);
@@ -51,7 +54,9 @@ public final class LoopDisk {
   public void monitorSpace(Directory directory, long minFreeBytes, Executor worker) {
     worker.execute(
         () -> {
+          long downloadedBytes = downloadSpace.getWrittenBytes();
           long freeBytes = directory.getUsableBytes();
+          downloadSpace.recordPoll(freeBytes, downloadedBytes);
           loop.execute(
               () -> {
                 usableBytes = freeBytes;
@@ -178,6 +183,11 @@ public final class LoopDisk {
   /** Returns whether so little space is left that only writes which a quorum needs may use it. */
   public boolean isReserveExhausted() {
     return reserveExhausted;
+  }
+
+  /** Returns the space that the downloads of all event loops share. */
+  public DownloadSpace getDownloadSpace() {
+    return downloadSpace;
   }
 
   /** Returns the free space at the last poll. */

@@ -3,6 +3,7 @@ package com.rivanne.replication.host;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.disk.DataDirectory;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
+import com.rivanne.replication.disk.DownloadSpace;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.storage.Directory;
@@ -24,6 +25,7 @@ public final class RecoveredNode {
   private final Topology.Node node;
   private final ReplicaProvisioner provisioner;
   private final NodeReplicas replicas;
+  private final DownloadSpace downloadSpace = new DownloadSpace();
   private final Map<Integer, StoredReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
 
   /** Reads the write-ahead log and the snapshots in {@code root}. Blocks. */
@@ -53,6 +55,10 @@ public final class RecoveredNode {
 
   ReplicaProvisioner getProvisioner() {
     return provisioner;
+  }
+
+  DownloadSpace getDownloadSpace() {
+    return downloadSpace;
   }
 
   Directory getRoot() {

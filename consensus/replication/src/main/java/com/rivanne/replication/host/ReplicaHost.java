@@ -58,7 +58,7 @@ public final class ReplicaHost {
     TopologyView cluster = node.getCluster();
     ReplicationConfig config = node.getConfig();
     long stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(cluster.getConfig().electionTimeoutMs());
-    var disk = new LoopDisk(loop, node.getLog(), stallTimeoutNs);
+    var disk = new LoopDisk(loop, node.getLog(), node.getDownloadSpace(), stallTimeoutNs);
     disk.monitorSpace(
         node.getRoot(),
         config.minFreeDiskBytes(),

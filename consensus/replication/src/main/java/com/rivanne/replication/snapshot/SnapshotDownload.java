@@ -2,6 +2,7 @@ package com.rivanne.replication.snapshot;
 
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.raft.Trust;
+import com.rivanne.replication.disk.DownloadSpace;
 import com.rivanne.replication.loop.LoopContext;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.storage.Extent;
@@ -28,6 +29,8 @@ public final class SnapshotDownload {
   private final SnapshotInstaller installer;
   private final Executor fileWorker;
   private final Consumer<Snapshot> onComplete;
+  // Covers missingBytes from the first write of an attempt until its end.
+  private final DownloadSpace.Reservation reservation;
   private @Nullable SnapshotSource source;
   private @Nullable Progress progress;
   private int nextPeerIndex;
@@ -57,6 +60,7 @@ public final class SnapshotDownload {
     this.installer = installer;
     this.fileWorker = fileWorker;
     this.onComplete = onComplete;
+    reservation = context.disk().getDownloadSpace().createReservation();
   }
 
   /** Directs the next attempt to {@code peerId}, if that is a peer. */
@@ -95,17 +99,14 @@ public final class SnapshotDownload {
     missingBytes = 0;
   }
 
-  /**
-   * Returns whether the rest of the target would fill the disk. Extents are written in small steps,
-   * so they wait only once the reserve is exhausted. The write of the state cannot be interrupted.
-   */
+  /** Returns whether the rest of the target exceeds the space that other downloads leave free. */
   public boolean exceedsFreeSpace() {
-    boolean hasAllExtents = progress != null && progress.missingExtents().isEmpty();
-    return (hasAllExtents || context.disk().isReserveExhausted())
-        && missingBytes > context.disk().getUsableBytes();
+    return !reservation.canReserve(missingBytes);
   }
 
   public void startAttempt() {
+    // The source of the previous attempt may have closed by itself.
+    reservation.releaseBytes();
     postponed = false;
     if (progress != null && progress.missingExtents().isEmpty()) {
       saveTarget(progress.target());
@@ -132,6 +133,9 @@ public final class SnapshotDownload {
     if (source != null && !source.isClosed()) {
       source.close();
     }
+    if (!storing) {
+      reservation.releaseBytes();
+    }
   }
 
   /** Ends an attempt whose source has stopped answering. */
@@ -153,19 +157,20 @@ public final class SnapshotDownload {
   }
 
   private void saveTarget(Snapshot target) {
-    if (exceedsFreeSpace()) {
+    if (!reservation.tryReserve(missingBytes)) {
       return;
     }
     storing = true;
     fileWorker.execute(
         () -> {
           installer.saveTarget();
+          reservation.recordWrite(0);
           context.loop().execute(() -> onComplete.accept(target));
         });
   }
 
   private void fetchExtents(SnapshotSource peer, Progress current) {
-    if (exceedsFreeSpace()) {
+    if (!reservation.tryReserve(missingBytes)) {
       endAttempt();
       return;
     }
@@ -189,6 +194,7 @@ public final class SnapshotDownload {
               .execute(
                   () -> {
                     missingBytes = byteCount;
+                    reservation.recordWrite(byteCount);
                     onDiskStepComplete(previous, missingExtents);
                   });
         });
