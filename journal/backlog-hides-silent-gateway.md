@@ -15,6 +15,10 @@ That connection carries only heartbeats, and fails over like any other. It runs 
 
 Treating the late answer as a timeout would reconnect every 2.5 s during a catch-up, and each reconnect can exceed a short grace period.
 
+**A later find.** An independent test of this fix (a model) got `unknown` for accepted orders: timers now ran between slices, while the answers
+waited in the backlog. During a backlog, deadlines are now compared with the send time of the last answered heartbeat, which also advances if
+the backlog never ends. `shouldTimeOutARequestOnlyIfNoAnswerWaitsBehindTheBacklog` shows it.
+
 **Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
 `shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
 was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.

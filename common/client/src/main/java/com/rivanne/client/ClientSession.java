@@ -313,8 +313,8 @@ public final class ClientSession {
       keepalive.checkTimeouts(nowNs);
     }
     probe.checkTimeouts(nowNs, link.shouldReturn());
-    requests.checkTimeouts(nowNs);
-    queries.checkTimeouts(nowNs);
+    requests.checkTimeouts(link.getInputTimeNs(nowNs));
+    queries.checkTimeouts(link.getInputTimeNs(nowNs));
   }
 
   private Logon createLogon(long fillEpoch, long referenceDigest) {

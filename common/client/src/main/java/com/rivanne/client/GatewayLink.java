@@ -85,6 +85,10 @@ final class GatewayLink {
   // Over all connections. The heartbeats of a closed connection count as answered.
   private long sentHeartbeatCount;
   private long answeredHeartbeatCount;
+  // One heartbeat at a time, whose answer shows that all input before its send time is delivered.
+  private long timedHeartbeatNumber;
+  private long timedHeartbeatSentAtNs;
+  private long inputDeliveredThroughNs;
   // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
   private long idleSinceNs;
   private long frameCount;
@@ -212,6 +216,7 @@ final class GatewayLink {
     switching = false;
     loggedOnAtNs = resources.loop.getTimeNs();
     heartbeatSentAtNs = loggedOnAtNs;
+    inputDeliveredThroughNs = loggedOnAtNs;
   }
 
   /** Applies to the current connection, once it has logged on. */
@@ -299,6 +304,10 @@ final class GatewayLink {
     Connection connection = getConnection();
     resources.encoder.writeHeartbeat(connection.beginFrame());
     connection.endFrame();
+    if (isHeartbeatAnswered(timedHeartbeatNumber)) {
+      timedHeartbeatNumber = sentHeartbeatCount + 1;
+      timedHeartbeatSentAtNs = resources.loop.getTimeNs();
+    }
     return ++sentHeartbeatCount;
   }
 
@@ -307,7 +316,14 @@ final class GatewayLink {
   }
 
   void recordHeartbeatAnswer() {
-    answeredHeartbeatCount++;
+    if (++answeredHeartbeatCount == timedHeartbeatNumber) {
+      inputDeliveredThroughNs = timedHeartbeatSentAtNs;
+    }
+  }
+
+  /** Returns the time through which no answer can still wait in or behind the backlog. */
+  long getInputTimeNs(long nowNs) {
+    return backlog.isEmpty() ? nowNs : inputDeliveredThroughNs;
   }
 
   boolean isHeartbeatAnswered(long heartbeatNumber) {

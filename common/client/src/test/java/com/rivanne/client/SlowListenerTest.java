@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowListenerTest {
@@ -219,6 +221,23 @@ class SlowListenerTest {
     assertThat(listenerTimeMs).isLessThan(pauseGateway ? 3_000 : 1_000);
     fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
     assertAllEventsDelivered();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, TIMEOUT"})
+  void shouldTimeOutARequestOnlyIfNoAnswerWaitsBehindTheBacklog(
+      boolean dropResults, Reason expectedReason) {
+    ByteWriter frame = subscribeToReportBacklog();
+    fixture.venue.resultsDropped = dropResults;
+    deliverFrame(frame);
+
+    var result = clients.getFirst().submitRequest(ClientFixture.createOrder("A", "AAA"));
+    var matches = clients.getFirst().queryOrders(OrderQuery.ofClientOrderId(1, "A"));
+    fixture.runForMs(1);
+    listenerTimeMs += 20_000;
+
+    assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
+    assertThat(fixture.awaitValue(matches)).hasSize(1);
   }
 
   private void subscribeToTrades() {
