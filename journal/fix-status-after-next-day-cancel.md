@@ -8,8 +8,9 @@
 
 **A later find.** An independent test of FIX (a model) saw that this gave yesterday's `filled` to an order that today had rejected as stale. The gateway
 records that rejection with a cancel that names itself. Such a use no longer yields, in a status or an OrderCancelReject. Only queries changed.
+A test of that fix (a model) found that it checked only the latest use, so a cancel on a third day hid the rejection again.
 
 **Tests.** `FixDayOpenTest.shouldKeepOrderStatusAfterCancelOnNextDay` and `shouldNotGiveEarlierDaysStatusToOrderRejectedAsStale`.
 
-**Cost.** One more search for an ID that another cancel has used up. If an order arrives after such a cancel, the shard records nothing
+**Cost.** For an ID of an earlier day, one more search, and one for each later cancel that has named it. If an order arrives after such a cancel, the shard records nothing
 about it, so the status remains that of the earlier day's order, with its day.

@@ -118,21 +118,43 @@ final class HistoryReader {
       ClientOrderId id,
       DayEnds dayEnds,
       Consumer<@Nullable FirstUse> callback) {
-    int day = dayEnds.getOpenDay();
-    searchRequest(
-        firm,
-        instrumentId,
-        id,
-        dayEnds,
-        new DayScope(day, /* named= */ true),
+    UseSearch search =
+        (scope, consumer) -> searchRequest(firm, instrumentId, id, dayEnds, scope, consumer);
+    int openDay = dayEnds.getOpenDay();
+    search.findUse(
+        new DayScope(openDay, /* named= */ false),
         use -> {
-          if (use == null || !use.isUsedUp() || use.isUsedUpByOwnCancel()) {
-            callback.accept(use);
+          if (use == null) {
+            callback.accept(null);
           } else {
-            var scope = new DayScope(day, /* named= */ false);
-            searchRequest(firm, instrumentId, id, dayEnds, scope, callback);
+            searchLaterOwnCancel(search, use, use.getDay() + 1, openDay, callback);
           }
         });
+  }
+
+  /** Passes {@code use} on unless a cancel from {@code day} on has the ID and names itself. */
+  private static void searchLaterOwnCancel(
+      UseSearch search, FirstUse use, int day, int openDay, Consumer<@Nullable FirstUse> callback) {
+    if (day > openDay) {
+      callback.accept(use);
+      return;
+    }
+    search.findUse(
+        new DayScope(day, /* named= */ true),
+        later -> {
+          if (later == null || later.getDay() < day) {
+            callback.accept(use);
+          } else if (later.isUsedUpByOwnCancel()) {
+            callback.accept(later);
+          } else {
+            searchLaterOwnCancel(search, use, later.getDay() + 1, openDay, callback);
+          }
+        });
+  }
+
+  /** Searches the uses of one client order ID. */
+  private interface UseSearch {
+    void findUse(DayScope scope, Consumer<@Nullable FirstUse> callback);
   }
 
   private void searchRequest(
