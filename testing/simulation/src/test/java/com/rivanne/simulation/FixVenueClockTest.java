@@ -82,8 +82,8 @@ class FixVenueClockTest extends FixScenario {
     runFor(5);
     long creationTimeNs = run.getTimeNs();
     runFor(90);
-    restartNodes(cluster.getNodes(), Duration.ofSeconds(-60));
-    restartNodes(cluster.getNodes(), Duration.ofSeconds(-60));
+    restartNodes(cluster.getNodes(), Duration.ofMinutes(-1));
+    restartNodes(cluster.getNodes(), Duration.ofMinutes(-1));
 
     assertAnswersToRequests(creationTimeNs, UNKNOWN, UNKNOWN);
   }
