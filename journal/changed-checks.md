@@ -1,12 +1,12 @@
 # Changed tests and checkers
 
-Every line of an existing test, checker, model or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
-`db82d4a5` was reviewed by an independent reviewer (a model). Changes that only follow a signature or a format are not listed.
-No seed, and no limit of `fault-test`, changed.
+Every line of an existing test, fixture, checker, model, mutant or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
+`03b982cf` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
+No seed was removed or changed, and no limit of `fault-test`.
 
 | Check | Change | Verdict |
 |---|---|---|
-| `guarantees.md`, `TIMES` | A time may fall "to correct a false one" | **Narrowed.** A right time also falls if most clocks step back: `WallClockScenarioTest.shouldNotSetARightTimeBack`. The checkers still forbid any fall. |
+| `guarantees.md`, `TIMES` | Let a time fall "to correct a false one"; now it never falls within a shard | Was narrowed, and is [restored](report-times-that-fell.md) except [at the upgrade](#narrowed-promises). The checkers forbid any fall. |
 | `guarantees.md`, P1, P2, self-trades, failed syncs | State exceptions | Other pages already made them. |
 | `load` | Excused `unknown_order` for any closed day | Too loose. It now asks whether the day is archived. |
 | `MarketDataChecker` | Accepted a gap with any start, which could hide a repeat | Too loose. A gap now starts after the last trade. |
@@ -28,8 +28,44 @@ No seed, and no limit of `fault-test`, changed.
 | `ControlsTest` | One of two expected failures on later additions was removed | That bug is [still open](rejections-that-executed.md) for instruments too. Only the firm's case shows it. |
 | Other removed cases | Moved to `FullDiskTest`, `SubscriptionStartTest`, `MarketDataTest`, `IdleRecoveryTest`, `BlockedStandardErrorTest` and the FIX tests | As strict. |
 | Expected results of matching, HTTP, FIX and the CLI | `unknown` for `rejected`, and similar | Follow the fixes, and stay exact. |
-| `SuccessorTest` | Two tests on real processes replace the expected failure on a copied directory | Weaker in one respect: a copy without peers still starts. `DuplicateProcessTest` shows that it loses no entry. |
+| `SuccessorTest` | Two tests on real processes replace the expected failure on a copied directory | Weaker in one respect: a copy without peers still starts, which [can lose an entry](forgotten-retirement.md) with five voters. Stricter since: the copy must exit, and the successor must serve. |
 | `ReopenTest` | Waits for the sent Logon, not for an open connection | As strict. |
-| `FixLimitsTest` | Waits instead of shifting the wall clock, which heartbeats now ignore | As strict. Neither version asserts that input is paused. |
-| `FixRandomizedCloseTest` | Synchronized the gateways' clocks after a seed got `unknown` | Too loose: its safety checks should also run with skew. |
+| `FixLimitsTest` | Waits instead of shifting the wall clock, which heartbeats now ignore | Stricter. It now asserts that input is paused. |
+| `FixRandomizedCloseTest` | Synchronized the gateways' clocks after a seed got `unknown` | Was too loose. It runs with skew again, and allows `unknown` for that much longer after the open. |
 | The same, and `FixNewDayLogonTest` | Excused reused IDs of an engine that sends before the Logon's answer | Looser, as [the cost of a fix](fix-order-behind-delayed-logon.md). The check for doubled orders is unchanged. |
+| `FixRandomizedCloseTest` | Excuses every reused ID of a connection that answered no TestRequest, not only those of its last 1.5 s | **Too loose.** A gateway that never sends the TestRequest excuses itself. The excuse needs its time limit back. |
+| `FixDayOpenTest`, `FixVenueClockTest` | Expect `unknown` for a new order that is over 1 s old, and check the open with a mass cancel | Follows [the fix](fix-unobserved-clock-step.md), and stays exact. Three expected failures now pass. No case executes a new order under a reused ID while a shard's time is ahead. |
+| `FixVenueClockTest` | Adds an event at the false time | Follows the fix: a shard without one returns to the real time. |
+| `SimulatedInitiator`, `ScriptedInitiator` | Timestamps follow the simulated time; output can be delayed | As strict. The simulated clock steps once it is 80 s from the real one, so a long case depends on the machine's speed. |
+| `InitiatorClockTest` | Checks an interval, not one time | Follows the fix. The delayed request has lost its lower limit, but two other cases check both ends. |
+| `WallClockScenarioTest` | Requires the real time during a short jump of all clocks, not a fall after it | Stricter. New cases cover long jumps, after which a shard with a report stands still, as in release 0.2.0. |
+| `MatchingRoleTest`, `ConfirmedTimeTest` | The last event's time replaces confirmed times, whose test is removed | Follows the fix. `TimeResetTest` covers the new state. |
+| `SoleVoterTest` | Requires `trust` after a dead node has left the placement | Follows [the fix](old-disk-of-a-sole-voter.md): the earlier expectation was the bug. |
+| `OutdatedListingTest` | The gateway rejects only a firm outside the credential | Follows [the fix](delayed-attempt-after-an-addition.md). A new case forwards the other firms. |
+| `ControlScenarioTest` | The delayed attempt must not execute; it had to | Stricter. It still requires `timeout` for the first call. |
+| `ControlsTest` | A cancel during an addition is refused only behind a refused order | Follows [the fix](cancel-during-an-addition.md), with a case for each answer. |
+| `SlowListenerTest` | Awaits the last trade, because delivery is now sliced | As strict: same events, order and time limits. One expected failure now passes. |
+| `BlockLogTest`, `DownloadSpaceTest`, `DuplicateProcessTest`, `OrderFileTest`, `TradingDaysTest`, `SequenceGapsTest`, `UnwritableTopologyTest`, `HttpApiCases` | Expected failures became tests, or cases gained assertions | Stricter. |
+| `IdleRecoveryTest` | Recovers across one missed day close, and refuses two | Follows the fix. The expected failure moved to missed fills. |
+| `DataDirectoryOwnerTest` | A snapshot of unknown owner is kept but not loaded, where the start failed | Follows the fix. |
+| `RecoveryDuringMoveTest` | Allows 20 ms for a handover, and adds seed 61 | As strict: no election fits into that time. |
+| `TestGroup`, `RandomizedGroupRun` | A retired process may exit | As strict: only if its node has two processes. |
+| `LayoutGuardTest` | Two cases were removed with a reverted fix | Restored with the next fix, and one more. |
+| `mutants.toml` | Two mutants follow their code | **`recovered-ledger-stays-open` no longer applies** since `fdeb068d`. It should remove `credentials.createClosureEntry(recoveryRound)`. |
+| `write-stored-cluster` | Ignores an exit code if any row is `unknown` | **Too loose:** it should accept only `trading_day_archived`. The stored answers have no other reason. |
+| The testers' [three changed scripts](changed-reproductions.md) | Follow the fixes in their set-up | Two are as strict, and that of the clock jump is stricter. |
+
+## Narrowed promises
+
+The other pages were compared with those of `ddc2b944`.
+
+| Promise | Now | Verdict |
+|---|---|---|
+| A report's time never falls | It falls once at the upgrade if it is over 10 s ahead of most clocks, even if it is right | **Narrowed.** `matching.md` says so, and `guarantees.md` does not. An expected failure of `MatchingRoleTest` shows it. |
+| A minority may have two processes under one name | With five voters, or after a move, entries can be lost | **Open bug.** `consensus.md` says so, and `guarantees.md` does not. Release 0.2.0 did not promise it. |
+| The grace period starts at once on a close | Up to 1 s later for a FIX session with held input | **Narrowed**, as [the cost of a fix](fix-held-input-at-disconnect.md). `matching.md` still says "at once". |
+| Without a resend flag, an earlier day's `ClOrdID` is a new request | In a day's first 2 minutes, an order that is over 1 s old gets `unknown` | Narrowed, as [the cost](fix-unobserved-clock-step.md) of not trading twice. |
+| A group makes progress while all of its replicas run | A sole voter also waits for the nodes of earlier placements, or for `trust` | Narrowed, as [the cost](old-disk-of-a-sole-voter.md) of losing no order. |
+| `rebalance` fills each running node | Not one below its reserve of disk space | Narrowed, as [a fix](drain-into-a-full-node.md). |
+| An order file may have any line ending | Its last row needs one if it could have been cut | Narrowed, as [the cost](truncated-rows.md) of executing no cut row. |
+| Restores share no ID within 11 months | 54 days if the earlier one was from the backup of a restored cluster | States [an open bug](restores-of-two-backups.md). |
