@@ -27,7 +27,7 @@ final class RejectionTable {
 
   private record Key(int firm, int day, String content) {}
 
-  /** Returns the day that rejected an equal request, or {@link #NOT_REJECTED}. */
+  /** Returns the {@code recordedDay} of an equal request, or {@link #NOT_REJECTED}. */
   int findRecordedDay(OrderRequest request, int lastDay) {
     return recordedDays.isEmpty() || countsByFirm.get(request.getFirm()) == 0
         ? NOT_REJECTED
@@ -73,8 +73,9 @@ final class RejectionTable {
   }
 
   private void addKey(Key key, int recordedDay) {
-    recordedDays.put(key, recordedDay);
-    countsByFirm.incrementAndGet(key.firm());
+    if (recordedDays.put(key, recordedDay) == null) {
+      countsByFirm.incrementAndGet(key.firm());
+    }
   }
 
   /** Snapshots hold the content. It omits a cancel's side, which only some interfaces state. */

@@ -35,7 +35,8 @@ public final class TradingDays {
   // day that recorded them, which may be archived by then.
   private final RejectionTable prematureRequests = new RejectionTable();
   // Rejected because another request had their ID. Only this shows, once an earlier day is
-  // archived, that the rejection has been given.
+  // archived, that the rejection has been given. Holds the earliest day that such a request
+  // carried.
   private final RejectionTable usedIdRejections = new RejectionTable();
   private final IdReuseDays idReuseDays = new IdReuseDays();
   private DaySchedule schedule = DaySchedule.NONE;
@@ -171,19 +172,32 @@ public final class TradingDays {
 
   /** Call when a log entry answers {@code request} from the history, as {@code lookup} found it. */
   void recordUsedIdRejection(OrderRequest request, Lookup lookup) {
-    if (lookup == Lookup.FOUND
-        && !isFirstResult(lookup)
-        && request.getDaySource() != DaySource.CALLER
-        && history.getFoundDay() > 1
-        && usedIdRejections.hasCapacity(request.getFirm())
-        && !hasUsedIdRejection(request)) {
-      usedIdRejections.addRequest(request, history.getFoundDay(), history.getFoundDay());
+    if (lookup != Lookup.FOUND
+        || isFirstResult(lookup)
+        || request.getDaySource() == DaySource.CALLER
+        || history.getFoundDay() <= 1) {
+      return;
+    }
+    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    if (recordedDay == RejectionTable.NOT_REJECTED
+        ? usedIdRejections.hasCapacity(request.getFirm())
+        : getRequestDay(request) < recordedDay) {
+      usedIdRejections.addRequest(request, history.getFoundDay(), getRequestDay(request));
     }
   }
 
+  /**
+   * The day that a request carries selects the use of its ID. So an archived day before that of the
+   * rejected request may have executed an equal one.
+   */
   private boolean hasUsedIdRejection(OrderRequest request) {
-    return usedIdRejections.findRecordedDay(request, history.getFoundDay())
-        != RejectionTable.NOT_REJECTED;
+    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    return recordedDay != RejectionTable.NOT_REJECTED
+        && getRequestDay(request) >= Math.min(recordedDay, firstRetainedDay);
+  }
+
+  private static int getRequestDay(OrderRequest request) {
+    return Math.max(1, request.getTradingDay());
   }
 
   RejectionTable getUsedIdRejections() {

@@ -479,6 +479,33 @@ class TradingDaysTest {
     assertThat(submitUndated(createOrder("3").setQuantity(258))).isEqualTo(rejection);
   }
 
+  @Test
+  void shouldNotApplyTheRejectionOfALaterDayToAnArchivedOrderWithEqualTerms() {
+    assertAccepted(submitUndated(createOrder("5")), 1);
+    closeDay();
+    submitNamed(createOrder("5").setQuantity(9), 2);
+    Answer rejection = submitUndated(createOrder("5"));
+    archiveThrough(1);
+
+    assertThat(submitRequest(createOrder("5").setTradingDay(1, DaySource.UNKNOWN)))
+        .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertThat(submitUndated(createOrder("5"))).isEqualTo(rejection);
+  }
+
+  @Test
+  void shouldKeepTheRejectionOfARequestThatCarriesTheArchivedDay() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitNamed(createOrder("5").setQuantity(9), 2);
+    Answer rejection = submitUndated(createOrder("5"));
+    OrderRequest lateOrder = createOrder("5").setTradingDay(1, DaySource.UNKNOWN);
+    assertThat(submitRequest(lateOrder)).isEqualTo(rejection);
+    shard.restartFromSnapshot();
+    archiveThrough(1);
+
+    assertThat(submitRequest(lateOrder)).isEqualTo(rejection);
+  }
+
   private static OrderRequest createOrder(String id) {
     return createBuy(id, 1, 100);
   }
