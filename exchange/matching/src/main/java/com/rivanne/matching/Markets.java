@@ -7,6 +7,8 @@ import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,6 +76,13 @@ final class Markets {
 
   boolean hasMarket(int instrumentId) {
     return findBook(instrumentId) != null;
+  }
+
+  Reason validateReferences(OrderRequest request, int shard) {
+    if (!hasMarket(request.getInstrumentId()) && ReferenceData.getWildcardShard(request) != shard) {
+      return Reason.UNKNOWN_INSTRUMENT;
+    }
+    return hasFirm(request.getFirm()) ? Reason.NONE : Reason.UNKNOWN_FIRM;
   }
 
   /** Returns the books by instrument ID, with null for those of other shards. Do not modify it. */

@@ -293,7 +293,7 @@ public final class ShardState {
    */
   public Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
     Lookup lookup =
-        validateReferences(request) == Reason.NONE
+        markets.validateReferences(request, history.getShard()) == Reason.NONE
             ? history.findResultOutsideLog(request)
             : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
@@ -457,7 +457,7 @@ public final class ShardState {
   private boolean applyRequest(RequestRecord record, int flags, ResultListener results) {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
-    Reason referenceError = validateReferences(request);
+    Reason referenceError = markets.validateReferences(request, history.getShard());
     Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return false;
@@ -512,7 +512,7 @@ public final class ShardState {
         days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
     if (rejectionDay != RejectionTable.NOT_REJECTED
         && !((flags & ShardEntries.HISTORY_FIRST) != 0
-            && mayRepeatEarlierDay(request, lookup, archiveError))) {
+            && days.mayRepeatEarlierDay(request, lookup, archiveError))) {
       results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
     } else if (archiveError != Reason.NONE) {
       results.onResult(archiveError, OrderIds.NONE, 0);
@@ -533,11 +533,6 @@ public final class ShardState {
     if (inOrder) {
       streams.advanceStream(record, markets.getConfig().limits().maxStreams());
     }
-  }
-
-  private boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason archiveError) {
-    return request.getDaySource() != DaySource.CALLER
-        && (days.isFirstResult(lookup) || archiveError != Reason.NONE);
   }
 
   private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
@@ -562,14 +557,6 @@ public final class ShardState {
     return request.getAction() == Action.CANCEL
         && clusterVersion >= ClusterVersions.V4
         && request.getOriginalClientOrderId().equals(request.getClientOrderId());
-  }
-
-  private Reason validateReferences(OrderRequest request) {
-    if (!markets.hasMarket(request.getInstrumentId())
-        && ReferenceData.getWildcardShard(request) != history.getShard()) {
-      return Reason.UNKNOWN_INSTRUMENT;
-    }
-    return markets.hasFirm(request.getFirm()) ? Reason.NONE : Reason.UNKNOWN_FIRM;
   }
 
   /** A gateway forwards a request only for an instrument that some shard has listed. */

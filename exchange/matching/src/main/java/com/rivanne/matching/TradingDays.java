@@ -208,7 +208,12 @@ public final class TradingDays {
     return prematureRequests;
   }
 
-  boolean isFirstResult(Lookup lookup) {
+  boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason archiveError) {
+    return request.getDaySource() != DaySource.CALLER
+        && (isFirstResult(lookup) || archiveError != Reason.NONE);
+  }
+
+  private boolean isFirstResult(Lookup lookup) {
     // These two rejections show another request under the ID, and nothing about this one.
     return lookup == Lookup.FOUND
         && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
