@@ -23,6 +23,10 @@ shard's time stood still, even if no report had the false time.
 | Filter the median, not each node's clock | A leader whose monotonic clock stopped during a suspension would see all clocks jump, and stamp a stale time |
 | A longer delay | A right jump, such as the first synchronization after a boot, leaves false times for as long |
 
+An independent test of this fix (a model) found that the filter kept the highest offset that it had ever adopted, so after one long fault it
+withheld no smaller jump again. It now adopts any offset that has lasted for a minute. Adopting a lower one at once would withhold the correction
+of a short jump back. `shouldWithholdAShortJumpAfterALongOneWasCorrected` shows it.
+
 **Tests.** `WallClockScenarioTest`, `TimeResetTest`, and `MatchingRoleTest.shouldKeepTheTimeOfAnEventThatIsAheadOfTheClocks` and
 `shouldSetBackAFutureTimeFromBeforeVersion4`. Two
 scenarios had required a fall, and now require the real time throughout.

@@ -124,6 +124,18 @@ class WallClockScenarioTest {
   }
 
   @Test
+  void shouldWithholdAShortJumpAfterALongOneWasCorrected() {
+    setAllClockErrors(Duration.ofDays(1));
+    scenario.runFor(Duration.ofSeconds(70));
+    setAllClockErrors(Duration.ZERO);
+    scenario.runFor(Duration.ofSeconds(70));
+
+    setAllClockErrors(Duration.ofDays(1));
+
+    submitOrderAtRealTime("during");
+  }
+
+  @Test
   void shouldCorrectAJumpForwardThatFollowsAJumpBack() {
     Duration remainingError = Duration.ofMinutes(-1);
     setAllClockErrors(remainingError);

@@ -13,9 +13,11 @@ final class JumpFilter {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final EventLoop loop;
-  // The highest adopted offset of the wall time from the monotonic time.
+  // Offsets are those of the wall time from the monotonic time. A lower one is adopted as late as a
+  // higher one, so that the correction of a short jump back is not withheld.
   private volatile long adoptedOffsetUs = NO_OFFSET;
-  private long lastAdoptionTimeNs;
+  private long lastOffsetUs;
+  private long lastJumpTimeNs;
 
   JumpFilter(EventLoop loop) {
     this.loop = loop;
@@ -30,13 +32,21 @@ final class JumpFilter {
 
   /** Call on the loop, about once a second or more often. */
   void sampleClock() {
-    long wallTimeUs = loop.getWallTimeUs();
-    long offsetUs = getOffsetUs(wallTimeUs);
+    long offsetUs = getOffsetUs(loop.getWallTimeUs());
     long nowNs = loop.getTimeNs();
-    if (filterTime(wallTimeUs) == wallTimeUs || nowNs - lastAdoptionTimeNs >= DELAY_NS) {
-      adoptedOffsetUs = Math.max(adoptedOffsetUs, offsetUs);
-      lastAdoptionTimeNs = nowNs;
+    if (isJump(lastOffsetUs, offsetUs)) {
+      lastJumpTimeNs = nowNs;
     }
+    lastOffsetUs = offsetUs;
+    if (adoptedOffsetUs == NO_OFFSET
+        || !isJump(adoptedOffsetUs, offsetUs)
+        || nowNs - lastJumpTimeNs >= DELAY_NS) {
+      adoptedOffsetUs = offsetUs;
+    }
+  }
+
+  private static boolean isJump(long fromOffsetUs, long toOffsetUs) {
+    return Math.abs(toOffsetUs - fromOffsetUs) > MAX_STEP_US;
   }
 
   private long getOffsetUs(long wallTimeUs) {
