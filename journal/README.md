@@ -278,7 +278,7 @@ Start with the [baseline](baseline.md).
 - [A clock fault moved the day's open](day-open-after-a-clock-fault.md)
 - [A delayed attempt executed after its request was rejected](delayed-attempt-after-an-addition.md)
 - [The state of a downloaded snapshot filled the disk](download-without-space-for-its-state.md)
-- [Open: a single process exits as a duplicate after a crash loop and `trust`](false-retirement.md)
+- [A single process exited as a duplicate after a crash loop and `trust`](false-retirement.md)
 - [A gateway timed out FIX sessions whose Heartbeats it had not read](fix-false-silence.md)
 - [A FIX session's final save delayed cancel-on-disconnect](fix-final-save-delays-cancel.md)
 - [A step of a gateway's clock ended healthy FIX sessions](fix-heartbeats-wall-clock.md)
@@ -291,7 +291,7 @@ Start with the [baseline](baseline.md).
 - [The first `up` left proxied nodes unformatted for good](format-of-proxied-nodes.md)
 - [Restores 6 days apart shared IDs after further recoveries](further-recoveries-of-a-restore.md)
 - [A stopping node lost its last log line](last-line-at-exit.md)
-- [No node started after the edit that `firm add` asked for](layout-with-an-appended-instrument.md)
+- [The layout recorded an instrument that no shard had](layout-with-an-appended-instrument.md)
 - [A group of full nodes could change neither its leader nor its members](leadership-without-a-reserve.md)
 - [`/metrics` hung on a stalled file system](metrics-on-a-stalled-file-system.md)
 - [A disk from when a shard had one replica elected itself](old-disk-of-a-sole-voter.md)
@@ -306,6 +306,34 @@ Start with the [baseline](baseline.md).
 - [One full disk failed every topology command](topology-change-with-a-full-disk.md)
 - [Two processes of one node both completed quorums](two-processes-of-one-node.md)
 - [A replica that moved away left `snapshot.unowned` behind](unowned-snapshot-after-a-move.md)
+- [An added instrument was skipped as a spreadsheet's total](added-symbol-read-as-a-total.md)
+- [A listener's backlog hid a silent gateway, and delayed other sessions](backlog-hides-silent-gateway.md)
+- [`backup` failed while a whole shard moved](backup-during-a-move.md)
+- [A resumed gateway restarted the grace period of a client that had vanished](client-vanishes-during-a-pause.md)
+- [Concurrent downloads together filled a disk](concurrent-downloads.md)
+- [`drain` moved replicas to a node without space](drain-into-a-full-node.md)
+- [`recover` timed out on a survivor that saved space](dry-run-behind-a-postponed-download.md)
+- [A FIX engine that asked for a jump in chunks got no reports](fix-chunked-resend.md)
+- [FIX requests that a disconnect discarded](fix-held-input-at-disconnect.md)
+- [An outdated FIX connection can restore its grace period](fix-internal-reconnect-restores-period.md)
+- [A FIX request from during the Logon got yesterday's result](fix-request-stored-during-logon.md)
+- [FIX repeats that traded twice after a clock step that nothing showed](fix-unobserved-clock-step.md)
+- [Peers that restarted together forgot a retired process](forgotten-retirement.md)
+- [A gateway with a full disk could not reach new nodes](gateway-with-a-full-disk.md)
+- [An interrupted save kept the space that a download needed](interrupted-snapshot-save.md)
+- [Commands missed a new leader behind four silent nodes](leader-behind-silent-nodes.md)
+- [A leader that could not write `cluster.toml` blocked its shards' moves](leader-with-an-unwritable-revision.md)
+- [`recover` refused a ledger that had missed a day close](ledger-recovery-across-a-day-close.md)
+- [A Java order with a null instrument traded the first instrument](null-instrument.md)
+- [A refused `trust` still took effect](partial-trust.md)
+- [A later day's rejection answered the retry of an archived order](rejection-given-to-an-archived-order.md)
+- [`renew` skipped nodes that another directory had added](renewal-of-added-nodes.md)
+- [Report times fell, and shards without a false report stood still](report-times-that-fell.md)
+- [Open: resting orders can exhaust the heap of every replica](resting-orders-fill-the-heap.md)
+- [`restore` wrote to the backup](restore-from-read-only-media.md)
+- [Restores of two backups shared IDs after one recovery between them](restores-of-two-backups.md)
+- [A stalled history worker and a follower that saved space stopped settlement](stalled-worker-beside-a-full-follower.md)
+- [`up NODE` on another machine started a second process and reported success](up-on-another-machine.md)
 
 ## Past runs
 

@@ -51,8 +51,8 @@ No seed was removed or changed, and no limit of `fault-test`.
 | `RecoveryDuringMoveTest` | Allows 20 ms for a handover, and adds seed 61 | As strict: no election fits into that time. |
 | `TestGroup`, `RandomizedGroupRun` | A retired process may exit | As strict: only if its node has two processes. |
 | `LayoutGuardTest` | Two cases were removed with a reverted fix | Restored with the next fix, and one more. |
-| `mutants.toml` | Two mutants follow their code | **`recovered-ledger-stays-open` no longer applies** since `fdeb068d`. It should remove `credentials.createClosureEntry(recoveryRound)`. |
-| `write-stored-cluster` | Ignores an exit code if any row is `unknown` | **Too loose:** it should accept only `trading_day_archived`. The stored answers have no other reason. |
+| `mutants.toml` | Two mutants follow their code | `recovered-ledger-stays-open` had stopped applying with `fdeb068d`, and follows its code again. |
+| `write-stored-cluster` | Ignores an exit code if any row is `unknown` | Too loose. It now accepts only `trading_day_archived`. The stored answers have no other reason. |
 | The testers' [three changed scripts](changed-reproductions.md) | Follow the fixes in their set-up | Two are as strict, and that of the clock jump is stricter. |
 
 ## Narrowed promises
