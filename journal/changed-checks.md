@@ -1,7 +1,7 @@
 # Changed tests and checkers
 
 Every line of an existing test, fixture, checker, model, mutant or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
-`03b982cf` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
+`5a846a56` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
 No seed was removed or changed, and no limit of `fault-test`.
 
 | Check | Change | Verdict |
@@ -61,8 +61,8 @@ The other pages were compared with those of `ddc2b944`.
 
 | Promise | Now | Verdict |
 |---|---|---|
-| A report's time never falls | It falls once at the upgrade if it is over 10 s ahead of most clocks, even if it is right | **Narrowed.** `matching.md` says so, and `guarantees.md` does not. An expected failure of `MatchingRoleTest` shows it. |
-| A minority may have two processes under one name | With five voters, or after a move, entries can be lost | **Open bug.** `consensus.md` says so, and `guarantees.md` does not. Release 0.2.0 did not promise it. |
+| A report's time never falls | It falls once at the upgrade if it is over 10 s ahead of most clocks, even if it is right | **Narrowed.** `matching.md` and the README say so, and `guarantees.md` does not. An expected failure of `MatchingRoleTest` shows it. |
+| A minority may have two processes under one name | With five voters, or after a move, entries can be lost | **Open bug.** `consensus.md` and the README say so, and `guarantees.md` does not. Release 0.2.0 did not promise it. |
 | The grace period starts at once on a close | Up to 1 s later for a FIX session with held input | **Narrowed**, as [the cost of a fix](fix-held-input-at-disconnect.md). `matching.md` still says "at once". |
 | Without a resend flag, an earlier day's `ClOrdID` is a new request | In a day's first 2 minutes, an order that is over 1 s old gets `unknown` | Narrowed, as [the cost](fix-unobserved-clock-step.md) of not trading twice. |
 | A group makes progress while all of its replicas run | A sole voter also waits for the nodes of earlier placements, or for `trust` | Narrowed, as [the cost](old-disk-of-a-sole-voter.md) of losing no order. |
