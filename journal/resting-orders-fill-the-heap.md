@@ -1,16 +1,34 @@
-# Open: resting orders can exhaust the heap of every replica
+# Resting orders exhausted the heap of every replica
 
 **Found by.** An attempt to reproduce [a leader's exit while it served a snapshot](archive-on-a-full-follower.md) (a model).
 
 **Symptom.** One shard on nodes with a heap of 1 GiB was filled toward 3,000,000 resting orders, which is within its limit. When its snapshot had
-reached 70 MiB, all three replicas exited with `OutOfMemoryError`. None was known to be serving a download. One was restarted, and held that snapshot in 416 MiB.
+reached 70 MiB, all three replicas exited with `OutOfMemoryError`.
 
-With a snapshot of 80 MiB that was mostly checkpoints, the leader served two minutes of probes and downloads without an exit. Its heap
-reached 1,022 MiB before one collection, so the margin was small.
+**Cause.** The [heap limit](full-disk-refusals.md#the-heap) counted only ID filters. Books were not counted, nor were the copies that the encoding of a snapshot needs.
 
-**Cause.** The [heap limit](full-disk-refusals.md#the-heap) counts only ID filters. Books are not counted, nor are the copies that the encoding of a snapshot needs.
+**Fix.** `HeapBudget` adds the allocated arrays of the books, rounded to G1's regions, and the snapshots that can be saved at once. Above the
+[limit](../docs/recovery.md#a-full-heap), the node's shards refuse new orders as they do for filters. That alone would let one firm stop all others. So from
+three quarters of it, a leader refuses only the firms that dominate its shard. It does so outside the log, so no entry or format changes.
 
-**Not built.** Add about 160 bytes for each resting order to that limit, and those of the largest shard once more for its snapshot. A book keeps its
-memory after cancels, so the count alone would not bound the heap.
+**Wrong guess.** Allocated memory alone seemed the safe measure. But arrays grow in steps and never shrink, so a node could stay above the limit without any
+order. The limit now also requires that the live orders fill an eighth of it.
 
-**Test.** None.
+**Tests.** `HeapLimitTest` and `HeapBudgetTest`. On real processes with heaps of 1 GiB, one run each, toward 3,400,000 orders of 20 firms in one shard:
+
+| IDs | Before | After |
+|---|---|---|
+| Text | A replica exited with `OutOfMemoryError` | Refusals at about 1,190,000 orders. Trading resumed after four firms had cancelled. |
+| Numeric | No exit at 3,300,000 orders, in a run that ended soon after | The same, at about 2,080,000 |
+
+In four shards, one firm was refused while others traded, and the 1,000,000 orders of `open` met no refusal.
+
+**Cost.** Each refusal of a dominant firm waits for a round of heartbeats, and so do the requests behind it on its gateway's link. A heap of 1 GiB holds
+about 2,000,000 orders with numeric IDs in one shard, which is fewer than it sometimes survived.
+
+**What remains.**
+
+- The first limit uses only the leader's heap. If a follower's is much smaller, one firm can still make that node's shards refuse everybody.
+  `HeapLimitTest.shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower` is expected to fail.
+- Four or more firms that fill and empty one shard after another can still exhaust a heap, because empty books keep their arrays until a restart.
+- Checkpoints, of up to 64 MiB in a shard, and the snapshots that backups pin are not counted.

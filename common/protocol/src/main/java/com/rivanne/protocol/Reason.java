@@ -66,7 +66,7 @@ public enum Reason {
   RATE_LIMITED(68, ResultStatus.BUSY),
   /** Applying the request would break the send order of its stream. */
   OUT_OF_ORDER(69, ResultStatus.BUSY),
-  /** The shard or the ledger lacks disk space, or a replica lacks heap for more IDs. */
+  /** The shard or the ledger lacks disk space, or a replica lacks heap for more IDs or orders. */
   DISK_FULL(70, ResultStatus.BUSY),
 
   /** The shard has no reachable leader, or has not yet opened an added firm or instrument. */

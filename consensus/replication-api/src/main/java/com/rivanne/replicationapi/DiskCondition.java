@@ -9,6 +9,6 @@ public enum DiskCondition {
   STALLED,
   /** A file is corrupt, and the state machine is stopped until it is repaired. */
   CORRUPT,
-  /** The disk is healthy, but the filters of its files have reached their share of the heap. */
+  /** The disk is healthy, but filters and live states have reached their share of the heap. */
   MEMORY_LOW
 }

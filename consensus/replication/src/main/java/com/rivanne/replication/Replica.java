@@ -69,6 +69,11 @@ public interface Replica {
     return false;
   }
 
+  /** Returns whether the live states of this node have taken most of the heap that they may. */
+  default boolean isStateNearHeapLimit() {
+    return false;
+  }
+
   /** Stops the state machine and restores it once its retained files are repaired. */
   void reportCorruption(String fileName);
 

@@ -69,9 +69,9 @@ public interface StateMachine {
     return false;
   }
 
-  /** Returns the heap that grows with the retained files, including its next step. Polled. */
-  default long estimateFilterBytes() {
-    return 0;
+  /** Returns the heap that grows with the requests. Polled. */
+  default HeapUsage estimateHeapUsage() {
+    return HeapUsage.NONE;
   }
 
   /** Returns whether a snapshot is due regardless of the log's length, because it frees space. */

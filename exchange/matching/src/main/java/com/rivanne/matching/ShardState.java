@@ -16,6 +16,7 @@ import com.rivanne.history.ShardHistory;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
@@ -187,6 +188,11 @@ public final class ShardState {
   /** Returns a book to read or observe, or null if the shard does not list the instrument. */
   public @Nullable OrderBook findBook(int instrumentId) {
     return markets.findBook(instrumentId);
+  }
+
+  /** Returns the resting orders, only to read. */
+  public OrderStore getOrders() {
+    return markets.getOrders();
   }
 
   public CommandProcessor getCommands() {

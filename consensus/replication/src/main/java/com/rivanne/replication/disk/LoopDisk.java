@@ -40,6 +40,7 @@ public final class LoopDisk {
   private boolean spaceLow;
   private boolean reserveExhausted;
   private boolean memoryLow;
+  private boolean stateNearHeapLimit;
 
   public LoopDisk(
       EventLoop loop, WriteAheadLog log, DownloadSpace downloadSpace, long stallTimeoutNs) {
@@ -178,6 +179,14 @@ public final class LoopDisk {
 
   public void setMemoryLow(boolean memoryLow) {
     this.memoryLow = memoryLow;
+  }
+
+  public boolean isStateNearHeapLimit() {
+    return stateNearHeapLimit;
+  }
+
+  public void setStateNearHeapLimit(boolean stateNearHeapLimit) {
+    this.stateNearHeapLimit = stateNearHeapLimit;
   }
 
   /** Returns whether so little space is left that only writes which a quorum needs may use it. */

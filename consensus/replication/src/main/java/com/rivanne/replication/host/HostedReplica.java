@@ -9,6 +9,7 @@ import com.rivanne.raft.RaftConfig;
 import com.rivanne.raft.RaftReplica;
 import com.rivanne.raft.Trust;
 import com.rivanne.replication.GroupPolicy;
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
 import com.rivanne.replication.disk.DeferredSnapshotLoss;
 import com.rivanne.replication.disk.LogSuffix;
@@ -72,7 +73,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private volatile int loopIndex;
   private volatile boolean leading;
   private volatile boolean ready;
-  private volatile long filterBytes;
+  private volatile HeapUsage heapUsage = HeapUsage.NONE;
 
   HostedReplica(LoopContext context, StoredReplica stored, Consumer<HostedReplica> flushQueue) {
     this.groupId = stored.groupId();
@@ -119,8 +120,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
   }
 
   /** Returns the last sample of the state machine's estimate. Thread-safe. */
-  long getFilterBytes() {
-    return filterBytes;
+  HeapUsage getHeapUsage() {
+    return heapUsage;
   }
 
   RaftReplica getRaft() {
@@ -228,7 +229,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
     StateMachineDriver driver = lifecycle.getDriver();
     workerStalled = driver != null && driver.getHandle().detectStall();
     if (driver != null) {
-      filterBytes = driver.getMachine().estimateFilterBytes();
+      heapUsage = driver.getMachine().estimateHeapUsage();
     }
     boolean diskHealthy = getDiskCondition() == DiskCondition.HEALTHY;
     boolean healthy =

@@ -2,6 +2,7 @@ package com.rivanne.replication.host;
 
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.replication.leadership.LeadershipFlags;
+import com.rivanne.transport.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -54,8 +55,11 @@ public final class NodeReplicas {
     leadershipFlags.avoidLeadership();
   }
 
-  long sumFilterBytes() {
-    return replicaByGroupId.values().stream().mapToLong(HostedReplica::getFilterBytes).sum();
+  HeapBudget computeHeapBudget(Host host) {
+    return HeapBudget.sumUsages(
+        host.getMaxHeapBytes(),
+        replicaByGroupId.values().stream().map(HostedReplica::getHeapUsage).toList(),
+        hostByLoopIndex.size() * SnapshotScheduler.MAX_CONCURRENT_SAVES);
   }
 
   LeadershipFlags getLeadershipFlags() {

@@ -35,8 +35,6 @@ public final class ReplicaHost {
       LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
   // The longest time for which a follower lets entries accumulate.
   private static final int TICKS_PER_BATCH = 10;
-  // What the filters must leave of a large heap, for books, logs and snapshots.
-  private static final long MAX_HEAP_RESERVE_BYTES = 4L << 30;
 
   private final LoopContext context;
   private final NodeReplicas nodeReplicas;
@@ -208,7 +206,9 @@ public final class ReplicaHost {
       }
     }
     if (++tickCount % TICKS_PER_HEALTH_CHECK == 0) {
-      context.disk().setMemoryLow(nodeReplicas.sumFilterBytes() > getMaxFilterBytes());
+      HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
+      context.disk().setMemoryLow(budget.isExceeded());
+      context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
       context.network().announceDiskCondition(context.disk().getCondition());
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
       for (HostedReplica replica : replicas) {
@@ -218,11 +218,6 @@ public final class ReplicaHost {
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);
       snapshots.startDueWork();
     }
-  }
-
-  private long getMaxFilterBytes() {
-    long heapBytes = context.host().getMaxHeapBytes();
-    return heapBytes - Math.min(heapBytes / 2, MAX_HEAP_RESERVE_BYTES);
   }
 
   private void markReplica(HostedReplica replica) {

@@ -20,7 +20,8 @@ public final class SnapshotScheduler {
   // with the first trickle of requests, and not in a burst.
   public static final long FIRST_SNAPSHOT_LOG_BYTES = 256 << 10;
 
-  private static final int MAX_CONCURRENT_SAVES = 2;
+  static final int MAX_CONCURRENT_SAVES = 2;
+
   private static final int MAX_CONCURRENT_DOWNLOADS = 4;
   private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int LOW_RATE_DIVISOR = 4;

@@ -192,6 +192,11 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public boolean isStateNearHeapLimit() {
+    return binding.getContext().disk().isStateNearHeapLimit();
+  }
+
+  @Override
   public void reportCorruption(String fileName) {
     Runnable report =
         () -> {

@@ -62,6 +62,15 @@ public final class ClientOrderIdPool {
     return reference < 0 ? texts.preloadRecord((int) ~reference) : 0;
   }
 
+  /** Returns the largest number of texts that were ever stored at once. */
+  public int getPeakTextCount() {
+    return texts.getIndexLimit() - 1;
+  }
+
+  public long estimateHeapBytes() {
+    return texts.estimateHeapBytes();
+  }
+
   /** See {@link RecordPool#captureCopy}. */
   public Supplier<ClientOrderIdPool> captureCopy() {
     Supplier<RecordPool> capturedTexts = texts.captureCopy();

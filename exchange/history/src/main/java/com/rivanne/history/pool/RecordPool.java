@@ -26,6 +26,8 @@ public final class RecordPool {
   // Each capacity is one below a power of two, which leaves room for the header and the padding.
   private static final int INITIAL_CAPACITY = 15;
   private static final int REGION_CAPACITY = (1 << 14) - 1;
+  private static final int REGION_BYTES = 1 << 20;
+  private static final int ARRAY_HEADER_BYTES = 16;
   private static final int FREE_LINK_WORD = 0;
   private static final long[] NO_WORDS = {};
 
@@ -74,6 +76,19 @@ public final class RecordPool {
   /** Returns a bound above every index allocated so far. */
   public int getIndexLimit() {
     return indexLimit;
+  }
+
+  /** Returns the heap of the pages, which never shrink. */
+  public long estimateHeapBytes() {
+    return pages.length * estimateArrayBytes(pages[0]);
+  }
+
+  /** Returns the heap of {@code array}. G1 gives whole regions to one above half a region. */
+  public static long estimateArrayBytes(long[] array) {
+    long byteCount = ARRAY_HEADER_BYTES + (long) array.length * Long.BYTES;
+    return byteCount > REGION_BYTES / 2
+        ? Math.ceilDiv(byteCount, REGION_BYTES) * REGION_BYTES
+        : byteCount;
   }
 
   public long getWord(int index, int word) {

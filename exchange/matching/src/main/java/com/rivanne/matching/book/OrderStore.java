@@ -4,9 +4,11 @@ import com.rivanne.codec.BitMixer;
 import com.rivanne.history.pool.ClientOrderIdPool;
 import com.rivanne.history.pool.RecordPool;
 import com.rivanne.matching.table.HashIndex;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntConsumer;
@@ -42,6 +44,18 @@ public final class OrderStore {
   // Beyond this, each new order adds some records to the counts by firm.
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
   private static final int COUNTED_RECORDS_PER_ORDER = 16;
+
+  // An order's record and its four slots of the index.
+  private static final long MIN_INDEXED_BYTES_PER_ORDER = (WORD_COUNT + 4L) * Long.BYTES;
+  // An order's share of the price levels, the session IDs and the index by firm.
+  private static final long AUXILIARY_BYTES_PER_ORDER = 32;
+  // In a snapshot, without the text of its ID.
+  private static final long ENCODED_BYTES_PER_ORDER = 32;
+  // The encoder's buffer doubles as it grows, and its content is then copied.
+  private static final int ENCODED_COPY_COUNT = 3;
+  // A firm dominates a shard with more than this many orders, and this fraction of all.
+  private static final int DOMINANT_ORDER_COUNT = 256;
+  private static final int DOMINANT_SHARE_DIVISOR = 4;
 
   private final long hashMultiplier;
   private final RecordPool records;
@@ -99,6 +113,34 @@ public final class OrderStore {
   public int getOrderCount(int firm) {
     extendFirmCounts(Integer.MAX_VALUE);
     return firmOrderCounts.getCount(firm);
+  }
+
+  /** Returns whether {@code request} could add a resting order to those of a dominant firm. */
+  public boolean extendsDominantFirm(OrderRequest request) {
+    return request.getAction() == Action.NEW
+        && request.getTimeInForce() == TimeInForce.DAY
+        && request.getFirm() > 0
+        && getOrderCount(request.getFirm())
+            > Math.max(DOMINANT_ORDER_COUNT, orderCount / DOMINANT_SHARE_DIVISOR);
+  }
+
+  /** Returns the heap of the orders and their books. Most of it stays allocated after cancels. */
+  public long estimateHeapBytes() {
+    return estimatePoolBytes()
+        + keyIndex.estimateHeapBytes()
+        + orderCount * AUXILIARY_BYTES_PER_ORDER;
+  }
+
+  /** Returns what {@link #estimateHeapBytes} would be without any spare capacity. */
+  public long estimateLiveBytes() {
+    return orderCount * (MIN_INDEXED_BYTES_PER_ORDER + AUXILIARY_BYTES_PER_ORDER);
+  }
+
+  /** Returns the further heap that {@link #captureCopy} and the encoding of the copy need. */
+  public long estimateSnapshotBytes() {
+    long textCount = Math.min(orderCount, clientOrderIds.getPeakTextCount());
+    long encodedBytes = orderCount * ENCODED_BYTES_PER_ORDER + textCount * ClientOrderId.MAX_LENGTH;
+    return estimatePoolBytes() + ENCODED_COPY_COUNT * encodedBytes;
   }
 
   /** Returns a bound above the handle of every live order. */
@@ -311,6 +353,10 @@ public final class OrderStore {
     }
     orderCount--;
     records.releaseRecord(order);
+  }
+
+  private long estimatePoolBytes() {
+    return records.estimateHeapBytes() + clientOrderIds.estimateHeapBytes();
   }
 
   private void extendFirmCounts(int handleLimit) {

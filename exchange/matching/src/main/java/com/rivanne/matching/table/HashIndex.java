@@ -114,6 +114,17 @@ public final class HashIndex {
     }
   }
 
+  /** Returns the heap of the segments, which never shrink. */
+  public long estimateHeapBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < directory.length; ) {
+      Segment segment = directory[index];
+      byteCount += RecordPool.estimateArrayBytes(segment.entries);
+      index += 1 << (directoryBits - segment.prefixBits);
+    }
+    return byteCount;
+  }
+
   /** Additions come first, because a removal may concern one of them. */
   private void applyUpdates() {
     prefetchSink = preloadSlots(additions, additionCount) + preloadSlots(removals, removalCount);

@@ -28,6 +28,8 @@ final class BatchAdmission {
   /** The state of the shard's storage, which decides whether requests enter the log. */
   enum Space {
     AVAILABLE,
+    /** All do but the new resting orders of a firm that dominates the shard. */
+    RESERVED,
     /** Only cancels do, and repeats of requests that are in it. */
     LOW,
     /** No entry can commit, so none does. */
@@ -142,7 +144,7 @@ final class BatchAdmission {
 
   private void admitWindow(GatewayChannel channel, RecordQueue records, Space space) {
     int byteCount = records.getByteCount();
-    filter.startWindow(channel, space == Space.EXHAUSTED, paused);
+    filter.startWindow(channel, space, paused);
     int movedCount = records.moveRecords(builder, space == Space.AVAILABLE ? null : filter);
     queuedRequestCount -= movedCount;
     queuedByteCount -= byteCount - records.getByteCount();

@@ -4,6 +4,7 @@ import com.rivanne.history.Lookup;
 import com.rivanne.matching.RequestFilter;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardState;
+import com.rivanne.node.matching.BatchAdmission.Space;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -34,6 +35,7 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
   // Of the current window.
   private @Nullable GatewayChannel channel;
   private boolean logBlocked;
+  private boolean refusesOnlyDominantFirms;
   private boolean hasUnknownEntries;
   private int loggedCount;
   private int skippedCount;
@@ -48,12 +50,12 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
   /**
    * Prepares for the first queued records of {@code newChannel}.
    *
-   * @param isLogBlocked whether no entry can commit, so that cancels are refused too
    * @param isAnyIdInFlight whether the log has unapplied requests whose IDs are unknown
    */
-  void startWindow(GatewayChannel newChannel, boolean isLogBlocked, boolean isAnyIdInFlight) {
+  void startWindow(GatewayChannel newChannel, Space space, boolean isAnyIdInFlight) {
     channel = newChannel;
-    logBlocked = isLogBlocked;
+    logBlocked = space == Space.EXHAUSTED;
+    refusesOnlyDominantFirms = space == Space.RESERVED;
     hasUnknownEntries = isAnyIdInFlight;
     loggedCount = 0;
     skippedCount = 0;
@@ -65,6 +67,9 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
 
   @Override
   public Decision filterRequest(OrderRequest request, boolean idInFlight) {
+    if (refusesOnlyDominantFirms && !state.getOrders().extendsDominantFirm(request)) {
+      return logRequest();
+    }
     if (loggedCount + skippedCount
         >= Objects.requireNonNull(channel).getRecords().getQueuedConfirmedCount()) {
       // A cancel need not wait, because the log can answer it too.

@@ -231,8 +231,14 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow() || replica.isMemoryLow();
   }
 
-  private ByteWriter takeOpenEntry() {
+  private Space getSpace() {
+    if (isSpaceLow()) {
+      return Space.LOW;
+    }
+    return replica.isStateNearHeapLimit() ? Space.RESERVED : Space.AVAILABLE;
+  }
 
+  private ByteWriter takeOpenEntry() {
     ByteWriter payload = openEntry.takeEntry(openFillEpoch, isSpaceLow(), stampClock.getAsLong());
     openFillEpoch = 0;
     openEntryBytes = 0;
@@ -272,7 +278,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
         loop.execute(this::scheduleDueEntry);
         return;
       }
-      admission.fillEntry(config.targetEntryBytes(), isSpaceLow() ? Space.LOW : Space.AVAILABLE);
+      admission.fillEntry(config.targetEntryBytes(), getSpace());
       openEntryBytes = openEntry.getLength();
       if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
         return;

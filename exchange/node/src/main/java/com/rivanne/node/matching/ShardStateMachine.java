@@ -14,6 +14,7 @@ import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.settlement.ShardEpochs;
@@ -140,8 +141,12 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public long estimateFilterBytes() {
-    return state.getHistory().estimateFilterBytes();
+  public HeapUsage estimateHeapUsage() {
+    return new HeapUsage(
+        state.getHistory().estimateFilterBytes(),
+        state.getOrders().estimateHeapBytes(),
+        state.getOrders().estimateLiveBytes(),
+        state.getOrders().estimateSnapshotBytes());
   }
 
   @Override

@@ -110,7 +110,7 @@ final class Diagnosis {
     if (conditions.contains(DiskCondition.MEMORY_LOW)) {
       problems.add(
           name
-              + " has too little heap for more client order IDs, so its shards refuse new orders as disk_full; archive a closed day, or restart it with a larger heap");
+              + " has too little heap for more client order IDs or resting orders, so its shards refuse new orders as disk_full; archive a closed day, cancel orders, or restart it with a larger heap");
     }
     if (conditions.contains(DiskCondition.STALLED)) {
       problems.add(name + " has a stalled disk; it resumes when its reads and writes complete");

@@ -1,0 +1,44 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.replication.HeapUsage;
+import java.util.List;
+
+/**
+ * Compares the heap that a node's state machines need with its maximum.
+ *
+ * @param stateBytes the allocated states, and the largest snapshots that can be saved at once
+ */
+record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes, long liveBytes) {
+  // What must remain of a large heap, for logs, caches and the collector.
+  private static final long MAX_RESERVE_BYTES = 4L << 30;
+  // Allocations never shrink. Below this fraction of the limit, the states mostly reuse them.
+  private static final int MIN_LIVE_DIVISOR = 8;
+
+  static HeapBudget sumUsages(long maxHeapBytes, List<HeapUsage> usages, int concurrentSaveCount) {
+    long snapshotBytes =
+        usages.stream()
+            .mapToLong(HeapUsage::snapshotBytes)
+            .sorted()
+            .skip(Math.max(0, usages.size() - concurrentSaveCount))
+            .sum();
+    return new HeapBudget(
+        maxHeapBytes,
+        usages.stream().mapToLong(HeapUsage::filterBytes).sum(),
+        usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes,
+        usages.stream().mapToLong(HeapUsage::liveBytes).sum());
+  }
+
+  boolean isExceeded() {
+    return filterBytes > maxHeapBytes - Math.min(maxHeapBytes / 2, MAX_RESERVE_BYTES)
+        || (stateBytes > getMaxStateBytes() && liveBytes > getMaxStateBytes() / MIN_LIVE_DIVISOR);
+  }
+
+  /** Returns whether the states have taken three quarters of what the filters leave them. */
+  boolean isStateNearLimit() {
+    return stateBytes > getMaxStateBytes() / 4 * 3;
+  }
+
+  private long getMaxStateBytes() {
+    return maxHeapBytes - Math.min(maxHeapBytes / 3, MAX_RESERVE_BYTES) - filterBytes;
+  }
+}

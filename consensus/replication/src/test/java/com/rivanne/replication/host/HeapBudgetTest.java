@@ -1,0 +1,28 @@
+package com.rivanne.replication.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.replication.HeapUsage;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeapBudgetTest {
+  private static final long MAX_HEAP_BYTES = 900;
+
+  @Test
+  void shouldCountOnlyTheSnapshotsThatCanBeSavedAtOnce() {
+    List<HeapUsage> usages = Collections.nCopies(4, new HeapUsage(0, 100, 100, 100));
+
+    assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 2).isExceeded()).isFalse();
+    assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 3).isExceeded()).isTrue();
+  }
+
+  @Test
+  void shouldNotBeExceededByTheAllocationsOfEmptyStates() {
+    HeapBudget budget = new HeapBudget(MAX_HEAP_BYTES, 0, 700, 0);
+
+    assertThat(budget.isExceeded()).isFalse();
+    assertThat(budget.isStateNearLimit()).isTrue();
+  }
+}

@@ -1,0 +1,126 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.MassCancel;
+import com.rivanne.client.Request;
+import com.rivanne.client.Result;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.operator.control.VenueControls;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Resting orders on matching nodes whose heaps hold only a few thousand. */
+class HeapLimitTest {
+  private static final String SYMBOL = "ADDED";
+  private static final int ADDED_FIRM_COUNT = 8;
+  private static final long MAX_HEAP_BYTES = 3 << 20;
+  private static final int MAX_ORDER_COUNT = 10_000;
+  private static final int BATCH_SIZE = 40;
+
+  // Some seeds draw shard limits of 30 resting orders.
+  private final Scenario scenario = new Scenario(2);
+  // The scenario's own traders use neither the added firms nor SYMBOL.
+  private final int firstFirm = scenario.cluster.getConfig().firmCount() + 1;
+  private RivanneClient client;
+
+  @BeforeEach
+  void addFirmsAndLimitHeaps() {
+    scenario.stopWorkload();
+    int id = scenario.cluster.getConfig().instruments().size();
+    var listing =
+        new Listing(
+            firstFirm + ADDED_FIRM_COUNT - 1, List.of(new InstrumentConfig(id, SYMBOL, 100, 0)));
+    scenario.awaitResult(
+        new VenueControls(scenario.operator, Duration.ofSeconds(10)).extendListing(_ -> listing));
+    client =
+        scenario.awaitResult(
+            RivanneClient.connect(
+                scenario.cluster.startClientHost().getEventLoop(0),
+                scenario.cluster.getClientPorts(),
+                SimulatedCluster.TOKEN,
+                ClientOptions.DEFAULT));
+    scenario
+        .cluster
+        .getNodes(Role.MATCHING)
+        .forEach(node -> node.getHost().setMaxHeapBytes(MAX_HEAP_BYTES));
+  }
+
+  @Test
+  void shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapUntilItCancels() {
+    submitOrdersUntilRefusal(_ -> firstFirm);
+
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
+    assertThat(submitOrder(firstFirm, "0")).as("a retry").isEqualTo(Reason.NONE);
+    assertThat(submitOrder(firstFirm + 1, "other")).isEqualTo(Reason.NONE);
+    cancelOrders(firstFirm);
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldRefuseAllFirmsWhoseOrdersFillTheHeapTogetherUntilTheyCancel() {
+    submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
+    assertThat(scenario.describeProblems()).anyMatch(line -> line.contains("too little heap"));
+    IntStream.range(firstFirm, firstFirm + ADDED_FIRM_COUNT).forEach(this::cancelOrders);
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.NONE);
+    assertThat(scenario.describeProblems()).noneMatch(line -> line.contains("too little heap"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader refuses dominant firms only when its own heap is near the limit",
+      withExceptions = AssertionError.class)
+  void shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower() {
+    scenario.getMembers(0).getFirst().getHost().setMaxHeapBytes(Long.MAX_VALUE);
+
+    submitOrdersUntilRefusal(_ -> firstFirm);
+
+    assertThat(submitOrder(firstFirm + 1, "other")).isEqualTo(Reason.NONE);
+  }
+
+  private void submitOrdersUntilRefusal(IntUnaryOperator firmByIndex) {
+    boolean refused = false;
+    for (int firstIndex = 0; !refused; firstIndex += BATCH_SIZE) {
+      assertThat(firstIndex).as("resting orders").isLessThan(MAX_ORDER_COUNT);
+      List<Reason> reasons =
+          IntStream.range(firstIndex, firstIndex + BATCH_SIZE)
+              .mapToObj(index -> createOrder(firmByIndex.applyAsInt(index), String.valueOf(index)))
+              .map(client::submitRequest)
+              .toList()
+              .stream()
+              .map(scenario::awaitResult)
+              .map(Result::reason)
+              .toList();
+      assertThat(reasons).doesNotContain(Reason.BOOK_FULL);
+      refused = reasons.contains(Reason.DISK_FULL);
+    }
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  private void cancelOrders(int firm) {
+    var _ = scenario.awaitResult(client.cancelOrders(MassCancel.forFirm(firm, "cancel")));
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  private Reason submitOrder(int firm, String id) {
+    return scenario.awaitResult(client.submitRequest(createOrder(firm, id))).reason();
+  }
+
+  private static Request createOrder(int firm, String id) {
+    return Request.createLimitOrder(firm, id, SYMBOL, Side.BUY, BigDecimal.ONE, 1);
+  }
+}
