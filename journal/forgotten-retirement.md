@@ -24,3 +24,18 @@ If the original reaches only peers that have restarted again, or that have joine
 |---|---|
 | Store the retired boots | Peers that restart before the copy starts never retire the original. |
 | Spread the boots that third nodes know, and ignore a node until it has retired them | Probably sufficient, but it changes the protocol, and every restart's path through it. |
+
+## Open: an earlier boot stops a ledger of three nodes
+
+An independent test of this fix (a model) found its cost as an outage. Only the fifth ledger node reached one boot of the first, and was
+then paused. The next boot became trusted. Two other nodes died, and the fifth resumed and named the earlier boot. The first node
+became suspect, and the ledger had no leader until `trust`. `shouldElectALeaderAfterAPeerNamesAnEarlierBoot` is expected to fail.
+
+That boot could instead be a later copy, which the two dead nodes admitted after their restarts, and with
+which they committed an entry. An election by the other three would lose it.
+
+| Not built | Why |
+|---|---|
+| Ignore a boot that only one peer names, or a peer that has not restarted | Both hold for that later copy too. |
+| Ignore it if the peer's crash vector still has the boots that admitted the local one | The handshake may be delayed. The reply would then supersede a copy that has been admitted since, and no peer would name it again. A second round might close that, but was not proved. |
+| Store each boot's ID on its disk | That orders the starts, but not the admissions: a process can be paused before its handshake. It also changes the hard state's format. |

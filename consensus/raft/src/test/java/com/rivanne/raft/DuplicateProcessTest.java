@@ -82,6 +82,32 @@ class DuplicateProcessTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An earlier boot that only one peer has reached looks like a later one",
+      withExceptions = AssertionError.class)
+  void shouldElectALeaderAfterAPeerNamesAnEarlierBoot() {
+    TestGroup ledger = createLedgerWithUnknownBoot();
+    List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
+
+    ledger.healNetwork();
+    ledger.runUntilStable();
+
+    assertThat(ledger.getLeaderIds()).hasSize(1);
+  }
+
+  @Test
+  void shouldRecoverByTrustAfterAPeerNamesAnEarlierBoot() {
+    TestGroup ledger = createLedgerWithUnknownBoot();
+    List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
+    ledger.healNetwork();
+    ledger.runUntilStable();
+
+    ledger.getReplica(0).trustDisk();
+
+    assertConvergenceAfterHealing(ledger);
+  }
+
+  @Test
   void shouldRefuseTheEarlierProcessAfterItsBootIdHasBeenEvicted() {
     admitDuplicate();
     for (int round = 0; round < 2 * RetiredBoots.MAX_BOOTS_PER_NODE; round++) {
@@ -141,6 +167,19 @@ class DuplicateProcessTest {
     }
     ledger.isolateNodes(4);
     IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
+    return ledger;
+  }
+
+  /** Node 4 is isolated, and alone knows the previous boot of node 0, which is trusted again. */
+  private static TestGroup createLedgerWithUnknownBoot() {
+    TestGroup ledger = TestGroup.startGroup(5);
+    ledger.isolateNodes(0, 4);
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+    ledger.isolateNodes(4);
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+    assertThat(ledger.getReplica(0).getTrust()).isEqualTo(Trust.TRUSTED);
     return ledger;
   }
 
