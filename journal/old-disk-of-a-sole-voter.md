@@ -15,8 +15,8 @@ names as a shard's only replica first fetches the revision from a majority of th
 **Tests.** `SoleVoterTest`, and `TopologyPublicationTest.shouldStartASoleReplicaOnlyWithAConfirmedRevision`.
 
 **Cost.** A node with a one-replica shard starts only while a majority of the ledger nodes runs, or with
-`trust_restarted_disk`. A sole voter that restarts while a node of its placement is down waits for that node, for its removal
-from the cluster, or for `trust`. If it has missed a revision, that holds for every matching node.
+`trust_restarted_disk`. A sole voter that restarts while a node of its placement is down waits for that node, for its
+replacement, or for `trust`. If it has missed a revision, that holds for every matching node.
 
 **Wrong guess.** A majority of the placement is too few: the group may have two voters, of which the third node knows nothing.
 

@@ -24,6 +24,8 @@ final class Handshaker {
   // The nodes that have reported their membership since the local boot started.
   private final BitSet reportedIds = new BitSet();
   private @Nullable Tally answers;
+  // The local membership, with the last revision in which a node has seen its target unchanged.
+  private @Nullable Membership reportedMembership;
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
@@ -80,7 +82,8 @@ final class Handshaker {
   /**
    * Returns the nodes whose membership a sole voter has yet to receive. Its quorum contains no
    * other replica that could reveal that the stored membership is outdated, so it asks the nodes of
-   * every placement from the stored one on. If it has missed a revision, that can be any node.
+   * every placement from the stored one on. If it has missed a revision, that can be any node,
+   * unless another node has seen that the revision left the placement unchanged.
    */
   List<Integer> listAwaitedTargetIds() {
     if (isComplete() || !local.getMembership().hasSoleVoter(config.localId())) {
@@ -88,13 +91,30 @@ final class Handshaker {
     }
     Placement stored = local.getMembership().target();
     Placement target = local.getTarget();
-    boolean hasMissedRevision = target.revision() > stored.revision() + 1;
+    boolean hasMissedRevision = target.revision() > getLastKnownRevision() + 1;
     Stream<Integer> earlierIds =
         hostNodeIds.stream().filter(id -> hasMissedRevision || stored.nodeIds().contains(id));
     return Stream.concat(target.nodeIds().stream(), earlierIds)
         .distinct()
         .filter(nodeId -> nodeId != config.localId() && !reportedIds.get(nodeId))
         .toList();
+  }
+
+  /** Returns the last revision through which the stored target is known to have applied. */
+  private long getLastKnownRevision() {
+    Membership stored = local.getMembership();
+    return reportedMembership != null && reportedMembership.hasSameVersion(stored)
+        ? reportedMembership.target().revision()
+        : stored.target().revision();
+  }
+
+  private void recordMembership(Membership reported) {
+    Membership stored = local.getMembership();
+    if (reported.hasSameVersion(stored)
+        && reported.target().nodeIds().equals(stored.target().nodeIds())
+        && reported.target().revision() > getLastKnownRevision()) {
+      reportedMembership = reported;
+    }
   }
 
   void onTick() {
@@ -132,6 +152,9 @@ final class Handshaker {
       reportedIds.set(peerId);
     }
     if (local.getMembership().hasSoleVoter(config.localId())) {
+      if (isForLocalBoot && message.senderBootId() == 0) {
+        recordMembership(handshake.attestation().membership());
+      }
       completeAsSoleVoter();
       if (message.senderBootId() == 0) {
         // The sender has no replica, and would answer a reply with another removal notice.

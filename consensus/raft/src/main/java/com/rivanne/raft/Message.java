@@ -15,7 +15,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
 
   /**
    * Returns a handshake that only conveys the {@code tombstone} of a deleted replica. It names no
-   * boot of the sender, so it counts toward no quorum.
+   * boot of the sender, so it counts toward no quorum. An answer to a sole voter may instead repeat
+   * its membership, with the last revision through which the sender has seen the target unchanged.
    *
    * @param receiverBootId the boot of the sole voter whose handshake it answers, or else 0
    */

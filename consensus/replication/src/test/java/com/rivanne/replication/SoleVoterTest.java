@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 starts with a membership in which it is the only voter. */
 class SoleVoterTest {
@@ -95,6 +96,83 @@ class SoleVoterTest {
     cluster.commitValues(1);
   }
 
+  @Test
+  void shouldLeadWithoutADeadNodeIfAnotherHasSeenThePlacementUnchanged() {
+    missTwoRevisions();
+
+    cluster.startNode(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+    cluster.commitValues(1);
+    assertThat(cluster.machines[0].values).isEqualTo(cluster.committedValues);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Earlier placements are kept in memory only",
+      withExceptions = AssertionError.class)
+  void shouldLeadWithoutADeadNodeAfterTheOthersHaveRestarted() {
+    missTwoRevisions();
+    cluster.cutPower(2);
+    cluster.startNode(2);
+
+    cluster.startNode(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+  }
+
+  /** Node 2 runs at the end, and either has seen the placement on node 1 or was down then. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotLeadWithAnOldDiskOnTheAnswerOfANodeOutsideTheGroup(boolean isRestarted) {
+    MemoryDisk.Image backup = cluster.disks[0].captureImage();
+    if (isRestarted) {
+      cluster.cutPower(2);
+    }
+    cluster.placeGroups(List.of(0, 1));
+    cluster.runUntilStable();
+    cluster.commitValues(5);
+    missTwoRevisions();
+    cluster.disks[0].restoreImage(backup);
+    if (isRestarted) {
+      cluster.startNode(2);
+    }
+
+    assertSoleVoterAwaitsDeadNode();
+
+    cluster.startNode(1);
+    cluster.runUntilStable();
+    assertThat(cluster.machines[0].values).isEqualTo(cluster.committedValues);
+  }
+
+  @Test
+  void shouldNotLeadOnTheAnswerOfANodeThatHasSkippedARevision() {
+    List.of(0, 1).forEach(cluster::cutPower);
+    cluster.placeGroups(List.of(0, 1));
+    cluster.placeGroups(List.of(0));
+    cluster.runUntilStable();
+    cluster.placeGroups(List.of(0));
+
+    assertSoleVoterAwaitsDeadNode();
+  }
+
+  @Test
+  void shouldNotLeadOnTheAnswerOfANodeThatHasSeenOnlyAnotherPlacement() {
+    List.of(0, 1).forEach(cluster::cutPower);
+    for (int count = 0; count < 2; count++) {
+      cluster.placeGroups(List.of(0, 1));
+      cluster.runUntilStable();
+    }
+    cluster.startNode(0);
+    cluster.runUntilStable();
+    cluster.placeGroups(List.of(0));
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).isEmpty();
+  }
+
   /** Node 0 cannot tell whether the group grew to node 1 after a backup of its disk. */
   @Test
   void shouldLeadOnlyAfterTrustIfADeadNodeIsRemovedFromThePlacement() {
@@ -114,5 +192,22 @@ class SoleVoterTest {
     cluster.commitValues(1);
 
     assertThat(cluster.machines[0].values).isEqualTo(cluster.committedValues);
+  }
+
+  /** Stops nodes 0 and 1, and publishes two placements on node 0 alone. */
+  private void missTwoRevisions() {
+    List.of(0, 1).forEach(cluster::cutPower);
+    for (int count = 0; count < 2; count++) {
+      cluster.placeGroups(List.of(0));
+      cluster.runUntilStable();
+    }
+  }
+
+  private void assertSoleVoterAwaitsDeadNode() {
+    cluster.startNode(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).isEmpty();
+    assertThat(cluster.getStatus(0).raft().awaitedIds()).containsExactly(1);
   }
 }

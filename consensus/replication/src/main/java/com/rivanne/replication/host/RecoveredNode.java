@@ -32,7 +32,8 @@ public final class RecoveredNode {
   public RecoveredNode(
       Host host, Directory root, TopologyView cluster, int nodeId, ReplicationConfig config) {
     this.root = root;
-    this.cluster = cluster;
+    var placements = new PlacementHistory(cluster);
+    this.cluster = placements;
     this.nodeId = nodeId;
     this.config = config;
     DataDirectory directory =
@@ -40,7 +41,8 @@ public final class RecoveredNode {
     log = directory.getLog();
     node = cluster.getConfig().getNode(nodeId);
     provisioner =
-        new ReplicaProvisioner(root, host.createWorker("provisioner", WorkerKind.BACKGROUND));
+        new ReplicaProvisioner(
+            root, host.createWorker("provisioner", WorkerKind.BACKGROUND), placements);
     replicas = new NodeReplicas(provisioner);
     for (StoredReplica stored : directory.recoverReplicas(cluster.getConfig(), nodeId)) {
       if (provisioner.claimRecoveredReplica(stored, nodeId)) {

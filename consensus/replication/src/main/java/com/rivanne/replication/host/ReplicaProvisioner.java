@@ -32,11 +32,13 @@ final class ReplicaProvisioner {
 
   private final Directory root;
   private final Executor fileWorker;
+  private final PlacementHistory placements;
   // The groups with a replica, from the start of its creation to the end of its deletion.
   private final Set<Integer> claimedGroupIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Membership> tombstoneByGroupId = new ConcurrentHashMap<>();
 
-  ReplicaProvisioner(Directory root, Executor fileWorker) {
+  ReplicaProvisioner(Directory root, Executor fileWorker, PlacementHistory placements) {
+    this.placements = placements;
     this.root = root;
     this.fileWorker = fileWorker;
   }
@@ -78,6 +80,9 @@ final class ReplicaProvisioner {
       // A restarted sole voter waits for every node of its target, with or without a replica.
       if (membership.hasSoleVoter(peerId) && !claimedGroupIds.contains(groupId)) {
         Membership known = tombstoneByGroupId.getOrDefault(groupId, membership);
+        if (!known.isNewerThan(membership)) {
+          known = placements.advanceTargetRevision(groupId, membership);
+        }
         sendMessage(
             context, peerId, groupId, Message.createRemovalNotice(known, message.senderBootId()));
       }
