@@ -12,9 +12,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Explains a {@link ClusterStatus} to an operator. Shards with the same problem share a line. */
 final class Diagnosis {
@@ -143,13 +145,7 @@ final class Diagnosis {
           ? "it votes in " + formatShards(report.missingShards()) + ", but has no replica there yet"
           : "it is reading its disk";
     }
-    List<NodeConfig> awaitedNodes =
-        groups.stream()
-            .filter(group -> group.phase() == Phase.HANDSHAKE)
-            .flatMap(group -> group.awaitedNodeIds().stream())
-            .distinct()
-            .flatMap(nodeId -> status.getConfig().findNode(nodeId).stream())
-            .toList();
+    List<NodeConfig> awaitedNodes = findAwaitedNodes(groups.stream());
     return "%d of its %d replicas have not caught up".formatted(behindCount, groups.size())
         + (awaitedNodes.isEmpty() ? "" : "; it waits to hear from " + formatNodes(awaitedNodes));
   }
@@ -184,7 +180,8 @@ final class Diagnosis {
           + " the directory is updated once a ledger node answers";
     }
     int majority = group.members().size() / 2 + 1;
-    String unresponsiveNames = formatNodes(group.findUnresponsiveMembers());
+    List<NodeConfig> missingNodes = new ArrayList<>(findMissingNodes(group));
+    String unresponsiveNames = formatNodes(missingNodes);
     if (group.isMajorityLost()) {
       return explainLostMajority(group);
     }
@@ -196,7 +193,6 @@ final class Diagnosis {
     if (unresponsiveNames.isEmpty() || group.findMembers(GroupStatus::current).size() >= majority) {
       return "an election is in progress; if this lasts, check the network between the replicas";
     }
-    List<NodeConfig> missingNodes = new ArrayList<>(group.findUnresponsiveMembers());
     List<NodeConfig> startingNodes = filterNodes(missingNodes, node -> !node.started());
     if (!startingNodes.isEmpty()) {
       missingNodes.removeAll(startingNodes);
@@ -215,8 +211,30 @@ final class Diagnosis {
           .formatted(restartedNames, unresponsiveNames);
     }
     return ("the disk of %s may be an old copy after a restart; start %s, or run"
-            + " 'rivanne trust %s' if that is impossible and no disk was replaced or restored")
+            + " 'rivanne trust %s' if that is impossible and no disk was replaced, restored or cloned")
         .formatted(restartedNames, unresponsiveNames, restartedNames.replace(",", ""));
+  }
+
+  /** A handshake may also await nodes that do not vote, and that answer it without a replica. */
+  private List<NodeConfig> findMissingNodes(GroupView group) {
+    List<NodeConfig> awaitedNodes =
+        findAwaitedNodes(
+            group.members().stream().map(group.answers()::get).filter(Objects::nonNull));
+    List<NodeConfig> startedNodes = filterNodes(awaitedNodes, NodeStatus::started);
+    return Stream.concat(
+            group.findUnresponsiveMembers().stream(),
+            awaitedNodes.stream().filter(node -> !startedNodes.contains(node)))
+        .distinct()
+        .toList();
+  }
+
+  private List<NodeConfig> findAwaitedNodes(Stream<GroupStatus> replicas) {
+    return replicas
+        .filter(replica -> replica.phase() == Phase.HANDSHAKE)
+        .flatMap(replica -> replica.awaitedNodeIds().stream())
+        .distinct()
+        .flatMap(nodeId -> status.getConfig().findNode(nodeId).stream())
+        .toList();
   }
 
   private String explainLostMajority(GroupView group) {

@@ -116,6 +116,20 @@ class ClusterStatusTest {
   }
 
   @Test
+  void shouldSuggestTrustForASoleVoterThatAwaitsADeadNodeOutsideItsGroup() {
+    setAnswer(3, createRestarted(1, false), createServing(2, true, 1, OPEN_EPOCH));
+    assertThat(createStatus().describeProblems().getFirst()).contains("check the network");
+
+    answersByNodeId.put(0, createStartingNode());
+    assertThat(createStatus().describeProblems())
+        .contains("no leader for shard 1: wait for the startup of a");
+
+    answersByNodeId.remove(0);
+    assertThat(createStatus().describeProblems())
+        .anyMatch(line -> line.contains("start a, or run 'rivanne trust d'"));
+  }
+
+  @Test
   void shouldSuggestNoRemedyForAReplicaThatIsStarting() {
     answersByNodeId.put(0, createStartingNode());
     setAnswer(1, createRestarted(false));
@@ -307,8 +321,12 @@ class ClusterStatusTest {
   }
 
   private static GroupStatus createRestarted(boolean damaged) {
+    return createRestarted(0, damaged);
+  }
+
+  private static GroupStatus createRestarted(int groupId, boolean damaged) {
     return new GroupStatus(
-        0,
+        groupId,
         false,
         1,
         0,
@@ -318,7 +336,7 @@ class ClusterStatusTest {
         Phase.HANDSHAKE,
         DiskCondition.HEALTHY,
         List.of(0),
-        CONFIG.getReplicaNodeIds(0),
+        CONFIG.getReplicaNodeIds(groupId),
         List.of(),
         0,
         COMPATIBLE);
