@@ -19,5 +19,11 @@ Confirming after 3 s of pings would need no new message. But a live client that 
 **Cost.** A list at the end of `PresenceUpdate`. A cancellation that falls due after the pause waits until the gateway has heard from the
 client or closed its connection, for up to 3.5 s.
 
-**Not covered.** A FIX session is connected through the gateway's own client, whose heartbeats confirm it. The period of a FIX engine that
+**Regression.** An independent test of this fix (a model) killed the gateway 0.8 s after its resume. Idle sessions had sent no heartbeat
+yet, so the period from the pause continued, and their orders were cancelled during a timely failover. The same happened if the gateway
+fell silent again or closed the session in a shutdown. Now a link that closes or falls silent starts a whole period for each session that awaits the
+gateway's event, and the gateway confirms a session at every close other than its idle timeout. So a client that did vanish gets a
+second period if its gateway fails within 3.5 s after resuming. The test is `shouldStartAWholePeriodIfAResumedGatewayFailsBeforeTheNextHeartbeat`.
+
+**Not covered.** A close that the gateway reads within 0.4 s after its pause counts as one during the pause. A FIX session is connected through the gateway's own client, whose heartbeats confirm it. The period of a FIX engine that
 vanishes during a pause therefore starts again when the gateway detects its silence.

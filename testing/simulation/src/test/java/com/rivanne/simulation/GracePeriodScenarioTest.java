@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grace periods of cancel-on-disconnect whose events a gateway sees late, or cannot report. */
@@ -29,6 +30,12 @@ class GracePeriodScenarioTest {
   private final SimulatedNetwork network = scenario.run.simulator().getNetwork();
   private final RivanneClient observer = connectClient(1, ClientOptions.DEFAULT);
   private long orderId;
+
+  enum GatewayFault {
+    KILL,
+    PAUSE,
+    DRAIN
+  }
 
   @BeforeEach
   void stopWorkload() {
@@ -82,6 +89,35 @@ class GracePeriodScenarioTest {
     scenario.runFor(Duration.ofMillis(closeDelayMs));
 
     client.close();
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, 200", "KILL, 800", "PAUSE, 200", "PAUSE, 800", "DRAIN, 500"})
+  void shouldStartAWholePeriodIfAResumedGatewayFailsBeforeTheNextHeartbeat(
+      GatewayFault fault, int faultDelayMs) {
+    connectAndSubmitOrder(20);
+    SimulatedNode gateway = gateways.getFirst();
+    gateway.getHost().pauseProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    // To the gateway, this client equals an idle one whose next heartbeat is not yet due.
+    scenario.cluster.getClientHosts().getLast().pauseProcess();
+    gateway.getHost().resumeProcess();
+    scenario.runFor(Duration.ofMillis(faultDelayMs));
+
+    switch (fault) {
+      case KILL -> gateway.killProcess();
+      case DRAIN -> {
+        gateway.prepareShutdown();
+        // The gateway then closes the connections that remain.
+        scenario.runFor(Duration.ofSeconds(2));
+      }
+      case PAUSE -> {
+        gateway.getHost().pauseProcess();
+        scenario.runFor(Duration.ofSeconds(3));
+      }
+    }
 
     assertCancelledAfter20Seconds();
   }

@@ -74,7 +74,7 @@ public final class PresencePublisher {
     }
   }
 
-  /** Call for each frame, and each close, that a client of the session has sent. */
+  /** Call for each frame from a client of the session, and each close other than a timeout. */
   public void onClientInput(long sessionId) {
     if (!unconfirmedIds.isEmpty()
         && !isResuming()

@@ -74,7 +74,7 @@ public final class Session {
   private long throttleEndNs;
   private boolean pageTimerScheduled;
   private boolean closed;
-  private boolean closedWithError;
+  private boolean timedOut;
 
   public Session(LoopContext context, SessionTable table, Connection connection) {
     loop = context.loop();
@@ -446,12 +446,12 @@ public final class Session {
         "code", code, "message", message, "address", connection.describeAddress());
     sendError(code, message);
     connection.close();
-    closedWithError = true;
+    timedOut = code == SessionError.Code.TIMEOUT;
     markClosed();
   }
 
-  boolean wasClosedWithError() {
-    return closedWithError;
+  boolean hasTimedOut() {
+    return timedOut;
   }
 
   public void markClosed() {

@@ -40,7 +40,8 @@ public final class SessionTable {
   }
 
   /**
-   * Sets what gets the ID of a cancel-on-disconnect session at each frame or close of its client.
+   * Sets what gets the ID of a cancel-on-disconnect session at each frame of its client, and at
+   * each close other than a timeout.
    */
   public void setInputListener(LongConsumer listener) {
     inputListener = listener;
@@ -68,7 +69,8 @@ public final class SessionTable {
 
   /** Releases the slot of a closed session, now or in a later {@link #releaseIdleSlots}. */
   void removeSession(Session session) {
-    if (!session.wasClosedWithError()) {
+    // Only a timeout shows that the client may have vanished during a pause of the gateway.
+    if (!session.hasTimedOut()) {
       reportInput(session);
     }
     if (!tryReleaseSlot(session)) {

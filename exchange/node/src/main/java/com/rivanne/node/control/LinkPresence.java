@@ -137,6 +137,7 @@ public final class LinkPresence {
       markSessionsUnconfirmed();
     }
     if (!isResponsive()) {
+      restartPeriodsAwaitingEvent();
       logons.forEach(allLinks::onUnconfirmedDisconnect);
     }
   }
@@ -218,9 +219,23 @@ public final class LinkPresence {
     // After a pause, a session may have moved to a gateway loop whose new link is not yet open.
     if (isResponsive() && !allLinks.wasPausedRecently()) {
       silentTicks = MAX_SILENT_TICKS;
+      restartPeriodsAwaitingEvent();
       long nowNs = allLinks.getTimeNs();
       logons.forEach((sessionId, logon) -> reportDisconnect(sessionId, logon, nowNs));
     }
+  }
+
+  /**
+   * Call when the link is lost. Its gateway had resumed with these connections and can no longer
+   * report which clients were alive, so each session gets a whole period for its failover.
+   */
+  private void restartPeriodsAwaitingEvent() {
+    logons.forEach(
+        (sessionId, logon) -> {
+          if (idsAwaitingEvent.contains(sessionId)) {
+            allLinks.onDisconnect(sessionId, logon, allLinks.getTimeNs());
+          }
+        });
   }
 
   private boolean isResponsive() {
