@@ -15,10 +15,10 @@ Logon, or with whole seconds, the delayed messages equal those of an ordinary en
 
 **Tests.** `FixNewDayLogonTest.shouldNotExecuteRepeatBehindDelayedLogon` and `shouldNotExecuteRepeatSentAfterPauseBehindDelayedLogon`.
 `FixRandomizedCloseTest` runs with skewed gateway clocks again. It excuses a reused ID only within that skew and a round trip of the open, or if
-the engine bursts or leaves before it has answered any TestRequest.
+the engine leaves before it has answered any TestRequest.
 
-**Cost.** In a day's first 2 minutes, the order of such an engine under a reused ID gets `unknown` before a Logout or a burst, and is not executed
-before a disconnect.
+**Cost.** In a day's first 2 minutes, the order of such an engine under a reused ID gets `unknown` before a Logout, and is not executed
+before a disconnect. The same cost before a burst is [fixed](fix-opening-burst.md).
 
 **Still open.** A mass cancel can still repeat in this way. And if a reset follows that disconnect, the order gets no answer, like any
 request whose rejection was unconfirmed. Executing it is unsafe, and the final save precedes its result, so an answer would need every pending request

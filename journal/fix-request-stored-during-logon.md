@@ -8,8 +8,8 @@ today's orders stayed live. Cancels and orders fared the same.
 **Cause.** The engine stores such a message, and sends it with `PossDupFlag` when the gateway finds the gap. With a `MsgSeqNum` above the
 Logon's, that flag made the request one of any day.
 
-**Fix.** Once a connection has had a gap, such a request is dated by `TransactTime` and `OrigSendingTime`, as an unflagged one is. A flag
-that the gateway cannot have asked for keeps its effect.
+**Fix.** In a resend that the gateway has asked for, such a request is dated by `TransactTime` and `OrigSendingTime`, as an unflagged one is. Any
+other flag keeps its effect. The first version [trusted every flag after a gap](fix-flagged-repeat-after-gap.md).
 
 **Test.** `FixNewDayLogonTest.shouldExecuteRequestsStoredBetweenLogonAndItsAnswer`.
 

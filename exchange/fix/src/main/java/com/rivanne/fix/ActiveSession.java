@@ -18,6 +18,7 @@ import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
+import quickfix.field.PossDupFlag;
 import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
@@ -60,6 +61,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final FixCounters counters;
   private final InitiatorClock clock;
   private final InboundGap inboundGap = new InboundGap();
+  private final PossDupTracker possDups;
   private final ClientSession client;
   private final RequestDays requestDays;
   private final long startedAtNs;
@@ -76,7 +78,6 @@ final class ActiveSession implements FixEngine.Listener {
   private long logoutArrivalTimeNs;
   // What the initiator's Logout expects, as after a second restore of one backup; otherwise 0.
   private int logoutExpectedSequence;
-  private boolean gapDetected;
   private boolean closed;
 
   ActiveSession(VenueSession venue, FixLink link, Message logon, Runnable closeHandler) {
@@ -114,7 +115,7 @@ final class ActiveSession implements FixEngine.Listener {
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
     possibleRefusalCount = options.logonSequence() - initialState.nextInboundSequence();
-    gapDetected = possibleRefusalCount > 0;
+    possDups = new PossDupTracker(options.logonSequence(), possibleRefusalCount > 0);
   }
 
   void answerLogon(long arrivalTimeNs) {
@@ -149,7 +150,7 @@ final class ActiveSession implements FixEngine.Listener {
 
   /** Notes that no further message can arrive. */
   void endInput() {
-    orderEntry.endInput();
+    orderEntry.getDayStamper().endInput();
   }
 
   /** Ends a wait for pending requests or the listing early, with the effect of its timeout. */
@@ -169,6 +170,43 @@ final class ActiveSession implements FixEngine.Listener {
         && !listingBarrier.isPausingInput();
   }
 
+  /** Returns whether input is paused until a Heartbeat is found in it, which dates the requests. */
+  boolean needsLookahead() {
+    return orderEntry.getDayStamper().needsLookahead();
+  }
+
+  /** Resumes the input without that Heartbeat. */
+  void endLookahead() {
+    orderEntry.getDayStamper().endLookahead();
+  }
+
+  /** Shows a held message to the clock only. Call in arrival order, before {@link #onMessage}. */
+  void inspectMessage(String text) {
+    try {
+      if (text.equals(FixFrameDecoder.GARBLED_INPUT)) {
+        endLookahead();
+        return;
+      }
+      Message message = MessageParser.parseMessage(text);
+      switch (Fields.getMessageType(message)) {
+        // The initiator may send no Heartbeat until these are answered.
+        case MsgType.LOGON, MsgType.LOGOUT, MsgType.RESEND_REQUEST -> endLookahead();
+        case MsgType.HEARTBEAT -> {
+          if (delivery.isProbeAnswer(message)) {
+            clock.addRoundTrip(message, delivery.getProbeStartNs(), loop.getTimeNs());
+          } else {
+            clock.applyHeartbeat(message, loop.getTimeNs());
+          }
+          orderEntry.onTick();
+        }
+        default -> clock.addMessage(message, loop.getTimeNs());
+      }
+    } catch (InvalidMessage | FieldNotFound | FieldException _) {
+      // What follows may be text within one of its fields.
+      endLookahead();
+    }
+  }
+
   /** Returns the requested reset once every earlier request has been answered, or null. */
   @Nullable Reset findReadyReset() {
     boolean ready = store.isIdle() && !orderEntry.hasPendingRequests();
@@ -186,12 +224,15 @@ final class ActiveSession implements FixEngine.Listener {
         return;
       }
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+      possDups.addMessage(
+          sequence,
+          Fields.getFlag(message.getHeader(), PossDupFlag.FIELD),
+          messages.getNextTargetMsgSeqNum());
       if (sequence > MAX_SEQUENCE) {
         logOut("MsgSeqNum exceeds " + MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
       } else if (sequence <= messages.getNextTargetMsgSeqNum()) {
         dispatchMessage(message);
       } else if (gapBudget.tryAddMessage(text.length(), message.isAdmin())) {
-        gapDetected = true;
         dispatchMessage(message);
         repeatOverdueResendRequest(sequence);
       } else {
@@ -281,7 +322,11 @@ final class ActiveSession implements FixEngine.Listener {
     possibleRefusalCount -= resent ? 1 : 0;
     var request =
         new FixRequest(
-            message, sequence, resent, resent ? requestDays.getDay(sequence) : 0, gapDetected);
+            message,
+            sequence,
+            resent,
+            resent ? requestDays.getDay(sequence) : 0,
+            possDups.isUnsolicited(sequence));
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
     }
@@ -324,7 +369,7 @@ final class ActiveSession implements FixEngine.Listener {
         logoutExpectedSequence = parseExpectedSequence(message);
         deferredLogout = message;
         logoutArrivalTimeNs = loop.getTimeNs();
-        orderEntry.endInput();
+        orderEntry.getDayStamper().endInput();
         processDeferredLogout();
       }
       case MsgType.HEARTBEAT -> {

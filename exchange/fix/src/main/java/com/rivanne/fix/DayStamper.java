@@ -33,8 +33,10 @@ final class DayStamper {
   private static final long ANNOUNCEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   // TransactTime is rounded down, which must not put an order before the expiry that caused it.
   private static final long TIMESTAMP_RESOLUTION_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  // The session must not pause its input, which contains the awaited Heartbeat.
+  // Below the number of pending requests at which the session pauses its input.
   private static final int MAX_REQUESTS_AWAITING_CLOCK = 1024;
+  // Ends before the waiting cancels time out, so that the LogonExchange still dates them.
+  private static final long LOOKAHEAD_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(2500);
   // Below the time for which a closed session keeps its connection to the gateway.
   private static final long CLOSE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   // Well above the interval of a session's ticks.
@@ -59,6 +61,7 @@ final class DayStamper {
   private long stallEndNs;
   // No Heartbeat can follow.
   private boolean inputEnded;
+  private boolean lookaheadEnded;
   private boolean closeTimedOut;
 
   private record WaitingRequest(
@@ -120,6 +123,10 @@ final class DayStamper {
   /** Reads the announced day, and releases the waiting requests if that is current. */
   void checkDay() {
     detectStall();
+    if (needsLookahead()) {
+      long waitNs = loop.getTimeNs() - waitingRequests.element().times().arrivalTimeNs();
+      lookaheadEnded = waitNs >= LOOKAHEAD_TIMEOUT_NS;
+    }
     int announcedDay = client.getLogon().tradingDay();
     recordOpenDay(announcedDay, loop.getTimeNs());
     boolean current = queriedShards.isEmpty() && announcedDay >= latestOpenDay;
@@ -129,6 +136,23 @@ final class DayStamper {
         releaseRequest(waitingRequests.remove(), creationTime);
       }
     }
+  }
+
+  /**
+   * Returns whether no further request can wait for the clock's first round trip. The session must
+   * then pause its input, and search that for the Heartbeat.
+   */
+  boolean needsLookahead() {
+    return waitingRequests.size() > MAX_REQUESTS_AWAITING_CLOCK
+        && !clock.hasRoundTrip()
+        && !inputEnded
+        && !lookaheadEnded;
+  }
+
+  /** Makes {@link #needsLookahead} false from now on. */
+  void endLookahead() {
+    lookaheadEnded = true;
+    checkDay();
   }
 
   /** Stops waiting for the initiator's Heartbeat. */
@@ -179,7 +203,8 @@ final class DayStamper {
   private boolean awaitClock(WaitingRequest waiting) {
     TimeInterval creationTime = computeCreationTime(waiting);
     DayRange range = findDays(waiting, creationTime);
-    return !canAwaitHeartbeat()
+    boolean canWait = canAwaitHeartbeat() || (needsLookahead() && !waiting.request().isCancel());
+    return !canWait
         || (!containsOpen(waiting.shard(), creationTime)
             && range.earliestDay() == range.latestDay())
         || clock.verifyOffset(waiting.times().arrivalTimeNs(), loop.getTimeNs());

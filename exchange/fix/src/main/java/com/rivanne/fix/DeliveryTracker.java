@@ -169,11 +169,15 @@ final class DeliveryTracker {
     }
   }
 
+  boolean isProbeAnswer(Message heartbeat) {
+    String id = Fields.getText(heartbeat, TestReqID.FIELD, "");
+    return probe != null && id.equals(Integer.toString(probe.messageSequence()));
+  }
+
   /** Returns whether {@code heartbeat} answers the latest probe. */
   boolean applyHeartbeat(Message heartbeat) {
     Probe answered = probe;
-    String id = Fields.getText(heartbeat, TestReqID.FIELD, "");
-    if (answered == null || !id.equals(Integer.toString(answered.messageSequence()))) {
+    if (answered == null || !isProbeAnswer(heartbeat)) {
       return false;
     }
     probe = null;

@@ -3,7 +3,6 @@ package com.rivanne.fix;
 import java.util.Arrays;
 import quickfix.Message;
 import quickfix.field.MsgType;
-import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 
 /**
@@ -31,16 +30,17 @@ final class FixRequest {
    * @param sequence its MsgSeqNum
    * @param resent whether it precedes this connection's Logon, so that another may have received it
    * @param tradingDay the earliest day on which that can have happened, or 0 unless {@code resent}
-   * @param followsGap whether the connection has had an inbound gap, and so asked for a resend
+   * @param unsolicitedPossDup whether it has PossDupFlag outside a resend that the gateway asked
+   *     for
    */
-  FixRequest(Message message, int sequence, boolean resent, int tradingDay, boolean followsGap) {
+  FixRequest(
+      Message message, int sequence, boolean resent, int tradingDay, boolean unsolicitedPossDup) {
     this.sequence = sequence;
     this.resent = resent;
     this.tradingDay = tradingDay;
     type = Fields.getMessageType(message);
     possResend = Fields.getFlag(message.getHeader(), PossResend.FIELD);
-    unsolicitedPossDup =
-        !resent && !followsGap && Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
+    this.unsolicitedPossDup = unsolicitedPossDup;
     String[] values = new String[ECHOED_TAGS.length];
     Arrays.setAll(values, index -> Fields.getText(message, ECHOED_TAGS[index], ""));
     echoedValues = String.join(DELIMITER, values);

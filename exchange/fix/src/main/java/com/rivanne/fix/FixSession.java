@@ -4,8 +4,6 @@ import com.rivanne.fix.FixCounters.Counter;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quickfix.InvalidMessage;
@@ -22,7 +20,6 @@ public final class FixSession {
   // With the final timeout, no longer than a connection can remain after a takeover.
   private static final int DRAIN_TIMEOUT_TICKS = 40;
   private static final int CANCEL_ON_DISCONNECT_DRAIN_TIMEOUT_TICKS = 10;
-  private static final int MAX_HELD_BYTES = 64 << 10;
   // Covers the time since the last tick, also if this one is late.
   private static final long MAX_PEER_IDLE_NS = 3 * TICK_NS;
 
@@ -31,7 +28,7 @@ public final class FixSession {
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
   // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
-  private final Queue<String> heldMessages = new ArrayDeque<>();
+  private final HeldInput heldMessages;
   private Message logon = new Message();
   private long logonArrivalTimeNs;
   // The connection's first message, until it is answered.
@@ -39,7 +36,6 @@ public final class FixSession {
   private @Nullable VenueSession venueSession;
   private @Nullable ActiveSession active;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
-  private int heldBytes;
   // The ticks since the connection closed with held input, and the oldest request at the last one.
   private int drainTickCount;
   private int oldestPendingSequence;
@@ -49,6 +45,7 @@ public final class FixSession {
 
   public FixSession(Venue venue, FixLink link) {
     this.venue = venue;
+    heldMessages = new HeldInput(venue.limits().getInputBlockPermits());
     this.link = new DetachableLink(venue.loop(), link, this::onWritable);
     resumeTask = new DeferredTask(venue.loop(), this::processHeldMessages);
     timer = venue.loop().scheduleRepeating(TICK_NS, this::onTick);
@@ -63,8 +60,7 @@ public final class FixSession {
       logonArrivalTimeNs = venue.loop().getTimeNs();
       startLogon(text);
     } else {
-      heldMessages.add(text);
-      heldBytes += text.length();
+      heldMessages.addMessage(text);
       if (active != null && !(active.canAcceptMessage() && link.isWritable())) {
         active.restartHeartbeatTimeout();
       }
@@ -159,19 +155,29 @@ public final class FixSession {
     while (active != null
         && venueSession != null
         && !closed
+        && tryFinishLookahead(active)
         && active.canAcceptMessage()
         && !heldMessages.isEmpty()
         && link.isWritable()
         && venueSession
             .getListingBarrier()
-            .tryAdmitMessage(heldMessages.element(), heldMessages.size())) {
-      String text = heldMessages.remove();
-      heldBytes -= text.length();
-      active.onMessage(text);
+            .tryAdmitMessage(heldMessages.getFirstMessage(), heldMessages.countMessages())) {
+      active.onMessage(heldMessages.removeFirstMessage());
     }
     startRequestedReset();
     closeSessionIfDrained();
     updateReading();
+  }
+
+  /** Returns false if the session is closed, or needs a Heartbeat that may still arrive. */
+  private boolean tryFinishLookahead(ActiveSession session) {
+    while (session.needsLookahead() && heldMessages.hasUninspectedMessages()) {
+      session.inspectMessage(heldMessages.inspectNextMessage());
+    }
+    if (session.needsLookahead() && (link.isDetached() || !heldMessages.tryReserveCapacity())) {
+      session.endLookahead();
+    }
+    return !closed && !session.needsLookahead();
   }
 
   /** Ends the active session. The save of the reset state starts the next, as after any Logon. */
@@ -224,6 +230,7 @@ public final class FixSession {
       if (venue.limits().isStopping()) {
         closeSession();
       } else if (venue.limits().tryAddSession(token)) {
+        heldMessages.setToken(token);
         venueSession = new VenueSession(venue, options, token, new VenueListener());
       } else {
         logOut("the credential has too many FIX sessions on this gateway");
@@ -246,7 +253,7 @@ public final class FixSession {
       }
     }
     if (active != null && !closed) {
-      if (heldBytes >= MAX_HELD_BYTES
+      if (heldMessages.isFull()
           && (link.isWritable() || link.getPeerIdleTimeNs() <= MAX_PEER_IDLE_NS)) {
         // The gateway has stopped reading, so the silence is not the initiator's.
         active.restartHeartbeatTimeout();
@@ -283,13 +290,14 @@ public final class FixSession {
   /** Applies back-pressure in both directions. */
   private void updateReading() {
     if (venueSession != null) {
-      link.setReadingEnabled(active != null && heldBytes < MAX_HELD_BYTES);
+      link.setReadingEnabled(active != null && (!heldMessages.isFull() || active.needsLookahead()));
       venueSession.setReportsEnabled(!closed && link.isWritable());
     }
   }
 
   private void releaseResources() {
     timer.cancel();
+    heldMessages.releasePermits();
     if (venueSession != null) {
       venueSession.close();
     }

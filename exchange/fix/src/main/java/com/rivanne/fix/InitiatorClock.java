@@ -230,6 +230,11 @@ final class InitiatorClock {
     return true;
   }
 
+  /** Returns whether a round trip has bounded the offset since the last step. */
+  boolean hasRoundTrip() {
+    return minOffset != null;
+  }
+
   /** Returns the history by the wall clock, with the current offset. */
   ClockHistory captureHistory(long nowNs, long wallTimeUs, boolean connectionClosed) {
     long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);

@@ -121,8 +121,8 @@ final class OrderEntry implements ReportRelay.Gate {
     days.checkDay();
   }
 
-  void endInput() {
-    days.endInput();
+  DayStamper getDayStamper() {
+    return days;
   }
 
   boolean hasPendingRequests() {

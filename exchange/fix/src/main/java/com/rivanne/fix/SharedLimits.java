@@ -13,12 +13,15 @@ public final class SharedLimits {
   private static final long HEAP_BYTES_PER_GAP_BYTE = 256;
   // About eight times the size of the longest list of a mass status.
   private static final long HEAP_BYTES_PER_LONG_LIST = 256 << 20;
+  // 32 times the size of a block of HeldInput.
+  private static final long HEAP_BYTES_PER_INPUT_BLOCK = 2 << 20;
 
   private final int maxConnectionCount;
   private final Semaphore orderPermits;
   private final Semaphore gapPermits;
   private final FairPermits sessionPermits;
   private final FairPermits longListPermits;
+  private final FairPermits inputBlockPermits;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final FixCounters counters = new FixCounters();
 
@@ -31,6 +34,7 @@ public final class SharedLimits {
         new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_GAP_BYTE, 0, Integer.MAX_VALUE));
     sessionPermits = new FairPermits(maxConnectionCount);
     longListPermits = new FairPermits(Math.max(2, (int) (maxHeapBytes / HEAP_BYTES_PER_LONG_LIST)));
+    inputBlockPermits = new FairPermits((int) (maxHeapBytes / HEAP_BYTES_PER_INPUT_BLOCK));
   }
 
   FixCounters getCounters() {
@@ -51,6 +55,10 @@ public final class SharedLimits {
 
   FairPermits getLongListPermits() {
     return longListPermits;
+  }
+
+  FairPermits getInputBlockPermits() {
+    return inputBlockPermits;
   }
 
   synchronized boolean tryAddSession(String token) {

@@ -4,6 +4,8 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.fix.SharedLimits;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,14 +79,74 @@ class FixNewDayLogonTest extends FixScenario {
     logOnWithReset(pipelined);
 
     buyer.sendMessage(ORDER + "a");
+    sendBurst(1100);
+    runFor(5);
+
+    assertThat(countMessages("11=a|150=0")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReadHeartbeatBehindBurstWithinMemoryLimit(boolean exceedsLimit) {
+    buyer.limits = new SharedLimits(exceedsLimit ? 4 << 20 : 1 << 30);
+    closeDayWhileDisconnected();
+    logOnWithReset(true);
+
+    buyer.sendMessage(ORDER + "a");
+    sendBurst(5000);
+    runFor(5);
+
+    assertThat(countMessages("11=a|150=0")).isEqualTo(exceedsLimit ? 0 : 1);
+    assertThat(countMessages("379=a|58=unknown: trading_day_required"))
+        .isEqualTo(exceedsLimit ? 1 : 0);
+  }
+
+  @Test
+  void shouldExecuteMassCancelWithinBurstWithoutHeartbeat() {
+    buyer.limits = new SharedLimits(1 << 30);
+    closeDayWhileDisconnected();
+    assertAnswers(observer, "35=D|55=SIM0|54=2|40=2|44=20|11=b|38=1", "150=0");
+    logOnWithReset(true);
+    buyer.dropInput();
+
+    sendBurst(10);
+    buyer.sendMessage(MASS_CANCEL);
     for (int index = 0; index < 1100; index++) {
-      buyer.sendMessage(ORDER + index);
+      buyer.sendMessage(ORDER + "later" + index);
     }
     runFor(5);
 
-    assertThat(countMessages("11=a|150=0")).isEqualTo(pipelined ? 0 : 1);
-    assertThat(countMessages("379=a|58=unknown: trading_day_required"))
-        .isEqualTo(pipelined ? 1 : 0);
+    assertThat(observer.received)
+        .map(message -> selectFields(message, "11=|150="))
+        .contains("11=b|150=4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotExecuteFlaggedRepeatAfterGap(boolean gapPrecedesLogon) throws IOException {
+    closeDayWhileDisconnected();
+    if (gapPrecedesLogon) {
+      buyer.sendMessage(ORDER + "stored");
+    }
+    buyer.setConnecting(true);
+    runFor(3);
+    if (!gapPrecedesLogon) {
+      buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
+      buyer.sendMessage(ORDER + "queued");
+      runFor(3);
+    }
+
+    assertFlaggedRepeatIsNotExecuted();
+  }
+
+  @Test
+  void shouldNotExecuteFlaggedRepeatThatRevealsGap() throws IOException {
+    closeDayWhileDisconnected();
+    buyer.setConnecting(true);
+    runFor(3);
+    buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
+
+    assertFlaggedRepeatIsNotExecuted();
   }
 
   @Test
@@ -177,9 +239,7 @@ class FixNewDayLogonTest extends FixScenario {
     logOnWithReset(true);
     run.simulator().runFor(pauseAfterLogon);
     buyer.sendMessage(ORDER + "b");
-    for (int index = 0; index < burstSize; index++) {
-      buyer.sendMessage(ORDER + index);
-    }
+    sendBurst(burstSize);
     buyer.endConnection(sendsLogout);
     observer.sendMessage(ORDER + "b");
     waitUntil(() -> !observer.received.isEmpty());
@@ -189,6 +249,20 @@ class FixNewDayLogonTest extends FixScenario {
         .map(message -> selectFields(message, "11=|150="))
         .filteredOn(fields -> fields.startsWith("11=b|"))
         .containsExactly("11=b|150=0", "11=b|150=C");
+  }
+
+  private void assertFlaggedRepeatIsNotExecuted() throws IOException {
+    buyer.sendWithPossDup(ORDER + "a");
+    runFor(3);
+
+    assertThat(countMessages("11=a|150=0")).isZero();
+    assertThat(countMessages("11=a|150=I|39=C")).isOne();
+  }
+
+  private void sendBurst(int orderCount) {
+    for (int index = 0; index < orderCount; index++) {
+      buyer.sendMessage(ORDER + index);
+    }
   }
 
   private void closeDayWhileDisconnected() {

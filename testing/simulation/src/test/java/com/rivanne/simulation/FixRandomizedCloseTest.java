@@ -177,7 +177,7 @@ class FixRandomizedCloseTest {
       logOnEngine(choices.drawPercent(resetPercent));
     }
 
-    /** Call when the gateway can no longer wait for the answer to its TestRequest. */
+    /** Call when the engine ends its connection. */
     private void allowAnswersWithoutRoundTrip() {
       if (!engine.hasCompletedRoundTrip()) {
         allowAnswers(
@@ -214,9 +214,6 @@ class FixRandomizedCloseTest {
           .forEach(this::sendOrder);
       boolean bursts = orders.size() < REUSABLE_ID_COUNT + BURST_SIZE && random.nextInt(4) == 0;
       sendNewOrders(bursts ? BURST_SIZE : 1);
-      if (bursts) {
-        allowAnswersWithoutRoundTrip();
-      }
       waitUntil(engine.session::isLoggedOn);
       resendEndNs = resets ? 0 : run.getTimeNs() + Duration.ofMillis(100).toNanos();
     }

@@ -31,13 +31,17 @@ import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.field.BeginString;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.Password;
+import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
+import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
+import quickfix.field.TargetCompID;
 import quickfix.field.TestReqID;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
@@ -171,6 +175,24 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
             "35=%s|34=%d|49=%s|56=%s|%s|"
                 .formatted(
                     messageType, sequence, id.getSenderCompID(), id.getTargetCompID(), body)));
+  }
+
+  /** Sends a request under a new MsgSeqNum with PossDupFlag, which QuickFIX/J would remove. */
+  void sendWithPossDup(String fields) throws IOException {
+    Message message = parseFields(fields);
+    Message.Header header = message.getHeader();
+    SessionID id = session.getSessionID();
+    int sequence = session.getExpectedSenderNum();
+    session.setNextSenderMsgSeqNum(sequence + 1);
+    header.setString(BeginString.FIELD, id.getBeginString());
+    header.setString(SenderCompID.FIELD, id.getSenderCompID());
+    header.setString(TargetCompID.FIELD, id.getTargetCompID());
+    header.setInt(MsgSeqNum.FIELD, sequence);
+    header.setBoolean(PossDupFlag.FIELD, true);
+    applySimulatedClock(message);
+    header.setString(OrigSendingTime.FIELD, getField(message, SendingTime.FIELD));
+    session.getStore().set(sequence, message.toString());
+    link.send(message.toString());
   }
 
   void setConnecting(boolean value) {
