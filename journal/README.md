@@ -329,11 +329,14 @@ Start with the [baseline](baseline.md).
 - [A later day's rejection answered the retry of an archived order](rejection-given-to-an-archived-order.md)
 - [`renew` skipped nodes that another directory had added](renewal-of-added-nodes.md)
 - [Report times fell, and shards without a false report stood still](report-times-that-fell.md)
-- [Open: resting orders can exhaust the heap of every replica](resting-orders-fill-the-heap.md)
+- [Resting orders exhausted the heap of every replica](resting-orders-fill-the-heap.md)
 - [`restore` wrote to the backup](restore-from-read-only-media.md)
 - [Restores of two backups shared IDs after one recovery between them](restores-of-two-backups.md)
 - [A stalled history worker and a follower that saved space stopped settlement](stalled-worker-beside-a-full-follower.md)
 - [`up NODE` on another machine started a second process and reported success](up-on-another-machine.md)
+- [A flagged FIX repeat that executed after a sequence gap](fix-flagged-repeat-after-gap.md)
+- [FIX orders of an opening burst that got `unknown`](fix-opening-burst.md)
+- [A sole voter waited for a dead node that never held its shard](sole-voter-awaits-an-unrelated-node.md)
 
 ## Past runs
 

@@ -33,8 +33,8 @@ No seed was removed or changed, and no limit of `fault-test`.
 | `FixLimitsTest` | Waits instead of shifting the wall clock, which heartbeats now ignore | Stricter. It now asserts that input is paused. |
 | `FixRandomizedCloseTest` | Synchronized the gateways' clocks after a seed got `unknown` | Was too loose. It runs with skew again, and allows `unknown` for that much longer after the open. |
 | The same, and `FixNewDayLogonTest` | Excused reused IDs of an engine that sends before the Logon's answer | Looser, as [the cost of a fix](fix-order-behind-delayed-logon.md). The check for doubled orders is unchanged. |
-| `FixRandomizedCloseTest` | Excuses every reused ID of a connection that answered no TestRequest, not only those of its last 1.5 s | **Too loose.** A gateway that never sends the TestRequest excuses itself. The excuse needs its time limit back. |
-| `FixDayOpenTest`, `FixVenueClockTest` | Expect `unknown` for a new order that is over 1 s old, and check the open with a mass cancel | Follows [the fix](fix-unobserved-clock-step.md), and stays exact. Three expected failures now pass. No case executes a new order under a reused ID while a shard's time is ahead. |
+| `FixRandomizedCloseTest` | Excuses every reused ID of a connection that answered no TestRequest, not only those of its last 1.5 s | Was too loose: a gateway that never sent the TestRequest excused itself. The limit of 1.5 s is back. |
+| `FixDayOpenTest`, `FixVenueClockTest` | Expect `unknown` for a new order that is over 1 s old, and check the open with a mass cancel | Follows [the fix](fix-unobserved-clock-step.md), and stays exact. Three expected failures now pass. A fresh order still executes while a shard's time is ahead, and the old order's `unknown` has an expected failure. |
 | `FixVenueClockTest` | Adds an event at the false time | Follows the fix: a shard without one returns to the real time. |
 | `SimulatedInitiator`, `ScriptedInitiator` | Timestamps follow the simulated time; output can be delayed | As strict. The simulated clock steps once it is 80 s from the real one, so a long case depends on the machine's speed. |
 | `InitiatorClockTest` | Checks an interval, not one time | Follows the fix. The delayed request has lost its lower limit, but two other cases check both ends. |
@@ -61,8 +61,8 @@ The other pages were compared with those of `ddc2b944`.
 
 | Promise | Now | Verdict |
 |---|---|---|
-| A report's time never falls | It falls once at the upgrade if it is over 10 s ahead of most clocks, even if it is right | **Narrowed.** `matching.md` and the README say so, and `guarantees.md` does not. An expected failure of `MatchingRoleTest` shows it. |
-| A minority may have two processes under one name | With five voters, or after a move, entries can be lost | **Open bug.** `consensus.md` and the README say so, and `guarantees.md` does not. Release 0.2.0 did not promise it. |
+| A report's time never falls | It falls once at the upgrade if it is over 10 s ahead of most clocks, even if it is right | **Narrowed.** `matching.md` and the README say so. An expected failure of `MatchingRoleTest` shows it. |
+| A minority may have two processes under one name | With five voters, or after a move, entries can be lost | **Open bug.** `consensus.md` and the README say so. Release 0.2.0 did not promise it. |
 | The grace period starts at once on a close | Up to 1 s later for a FIX session with held input | **Narrowed**, as [the cost of a fix](fix-held-input-at-disconnect.md). `matching.md` still says "at once". |
 | Without a resend flag, an earlier day's `ClOrdID` is a new request | In a day's first 2 minutes, an order that is over 1 s old gets `unknown` | Narrowed, as [the cost](fix-unobserved-clock-step.md) of not trading twice. |
 | A group makes progress while all of its replicas run | A sole voter also waits for the nodes of earlier placements, or for `trust` | Narrowed, as [the cost](old-disk-of-a-sole-voter.md) of losing no order. |

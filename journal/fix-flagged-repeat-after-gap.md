@@ -16,4 +16,4 @@ Logon's TestRequest.
 **Cost.** None.
 
 **Limit.** If such a repeat is itself lost in a gap, or directly continues the resend for the Logon, it has the same bytes as a new order that the
-engine had stored, and executes. `PossResend` has no such limit.
+engine had stored, and executes. `PossResend` has no such limit. `shouldNotExecuteFlaggedRepeatThatIsLostInGap` is expected to fail.

@@ -140,6 +140,21 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the resent repeat has the same bytes as a new order that the engine had stored",
+      withExceptions = AssertionError.class)
+  void shouldNotExecuteFlaggedRepeatThatIsLostInGap() throws IOException {
+    closeDayWhileDisconnected();
+    buyer.setConnecting(true);
+    runFor(3);
+    buyer.storeWithPossDup(ORDER + "a");
+    buyer.sendMessage(ORDER + "b");
+    runFor(3);
+
+    assertThat(countMessages("11=a|150=0")).isZero();
+  }
+
+  @Test
   void shouldNotExecuteFlaggedRepeatThatRevealsGap() throws IOException {
     closeDayWhileDisconnected();
     buyer.setConnecting(true);

@@ -180,9 +180,11 @@ class FixRandomizedCloseTest {
     /** Call when the engine ends its connection. */
     private void allowAnswersWithoutRoundTrip() {
       if (!engine.hasCompletedRoundTrip()) {
+        long startNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
         allowAnswers(
             orders.stream()
                 .skip(firstOrderIndexOfConnection)
+                .filter(order -> order.creationTimeNs >= startNs)
                 .filter(order -> Integer.parseInt(order.id) < REUSABLE_ID_COUNT));
       }
     }

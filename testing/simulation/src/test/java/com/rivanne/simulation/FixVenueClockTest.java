@@ -39,6 +39,14 @@ class FixVenueClockTest extends FixScenario {
   }
 
   @Test
+  void shouldExecuteFreshOrderWhileShardTimeIsAhead() {
+    closeDayWithShardTimeAhead();
+    restartNodes(cluster.getNodes(Role.GATEWAY));
+
+    assertAnswers(logOn("OTHER", "RIVANNE", Map.of(7001, "1")), ORDER, "150=0");
+  }
+
+  @Test
   void shouldAnswerUnknownIfAllNodesRestartWhileShardTimeIsAhead() {
     long creationTimeNs = closeDayWithShardTimeAhead();
     restartNodes(cluster.getNodes());

@@ -179,6 +179,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
   /** Sends a request under a new MsgSeqNum with PossDupFlag, which QuickFIX/J would remove. */
   void sendWithPossDup(String fields) throws IOException {
+    link.send(storeWithPossDup(fields));
+  }
+
+  /** As {@link #sendWithPossDup}, but only a resend delivers the message. Returns its text. */
+  String storeWithPossDup(String fields) throws IOException {
     Message message = parseFields(fields);
     Message.Header header = message.getHeader();
     SessionID id = session.getSessionID();
@@ -192,7 +197,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     applySimulatedClock(message);
     header.setString(OrigSendingTime.FIELD, getField(message, SendingTime.FIELD));
     session.getStore().set(sequence, message.toString());
-    link.send(message.toString());
+    return message.toString();
   }
 
   void setConnecting(boolean value) {
