@@ -14,6 +14,9 @@ three quarters of it, a leader refuses only the firms that dominate its shard. I
 **Wrong guess.** Allocated memory alone seemed the safe measure. But arrays grow in steps and never shrink, so a node could stay above the limit without any
 order. The limit now also requires that the live orders fill an eighth of it.
 
+An independent test of this fix (a model) found the same mistake in the first limit: after one peak, an empty exchange held each firm to about 256 orders
+in a shard. That limit now starts at a quarter of the shard's peak. Allowing the whole peak would let one firm reach the limit that refuses all.
+
 **Tests.** `HeapLimitTest` and `HeapBudgetTest`. On real processes with heaps of 1 GiB, one run each, toward 3,400,000 orders of 20 firms in one shard:
 
 | IDs | Before | After |
@@ -31,4 +34,7 @@ about 2,000,000 orders with numeric IDs in one shard, which is fewer than it som
 - The first limit uses only the leader's heap. If a follower's is much smaller, one firm can still make that node's shards refuse everybody.
   `HeapLimitTest.shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower` is expected to fail.
 - Four or more firms that fill and empty one shard after another can still exhaust a heap, because empty books keep their arrays until a restart.
+  The independent test showed it with 512 MiB. For the same reason the first limit lasts until a restart. `HeapBudgetTest` and `HeapLimitTest` each have an
+  expected failure. Rebuilding a mostly empty `OrderStore` would fix both.
+- Evenly filled shards all double their arrays between two checks, and an idle node with 64 shards uses 110 MB. That test exhausted heaps of 256 and 512 MiB so, but not of 1 GiB.
 - Checkpoints, of up to 64 MiB in a shard, and the snapshots that backups pin are not counted.

@@ -81,6 +81,19 @@ class HeapLimitTest {
   }
 
   @Test
+  void shouldLetOneFirmReuseTheMemoryOfCancelledOrders() {
+    assertOneFirmReusesMemory(0.2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Books never shrink, so the node stays near its limit until it restarts",
+      withExceptions = AssertionError.class)
+  void shouldLetOneFirmReuseHalfOfTheMemoryOfCancelledOrders() {
+    assertOneFirmReusesMemory(0.5);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A leader refuses dominant firms only when its own heap is near the limit",
       withExceptions = AssertionError.class)
@@ -92,9 +105,22 @@ class HeapLimitTest {
     assertThat(submitOrder(firstFirm + 1, "other")).isEqualTo(Reason.NONE);
   }
 
-  private void submitOrdersUntilRefusal(IntUnaryOperator firmByIndex) {
+  private void assertOneFirmReusesMemory(double fraction) {
+    int peakCount = submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+    IntStream.range(firstFirm, firstFirm + ADDED_FIRM_COUNT).forEach(this::cancelOrders);
+
+    for (int index = 0; index < peakCount * fraction; index++) {
+      assertThat(submitOrder(firstFirm, "again-" + index))
+          .as("order %d", index)
+          .isEqualTo(Reason.NONE);
+    }
+  }
+
+  /** Returns the number of submitted orders. */
+  private int submitOrdersUntilRefusal(IntUnaryOperator firmByIndex) {
     boolean refused = false;
-    for (int firstIndex = 0; !refused; firstIndex += BATCH_SIZE) {
+    int firstIndex = 0;
+    for (; !refused; firstIndex += BATCH_SIZE) {
       assertThat(firstIndex).as("resting orders").isLessThan(MAX_ORDER_COUNT);
       List<Reason> reasons =
           IntStream.range(firstIndex, firstIndex + BATCH_SIZE)
@@ -109,6 +135,7 @@ class HeapLimitTest {
       refused = reasons.contains(Reason.DISK_FULL);
     }
     scenario.runFor(Duration.ofSeconds(2));
+    return firstIndex;
   }
 
   private void cancelOrders(int firm) {

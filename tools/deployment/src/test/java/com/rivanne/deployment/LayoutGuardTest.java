@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutGuardTest {
   private static final Listing BOLT_LISTING =
@@ -79,6 +80,27 @@ class LayoutGuardTest {
     checkSymbols("ACME", "BOLT");
 
     assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  @Test
+  @ExpectedToFail("A directory's first use cannot tell initial rows from appended ones")
+  void shouldAcceptTheRemovalOfARowThatWasAppendedBeforeTheFirstStart() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    checkSymbols("ACME", "PLANNED");
+
+    checkSymbols("ACME");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An instrument file needs no final line ending",
+      withExceptions = AssertionError.class)
+  void shouldRefuseAnInstrumentFileThatIsCutInItsLastCell() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    // The whole row was ACME,0.25.
+    Files.writeString(directory.getInstrumentFile(), "symbol,tick_size\nACME,0.2");
+
+    assertThatThrownBy(() -> LayoutGuard.checkLayout(directory)).hasMessageContaining("line");
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.rivanne.replication.HeapUsage;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapBudgetTest {
   private static final long MAX_HEAP_BYTES = 900;
@@ -16,6 +17,12 @@ class HeapBudgetTest {
 
     assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 2).isExceeded()).isFalse();
     assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 3).isExceeded()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("The limit assumes that new orders reuse the allocations of empty books")
+  void shouldBeExceededByAllocationsThatHaveMovedFromShardToShard() {
+    assertThat(new HeapBudget(MAX_HEAP_BYTES, 0, 890, 70).isExceeded()).isTrue();
   }
 
   @Test

@@ -56,6 +56,9 @@ public final class OrderStore {
   // A firm dominates a shard with more than this many orders, and this fraction of all.
   private static final int DOMINANT_ORDER_COUNT = 256;
   private static final int DOMINANT_SHARE_DIVISOR = 4;
+  // No firm dominates below this fraction of the most orders that the shard has held. So few orders
+  // allocate no records, and are too few for the limit that refuses all firms.
+  private static final int REUSABLE_SHARE_DIVISOR = 4;
 
   private final long hashMultiplier;
   private final RecordPool records;
@@ -120,6 +123,7 @@ public final class OrderStore {
     return request.getAction() == Action.NEW
         && request.getTimeInForce() == TimeInForce.DAY
         && request.getFirm() > 0
+        && orderCount > getHandleLimit() / REUSABLE_SHARE_DIVISOR
         && getOrderCount(request.getFirm())
             > Math.max(DOMINANT_ORDER_COUNT, orderCount / DOMINANT_SHARE_DIVISOR);
   }
