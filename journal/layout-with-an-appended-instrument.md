@@ -15,7 +15,12 @@ which `CommandLineTest` uses, and the fix was reverted.
 
 **Test.** `LayoutGuardTest`.
 
-**Cost.** Added rows that were copied from another directory are checked only against the shards' logs.
+**Regression.** An independent test of this fix (a model) found that rows which release 0.2.0 had added never became constraints, so `up`
+accepted two swapped symbols. The answers stayed right, since added instruments come from the logs. `up` now reads the additions from the shards once the cluster
+is ready, and records them. The test is `CommandLineTest.checkUnrecordedAddition`.
+
+**Cost.** Where nodes start without a whole `up`, added rows that were copied from another directory, or that an earlier release had not yet recorded,
+are checked only against the shards' logs.
 
 **Limit.** A directory's first use cannot tell initial rows from appended ones. A row that it, or an earlier release, has recorded must stay until the
 cluster has an added instrument and one of those commands has run in the directory.

@@ -52,6 +52,23 @@ class CommandLineTest extends UpFixture {
             "blocked,,40001,,all",
             "max_order_value,,all,99.5000,all");
     commands.runAsProcess("audit").assertSuccess();
+    checkUnrecordedAddition();
+  }
+
+  /** Release 0.2.0 wrote an addition to the instrument file, but not to the layout file. */
+  private void checkUnrecordedAddition() throws Exception {
+    Path instrumentFile = directory.resolve("cluster/cluster-instruments.csv");
+    Path layoutFile = directory.resolve("cluster/.layout");
+    String initialRows = Files.readString(instrumentFile);
+    Files.write(
+        layoutFile,
+        Files.readAllLines(layoutFile).stream().filter(line -> !line.contains(" NEW ")).toList());
+    Files.writeString(instrumentFile, initialRows + "NEW,0.5,32\n");
+    commands.runAsProcess("up").assertSuccess();
+
+    Files.writeString(instrumentFile, initialRows + "RENAMED,0.5,32\n");
+
+    assertThat(commands.runAsProcess("up").assertExitCode(2).stderr()).contains("is NEW on shard");
   }
 
   private void checkControls() throws Exception {

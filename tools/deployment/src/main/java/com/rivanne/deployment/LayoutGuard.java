@@ -73,6 +73,18 @@ public final class LayoutGuard {
   }
 
   /**
+   * Turns the rows of the instrument file that match {@code additions}, which the shards have
+   * confirmed, into constraints. An earlier release may have added them without recording them.
+   */
+  public static void confirmAdditions(ClusterDirectory directory, List<InstrumentConfig> additions)
+      throws IOException {
+    try (var _ = directory.lockFiles()) {
+      recordAdditions(directory, additions);
+    }
+    checkLayout(directory);
+  }
+
+  /**
    * Replaces the recorded rows after the initial instruments with {@code additions}, which the
    * shards have confirmed. The caller holds the lock of {@code directory}.
    */

@@ -11,6 +11,7 @@ import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.LayoutGuard;
 import com.rivanne.deployment.Listener;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.orchestration.ClusterSetup;
 import com.rivanne.orchestration.ClusterStarter;
 import com.rivanne.orchestration.OperatorConnection;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Parameters;
       "Returns once orders are accepted and epochs settle. The nodes keep running."
     })
 public final class UpCommand extends ClusterCommand {
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin PlanOptions planOptions = new PlanOptions();
 
   @Parameters(
@@ -65,6 +68,8 @@ public final class UpCommand extends ClusterCommand {
           getErr().println("Started, but " + ClientAccess.CLOSED_MESSAGE + ".");
           return ExitCode.SUCCESS;
         }
+        var venue = new VenueControls(connection.getSession(), LISTING_TIMEOUT);
+        LayoutGuard.confirmAdditions(directory, venue.readListing().join().instruments());
         printSummary(deployment.config());
         String fixAddresses = deployment.formatAddresses(Listener.FIX);
         if (!fixAddresses.isEmpty()) {

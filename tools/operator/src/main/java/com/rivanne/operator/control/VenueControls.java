@@ -95,6 +95,15 @@ public final class VenueControls {
     return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readState());
   }
 
+  /** Returns the latest listing of the shards that answer, or an empty one if none does. */
+  public CompletableFuture<Listing> readListing() {
+    return readStates()
+        .thenApply(
+            answers ->
+                findLatestListing(
+                    answers.values().values().stream().map(Outcome::controls).toList()));
+  }
+
   /**
    * Adds firms or instruments, and also opens any that an interrupted call has left. Needs every
    * shard.
