@@ -22,3 +22,6 @@ excuses a burst.
 read ahead are parsed twice.
 
 **Limit.** A burst that exceeds that time or memory is dated without the Heartbeat, as before.
+
+**Regression.** An independent test of this fix (a model) found that input which was read ahead counted as silence, so a session with a `HeartBtInt` of 1 was
+disconnected. Such input now restarts the timeout. `shouldNotTimeOutSendingInitiatorDuringLookahead` shows it.

@@ -61,7 +61,8 @@ public final class FixSession {
       startLogon(text);
     } else {
       heldMessages.addMessage(text);
-      if (active != null && !(active.canAcceptMessage() && link.isWritable())) {
+      if (active != null
+          && (active.needsLookahead() || !active.canAcceptMessage() || !link.isWritable())) {
         active.restartHeartbeatTimeout();
       }
     }

@@ -102,6 +102,27 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
+  void shouldNotTimeOutSendingInitiatorDuringLookahead() {
+    buyer.limits = new SharedLimits(1 << 30);
+    closeDayWhileDisconnected();
+    buyer.session.setHeartBeatInterval(1);
+    logOnWithReset(true);
+    buyer.dropInput();
+    buyer.setConnecting(false);
+    int earlierCloseCount = buyer.gatewayCloseCount;
+    sendBurst(1030);
+    // The initiator gets no input, and must not time out itself.
+    buyer.session.setHeartBeatInterval(600);
+
+    for (int index = 0; index < 30; index++) {
+      buyer.sendMessage(ORDER + "later" + index);
+      run.simulator().runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(buyer.gatewayCloseCount).isEqualTo(earlierCloseCount);
+  }
+
+  @Test
   void shouldExecuteMassCancelWithinBurstWithoutHeartbeat() {
     buyer.limits = new SharedLimits(1 << 30);
     closeDayWhileDisconnected();

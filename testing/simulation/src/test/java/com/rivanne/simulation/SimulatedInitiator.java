@@ -75,6 +75,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   boolean sendingTimeHasFraction = true;
   boolean transactTimeHasFraction = true;
   boolean sendsBeforeLogonAnswer;
+  int gatewayCloseCount;
   private LocalDateTime clockOrigin;
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -424,6 +425,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
     @Override
     public void close() {
+      gatewayCloseCount++;
       deliverInput(() -> session.disconnect("closed by the gateway", false));
     }
 
