@@ -1,7 +1,7 @@
 # Changed tests and checkers
 
 Every line of an existing test, fixture, checker, model, mutant or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
-`5a846a56` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
+`77569f36` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
 No seed was removed or changed, and no limit of `fault-test`.
 
 | Check | Change | Verdict |
@@ -54,6 +54,7 @@ No seed was removed or changed, and no limit of `fault-test`.
 | `mutants.toml` | Two mutants follow their code | `recovered-ledger-stays-open` had stopped applying with `fdeb068d`, and follows its code again. |
 | `write-stored-cluster` | Ignores an exit code if any row is `unknown` | Too loose. It now accepts only `trading_day_archived`. The stored answers have no other reason. |
 | The testers' [three changed scripts](changed-reproductions.md) | Follow the fixes in their set-up | Two are as strict, and that of the clock jump is stricter. |
+| `FixNewDayLogonTest` | Requires the execution of a pipelined burst, but lost its check for `unknown` | Was too loose. The check is back. |
 
 ## Narrowed promises
 
@@ -69,3 +70,4 @@ The other pages were compared with those of `ddc2b944`.
 | `rebalance` fills each running node | Not one below its reserve of disk space | Narrowed, as [a fix](drain-into-a-full-node.md). |
 | An order file may have any line ending | Its last row needs one if it could have been cut | Narrowed, as [the cost](truncated-rows.md) of executing no cut row. |
 | Restores share no ID within 11 months | 54 days if the earlier one was from the backup of a restored cluster | States [an open bug](restores-of-two-backups.md). |
+| A shard holds 4,000,000 resting orders | Fewer on a small heap, and a dominant firm gets `disk_full` first | Narrowed, as [the cost](resting-orders-fill-the-heap.md) of not exhausting the heap. |

@@ -83,6 +83,7 @@ class FixNewDayLogonTest extends FixScenario {
     runFor(5);
 
     assertThat(countMessages("11=a|150=0")).isOne();
+    assertThat(countMessages("379=a|58=unknown: trading_day_required")).isZero();
   }
 
   @ParameterizedTest

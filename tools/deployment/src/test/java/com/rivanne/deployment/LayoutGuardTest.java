@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.console.InputException;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.Machine;
 import java.io.IOException;
@@ -83,7 +84,9 @@ class LayoutGuardTest {
   }
 
   @Test
-  @ExpectedToFail("A directory's first use cannot tell initial rows from appended ones")
+  @ExpectedToFail(
+      value = "A directory's first use cannot tell initial rows from appended ones",
+      withExceptions = InputException.class)
   void shouldAcceptTheRemovalOfARowThatWasAppendedBeforeTheFirstStart() throws IOException {
     ClusterFileWriter.writeDeployment(directory, deployment);
     checkSymbols("ACME", "PLANNED");

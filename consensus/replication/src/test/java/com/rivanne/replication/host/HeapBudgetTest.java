@@ -20,7 +20,9 @@ class HeapBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("The limit assumes that new orders reuse the allocations of empty books")
+  @ExpectedToFail(
+      value = "The limit assumes that new orders reuse the allocations of empty books",
+      withExceptions = AssertionError.class)
   void shouldBeExceededByAllocationsThatHaveMovedFromShardToShard() {
     assertThat(new HeapBudget(MAX_HEAP_BYTES, 0, 890, 70).isExceeded()).isTrue();
   }
