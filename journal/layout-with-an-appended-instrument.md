@@ -22,5 +22,8 @@ is ready, and records them. The test is `CommandLineTest.checkUnrecordedAddition
 **Cost.** Where nodes start without a whole `up`, added rows that were copied from another directory, or that an earlier release had not yet recorded,
 are checked only against the shards' logs.
 
-**Limit.** A directory's first use cannot tell initial rows from appended ones. A row that it, or an earlier release, has recorded must stay until the
-cluster has an added instrument and one of those commands has run in the directory.
+**A row of the first start.** A directory's first use cannot tell initial rows from appended ones, and records both. Only an irreversible `instrument add`
+released such a row. A whole `up` now drops the recorded rows that the shards have denied. `CommandLineTest.checkAppendedRowOfFirstStart` failed without that.
+
+**Limit.** Until a whole `up` or an addition has run in the directory, such a row must stay. The check precedes the start of the nodes, and without a shard's answer
+the removal equals that of an initial instrument. `shouldAcceptTheRemovalOfARowThatWasAppendedBeforeTheFirstStart` is expected to fail.

@@ -33,6 +33,7 @@ class CommandLineTest extends UpFixture {
     commands.runAsProcess("status").assertExitCode(2);
     assertThat(commands.runAsProcess("up").assertSuccess().stdout()).isEmpty();
     checkStatus();
+    checkAppendedRowOfFirstStart();
     checkMalformedInput();
     checkReplay();
     checkFillsAndNets();
@@ -53,6 +54,19 @@ class CommandLineTest extends UpFixture {
             "max_order_value,,all,99.5000,all");
     commands.runAsProcess("audit").assertSuccess();
     checkUnrecordedAddition();
+  }
+
+  /** A directory without a layout file, such as a new bundle, records every row at its start. */
+  private void checkAppendedRowOfFirstStart() throws Exception {
+    Path instrumentFile = directory.resolve("cluster/cluster-instruments.csv");
+    String initialRows = Files.readString(instrumentFile);
+    Files.delete(directory.resolve("cluster/.layout"));
+    Files.writeString(instrumentFile, initialRows + "PLANNED,0.5,32\n");
+    commands.runAsProcess("up").assertSuccess();
+
+    Files.writeString(instrumentFile, initialRows);
+
+    commands.runAsProcess("up").assertSuccess();
   }
 
   /** Release 0.2.0 wrote an addition to the instrument file, but not to the layout file. */

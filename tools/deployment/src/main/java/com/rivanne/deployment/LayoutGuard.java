@@ -75,10 +75,18 @@ public final class LayoutGuard {
   /**
    * Turns the rows of the instrument file that match {@code additions}, which the shards have
    * confirmed, into constraints. An earlier release may have added them without recording them.
+   * Drops the constraints on rows from {@code instrumentCount} on, which no shard has.
    */
-  public static void confirmAdditions(ClusterDirectory directory, List<InstrumentConfig> additions)
+  public static void confirmInstruments(
+      ClusterDirectory directory, List<InstrumentConfig> additions, int instrumentCount)
       throws IOException {
     try (var _ = directory.lockFiles()) {
+      Set<String> recordedLines = readLines(directory.getLayoutFile());
+      Set<String> lines = new LinkedHashSet<>(recordedLines);
+      // A concurrent command may have recorded an addition since the shards answered.
+      lines.removeIf(
+          line -> !line.startsWith(ADDITION_PREFIX) && parseInstrumentId(line) >= instrumentCount);
+      updateLines(directory.getLayoutFile(), recordedLines, lines);
       recordAdditions(directory, additions);
     }
     checkLayout(directory);

@@ -95,6 +95,17 @@ class LayoutGuardTest {
   }
 
   @Test
+  void shouldAcceptTheRemovalOfARecordedRowOnceTheShardsHaveDeniedIt() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    checkSymbols("ACME", "BOLT", "PLANNED");
+
+    LayoutGuard.confirmInstruments(directory, List.of(), 2);
+
+    checkSymbols("ACME", "BOLT");
+    assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "An instrument file needs no final line ending",
       withExceptions = AssertionError.class)

@@ -5,6 +5,7 @@ import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cli.status.DashboardCommand;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.console.ExitCode;
 import com.rivanne.deployment.ClusterDirectory;
@@ -69,7 +70,9 @@ public final class UpCommand extends ClusterCommand {
           return ExitCode.SUCCESS;
         }
         var venue = new VenueControls(connection.getSession(), LISTING_TIMEOUT);
-        LayoutGuard.confirmAdditions(directory, venue.readListing().join().instruments());
+        Listing listing = venue.readListing().join();
+        LayoutGuard.confirmInstruments(
+            directory, listing.instruments(), venue.getConfig().instruments().size());
         printSummary(deployment.config());
         String fixAddresses = deployment.formatAddresses(Listener.FIX);
         if (!fixAddresses.isEmpty()) {
