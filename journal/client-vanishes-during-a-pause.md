@@ -26,4 +26,7 @@ gateway's event, and the gateway confirms a session at every close other than it
 second period if its gateway fails within 3.5 s after resuming. The test is `shouldStartAWholePeriodIfAResumedGatewayFailsBeforeTheNextHeartbeat`.
 
 **Not covered.** A close that the gateway reads within 0.4 s after its pause counts as one during the pause. A FIX session is connected through the gateway's own client, whose heartbeats confirm it. The period of a FIX engine that
-vanishes during a pause therefore starts again when the gateway detects its silence.
+vanishes during a pause therefore starts again when the gateway detects its silence. Leaving the session unconfirmed until the engine's next
+message would instead give no grace period to an engine that vanishes after the resume and before that message.
+`FixGracePeriodTest.shouldContinueGracePeriodOfEngineThatVanishedWhileGatewayWasPaused` and
+`GracePeriodScenarioTest.shouldContinueTheGracePeriodOfAVanishedClientIfItsResumedGatewayFails` are expected to fail.

@@ -22,4 +22,6 @@ still later logon, whose gateway has restarted.
 logons.
 
 **Not covered.** A logon that no matching node has seen is lost if its gateway restarts. Nor does it change the period of a session that has no
-connection when the nodes return.
+connection when the nodes return. `GracePeriodScenarioTest.shouldKeepTheGracePeriodOfALogonWhoseGatewayRestartedWhileNoMatchingNodeRan` and
+`shouldKeepTheGracePeriodOfALogonIfAllConnectionsClosedWhileNoMatchingNodeRan` are expected to fail. A fix of both needs each logon in the shards' logs before
+it is accepted, which would refuse logons while any shard is down.

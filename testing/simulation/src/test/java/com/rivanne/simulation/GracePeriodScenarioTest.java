@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Grace periods of cancel-on-disconnect whose events a gateway sees late, or cannot report. */
 class GracePeriodScenarioTest {
@@ -60,6 +61,62 @@ class GracePeriodScenarioTest {
     earlier.close();
 
     assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the memory of the restarted gateway had the later logon",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheGracePeriodOfALogonWhoseGatewayRestartedWhileNoMatchingNodeRan() {
+    RivanneClient earlier = connectAndSubmitOrder(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(2));
+    connectClient(1, createMonitoredOptions(20)).close();
+    gateways.get(1).killProcess();
+    gateways.get(1).restartProcess();
+    nodes.forEach(SimulatedNode::restartProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    earlier.close();
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node uses a closed logon only for a session that has another connection",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheGracePeriodOfALogonIfAllConnectionsClosedWhileNoMatchingNodeRan() {
+    RivanneClient earlier = connectAndSubmitOrder(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(2));
+    earlier.close();
+    connectClient(1, createMonitoredOptions(20)).close();
+
+    nodes.forEach(SimulatedNode::restartProcess);
+
+    assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The gateway fails before it can tell a vanished client from an idle one",
+      withExceptions = AssertionError.class)
+  void shouldContinueTheGracePeriodOfAVanishedClientIfItsResumedGatewayFails() {
+    connectAndSubmitOrder(20);
+    SimulatedNode gateway = gateways.getFirst();
+    gateway.getHost().pauseProcess();
+    network.isolateHost(scenario.cluster.getClientHosts().getLast().getHostId());
+    scenario.runFor(Duration.ofSeconds(10));
+    gateway.getHost().resumeProcess();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    gateway.killProcess();
+
+    scenario.runFor(Duration.ofSeconds(14));
+    assertThat(getStatus()).isEqualTo(OrderStatus.CANCELLED);
   }
 
   @Test

@@ -136,6 +136,33 @@ class WallClockScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The nodes read the same clocks as after a short jump back and its correction",
+      withExceptions = AssertionError.class)
+  void shouldWithholdAShortJumpWithinAMinuteOfACorrection() {
+    setAllClockErrors(Duration.ofDays(1));
+    scenario.runFor(Duration.ofSeconds(70));
+    setAllClockErrors(Duration.ZERO);
+    scenario.runFor(Duration.ofSeconds(8));
+
+    setAllClockErrors(Duration.ofDays(1));
+
+    submitOrderAtRealTime("during");
+  }
+
+  /** The clocks make the steps of the test above, but here the later time is the real one. */
+  @Test
+  void shouldFollowTheCorrectionOfAShortJumpBackAtOnce() {
+    scenario.runFor(Duration.ofSeconds(70));
+    setAllClockErrors(Duration.ofDays(-1));
+    scenario.runFor(Duration.ofSeconds(8));
+
+    setAllClockErrors(Duration.ZERO);
+
+    submitOrderAtRealTime("corrected");
+  }
+
+  @Test
   void shouldCorrectAJumpForwardThatFollowsAJumpBack() {
     Duration remainingError = Duration.ofMinutes(-1);
     setAllClockErrors(remainingError);
