@@ -16,3 +16,8 @@ allows no such Logout at all, so it still fails, although its engine logs on at 
 allows one, and also requires a trade afterwards. Another independent test (a model) checked that.
 
 **Cost.** One failed Logon. An engine that sends neither the field nor QuickFIX's text must still reset its numbers.
+
+**No fix exists for the first Logon.** Take a backup, and an engine whose next Logon has `MsgSeqNum` 50 and no tag 789. In one history, it expects the backup's number. In another, an earlier
+restore has used any numbers up to the limit, which reports and gateway failures do without a matching count of the engine's messages. The restored cluster and the Logon are equal in both, so any answer
+is too low for some history, or leaves the session no numbers. An unrequested `ResetSeqNumFlag` in the answer would discard the engine's unanswered requests.
+`ReopenTest.shouldAcceptTheFirstFixLogonAfterASecondRestore` is expected to fail.

@@ -18,7 +18,6 @@ import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
-import quickfix.field.PossDupFlag;
 import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
@@ -224,10 +223,7 @@ final class ActiveSession implements FixEngine.Listener {
         return;
       }
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
-      possDups.addMessage(
-          sequence,
-          Fields.getFlag(message.getHeader(), PossDupFlag.FIELD),
-          messages.getNextTargetMsgSeqNum());
+      possDups.addMessage(message, sequence, messages.getNextTargetMsgSeqNum());
       if (sequence > MAX_SEQUENCE) {
         logOut("MsgSeqNum exceeds " + MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
       } else if (sequence <= messages.getNextTargetMsgSeqNum()) {

@@ -59,6 +59,20 @@ record ClockHistory(List<Period> periods) {
     return new ClockHistory(List.copyOf(result));
   }
 
+  /**
+   * Returns the offset of the last period that had ended by {@code timeUs}, or else of the first
+   * period. Returns Long.MAX_VALUE without periods.
+   */
+  long findOffsetUsBefore(long timeUs) {
+    long offsetUs = periods.isEmpty() ? Long.MAX_VALUE : periods.getFirst().offsetUs();
+    for (Period period : periods) {
+      if (period.endTimeUs() <= timeUs) {
+        offsetUs = period.offsetUs();
+      }
+    }
+    return offsetUs;
+  }
+
   /** Returns the lowest offset at which the initiator's clock has shown {@code timestampUs}. */
   long findMinOffsetUs(long timestampUs, long currentOffsetUs) {
     long minOffsetUs = currentOffsetUs;

@@ -256,7 +256,23 @@ final class DayStamper {
     } else {
       resultMask = callback -> maskClosedDaysResult(shard, day, times, callback);
     }
-    waiting.continuation().accept(resultMask);
+    // An earlier connection can have executed it on a closed day, whose use the open day's hides.
+    boolean mayHaveHiddenUse =
+        request.resent() && request.tradingDay() < day && mayPrecedeOpen && day == openDay;
+    waiting
+        .continuation()
+        .accept(
+            mayHaveHiddenUse ? callback -> resultMask.apply(maskDuplicate(callback)) : resultMask);
+  }
+
+  private static ResultCallback maskDuplicate(ResultCallback callback) {
+    return (reason, orderId, resultDay) -> {
+      if (reason == Reason.DUPLICATE_CLIENT_ORDER_ID) {
+        callback.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
+      } else {
+        callback.onResult(reason, orderId, resultDay);
+      }
+    };
   }
 
   /** Returns the days that a request can carry. */

@@ -113,12 +113,18 @@ final class InitiatorClock {
   /** As {@link #addMessage}, for a request with a TransactTime. */
   RequestTimes addRequest(Message request, long nowNs) throws FieldNotFound {
     addMessage(request, nowNs);
+    return new RequestTimes(
+        readCreationTime(request), readTime(request.getHeader(), SendingTime.FIELD), nowNs);
+  }
+
+  /** Returns the TransactTime of {@code request}, or its OrigSendingTime if that is earlier. */
+  static TimeInterval readCreationTime(Message request) throws FieldNotFound {
     TimeInterval time = readTime(request, TransactTime.FIELD);
     if (request.getHeader().isSetField(OrigSendingTime.FIELD)) {
       TimeInterval firstSendTime = readTime(request.getHeader(), OrigSendingTime.FIELD);
       time = time.mergeWith(firstSendTime).limitMax(Math.min(time.maxUs(), firstSendTime.maxUs()));
     }
-    return new RequestTimes(time, readTime(request.getHeader(), SendingTime.FIELD), nowNs);
+    return time;
   }
 
   /** As {@link #addMessage}, for the answer to a TestRequest of {@code startNs} or later. */
@@ -159,13 +165,21 @@ final class InitiatorClock {
         : time;
   }
 
-  /** As {@link #computeCreationTime}, but narrowed by the {@link LogonExchange}. */
+  /**
+   * As {@link #computeCreationTime}, but narrowed by the {@link LogonExchange}. A lower offset of
+   * an earlier connection limits that, because the difference may be this connection's delay.
+   */
   TimeInterval estimateCancelCreationTime(RequestTimes times, long nowNs) {
-    long maxOffsetUs = getOffset(TimeUnit.NANOSECONDS.toMicros(nowNs)).maxUs();
-    return logonExchange == null
-        ? computeCreationTime(times, nowNs)
-        : convertCreationTime(
-            times, logonExchange.estimateMinOffsetUs(times.creationTime(), maxOffsetUs), nowNs);
+    if (logonExchange == null) {
+      return computeCreationTime(times, nowNs);
+    }
+    long nowUs = TimeUnit.NANOSECONDS.toMicros(nowNs);
+    long minOffsetUs =
+        Math.min(
+            logonExchange.estimateMinOffsetUs(times.creationTime(), getOffset(nowUs).maxUs()),
+            // One stall of the network can have delayed the later connections too.
+            history.findOffsetUsBefore(nowUs - MAX_UNMEASURED_ERROR_US));
+    return convertCreationTime(times, minOffsetUs, nowNs);
   }
 
   private TimeInterval convertCreationTime(
@@ -273,7 +287,7 @@ final class InitiatorClock {
   }
 
   /** Returns the times that are truncated to the timestamp in {@code tag}. */
-  private static TimeInterval readTime(FieldMap fields, int tag) throws FieldNotFound {
+  static TimeInterval readTime(FieldMap fields, int tag) throws FieldNotFound {
     Instant time = fields.getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC);
     long timeUs =
         TimeUnit.SECONDS.toMicros(time.getEpochSecond())

@@ -2,18 +2,28 @@ package com.rivanne.fix;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import quickfix.FieldException;
+import quickfix.FieldNotFound;
+import quickfix.Message;
+import quickfix.field.MsgType;
+import quickfix.field.PossDupFlag;
+import quickfix.field.SendingTime;
+import quickfix.field.TransactTime;
 
 /**
  * Finds the messages with PossDupFlag that are not part of a resend that the gateway has asked for.
  * A message is part of one if a higher MsgSeqNum has arrived before it. The resend for a gap before
  * the Logon also includes what the engine stored after its Logon, so it lasts until the first
- * message without the flag. Owned by the event loop.
+ * message without the flag, or the first request that the engine cannot have had in its store.
+ * Owned by the event loop.
  */
 final class PossDupTracker {
   // The GapBudget bounds these, because only those beyond a gap remain.
   private final NavigableSet<Integer> unsolicitedSequences = new TreeSet<>();
   private int highestSequence;
   private boolean logonResendPending;
+  // The latest SendingTime while logonResendPending, by the initiator's clock.
+  private long maxSendTimeUs = Long.MIN_VALUE;
 
   PossDupTracker(int logonSequence, boolean logonFollowsGap) {
     highestSequence = logonSequence;
@@ -21,20 +31,47 @@ final class PossDupTracker {
   }
 
   /** Call when a message arrives, and before the engine processes or queues it. */
-  void addMessage(int sequence, boolean possDup, int expectedSequence) {
+  void addMessage(Message message, int sequence, int expectedSequence) {
+    boolean possDup = Fields.getFlag(message.getHeader(), PossDupFlag.FIELD);
     while (!unsolicitedSequences.isEmpty() && unsolicitedSequences.first() < expectedSequence) {
       unsolicitedSequences.removeFirst();
     }
     if (sequence > highestSequence) {
       highestSequence = sequence;
-      logonResendPending &= possDup;
+      // Some engines send a gap fill without the flag.
+      boolean resent = possDup || Fields.getMessageType(message).equals(MsgType.SEQUENCE_RESET);
+      logonResendPending = logonResendPending && resent && !isCreatedAfterResend(message);
       if (possDup && !(logonResendPending && sequence == expectedSequence)) {
         unsolicitedSequences.add(sequence);
       }
+    }
+    if (logonResendPending) {
+      recordSendTime(message);
     }
   }
 
   boolean isUnsolicited(int sequence) {
     return unsolicitedSequences.contains(sequence);
+  }
+
+  /** Returns whether {@code message} is a request that is newer than each earlier SendingTime. */
+  private boolean isCreatedAfterResend(Message message) {
+    try {
+      return maxSendTimeUs != Long.MIN_VALUE
+          && message.isSetField(TransactTime.FIELD)
+          && InitiatorClock.readCreationTime(message).minUs() > maxSendTimeUs;
+    } catch (FieldNotFound | FieldException _) {
+      // The engine rejects the message.
+      return false;
+    }
+  }
+
+  private void recordSendTime(Message message) {
+    try {
+      TimeInterval sendTime = InitiatorClock.readTime(message.getHeader(), SendingTime.FIELD);
+      maxSendTimeUs = Math.max(maxSendTimeUs, sendTime.maxUs());
+    } catch (FieldNotFound | FieldException _) {
+      // The engine rejects the message.
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.testkit.SimulatedNetwork;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,20 @@ class FixDisconnectTest extends FixScenario {
   }
 
   @Test
+  void shouldCancelWithin200MsAfterGracePeriodWithoutHeldInput() {
+    assertThat(measureCancellationDelay(0)).isLessThanOrEqualTo(Duration.ofMillis(201));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the grace period starts only after the held input is processed",
+      withExceptions = AssertionError.class)
+  void shouldCancelWithin200MsAfterGracePeriodBehindHeldInput() {
+    assertThat(measureCancellationDelay(3 * BURST_SIZE))
+        .isLessThanOrEqualTo(Duration.ofMillis(201));
+  }
+
+  @Test
   void shouldAskAgainForRequestsThatNoShardTook() {
     SimulatedNode gateway = buyer.getGateway();
     initiator.logOn(gateway);
@@ -125,6 +140,19 @@ class FixDisconnectTest extends FixScenario {
     network.resetConnections(earlierGateway.getId(), earlierGateway.getId());
 
     assertGracePeriodOfTakeover(earlierGateway, 1);
+  }
+
+  /** Returns the simulated time from a disconnect to the report of an order's cancellation. */
+  private Duration measureCancellationDelay(int statusRequestCount) {
+    initiator.logOn(buyer.getGateway(), "7002=1");
+    initiator.exchangeMessage(ORDER + "a");
+    for (int index = 0; index < statusRequestCount; index++) {
+      initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
+    }
+    long disconnectTimeNs = run.getTimeNs();
+    initiator.closeSocket();
+    waitUntil(() -> buyer.received.size() == 2);
+    return Duration.ofNanos(run.getTimeNs() - disconnectTimeNs);
   }
 
   private SimulatedNode logOnAtOtherGateway() {

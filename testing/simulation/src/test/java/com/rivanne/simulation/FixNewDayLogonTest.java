@@ -177,6 +177,21 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
+  void shouldNotExecuteFlaggedRepeatThatFollowsResendOfLogon() throws IOException {
+    createGapBeforeLogon();
+    // A Heartbeat has no PossDupFlag, and would end the resend.
+    buyer.testRequestDelay = Duration.ofMillis(300);
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    run.simulator().runFor(Duration.ofMillis(100));
+    buyer.sendWithPossDup(ORDER + "a");
+    runFor(10);
+
+    assertMessages(observer.received, "11=a|150=C");
+    assertThat(countMessages("11=a|150=I|39=C")).isOne();
+  }
+
+  @Test
   void shouldNotExecuteFlaggedRepeatThatRevealsGap() throws IOException {
     closeDayWhileDisconnected();
     buyer.setConnecting(true);
@@ -198,6 +213,24 @@ class FixNewDayLogonTest extends FixScenario {
     buyer.requestAge = Duration.ofMillis(50);
 
     assertAnswers(buyer, ORDER + "a", "150=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldExecuteStoredRequestsBehindGapFill(boolean gapFillHasPossDup) throws IOException {
+    createGapBeforeLogon();
+    buyer.gapFillHasPossDup = gapFillHasPossDup;
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLogonSent);
+
+    buyer.sendMessage(ORDER + "b");
+    buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
+    buyer.sendMessage(MASS_CANCEL);
+    buyer.sendMessage(ORDER + "a");
+    runFor(3);
+
+    assertThat(countMessages("35=r|533=1|58=")).isOne();
+    assertThat(countMessages("11=a|150=0")).isOne();
   }
 
   @Test
@@ -228,25 +261,22 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cancel is dated by the Logon's answer, which is no proof",
-      withExceptions = AssertionError.class)
   void shouldNotRepeatMassCancelSentAfterPauseBehindDelayedLogon() {
     disconnectBuyer();
-    buyer.setOutputDelay(Duration.ofSeconds(6));
-    logOnWithReset(true);
-    run.simulator().runFor(Duration.ofMillis(500));
-    buyer.sendMessage("35=q|11=n|530=7");
-    buyer.endConnection(false);
-    observer.sendMessage("35=q|11=n|530=7");
-    waitUntil(() -> observer.received.size() == 2);
-    proposeDayCommand(DayCommand.Type.CLOSE);
-    runFor(4);
-    observer.received.clear();
-    observer.sendMessage(ORDER + "b");
-    runFor(6);
 
-    assertMessages(observer.received, "11=b|150=0");
+    assertDelayedMassCancelIsNotRepeated(buyer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a stored clock offset, the delay has the same bytes as a slow clock",
+      withExceptions = AssertionError.class)
+  void shouldNotRepeatMassCancelBehindDelayedFirstLogon() {
+    var other = createInitiator("OTHER", "RIVANNE", Map.of(7001, "1"));
+    other.clockError = Duration.ZERO;
+    other.sendsBeforeLogonAnswer = true;
+
+    assertDelayedMassCancelIsNotRepeated(other);
   }
 
   @Test
@@ -266,6 +296,26 @@ class FixNewDayLogonTest extends FixScenario {
     assertThat(buyer.received)
         .map(message -> selectFields(message, "11=|150=|379="))
         .containsAnyOf("11=a|150=0|379=", "11=|150=|379=a");
+  }
+
+  /** A mass cancel executes on another session, and its copy arrives after the close. */
+  private void assertDelayedMassCancelIsNotRepeated(SimulatedInitiator initiator) {
+    initiator.setOutputDelay(Duration.ofSeconds(6));
+    initiator.resetSequences();
+    initiator.setConnecting(true);
+    waitUntil(initiator.session::isLogonSent);
+    run.simulator().runFor(Duration.ofMillis(500));
+    initiator.sendMessage("35=q|11=n|530=7");
+    initiator.endConnection(false);
+    observer.sendMessage("35=q|11=n|530=7");
+    waitUntil(() -> observer.received.size() == 2);
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    runFor(4);
+    observer.received.clear();
+    observer.sendMessage(ORDER + "b");
+    runFor(6);
+
+    assertMessages(observer.received, "11=b|150=0");
   }
 
   /** An order executes on another session, and its copy arrives after the close. */
@@ -300,6 +350,19 @@ class FixNewDayLogonTest extends FixScenario {
     for (int index = 0; index < orderCount; index++) {
       buyer.sendMessage(ORDER + index);
     }
+  }
+
+  /** Replaces the buyer with an engine that has tag 789, and so sends no ResendRequest. */
+  private void createGapBeforeLogon() {
+    buyer = new SimulatedInitiator(run, cluster, "OTHER", "RIVANNE", "EnableNextExpectedMsgSeqNum");
+    initiators.add(buyer);
+    buyer.logonFields.put(7001, "1");
+    buyer.clockError = Duration.ZERO;
+    waitUntil(buyer.session::isLoggedOn);
+    closeFirstDay(false);
+    disconnectBuyer();
+    buyer.received.clear();
+    buyer.sendMessage(ORDER + "stored");
   }
 
   private void closeDayWhileDisconnected() {

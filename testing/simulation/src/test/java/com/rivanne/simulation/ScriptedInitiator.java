@@ -73,10 +73,15 @@ final class ScriptedInitiator {
   }
 
   void disconnect() {
+    closeSocket();
+    receiveMessages();
+  }
+
+  /** As {@link #disconnect}, but does not advance the simulated time. */
+  void closeSocket() {
     Link current = link;
     current.disconnected = true;
     current.loop.execute(() -> current.acceptor.close());
-    receiveMessages();
   }
 
   /** Sends {@code fields}, such as {@code 35=0}, and returns what arrives in the next 1.5 s. */

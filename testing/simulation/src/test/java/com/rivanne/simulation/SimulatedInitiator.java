@@ -75,6 +75,9 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   boolean sendingTimeHasFraction = true;
   boolean transactTimeHasFraction = true;
   boolean sendsBeforeLogonAnswer;
+  boolean gapFillHasPossDup = true;
+  // Delays a connection's input from its first TestRequest on.
+  Duration testRequestDelay = Duration.ZERO;
   int gatewayCloseCount;
   private LocalDateTime clockOrigin;
   private final RunContext run;
@@ -266,12 +269,17 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
           logonFields.forEach(
               (tag, value) ->
                   (tag == SendingTime.FIELD ? message.getHeader() : message).setString(tag, value));
-      case MsgType.SEQUENCE_RESET ->
-          gapFilledCount +=
-              Math.max(
-                  0,
-                  Math.min(logonSequence, Integer.parseInt(getField(message, NewSeqNo.FIELD)))
-                      - sequence);
+      case MsgType.SEQUENCE_RESET -> {
+        gapFilledCount +=
+            Math.max(
+                0,
+                Math.min(logonSequence, Integer.parseInt(getField(message, NewSeqNo.FIELD)))
+                    - sequence);
+        if (!gapFillHasPossDup && sequence > logonSequence) {
+          message.getHeader().removeField(PossDupFlag.FIELD);
+          message.getHeader().removeField(OrigSendingTime.FIELD);
+        }
+      }
       case MsgType.HEARTBEAT -> roundTripCompleted |= message.isSetField(TestReqID.FIELD);
       case MsgType.REJECT -> sentRejects.add(message);
       default -> {}
@@ -371,6 +379,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     private final EventLoop loop;
     private final Duration latency = choices.drawDuration(0.1, 20);
     private FixSession acceptor;
+    private Duration inputDelay = Duration.ZERO;
     private boolean inputLost;
     private boolean outputLost;
     private boolean writable = true;
@@ -407,6 +416,9 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       if (messageType.equals(MsgType.LOGON)) {
         logonSequences.add(Integer.valueOf(MessageUtils.getStringField(message, MsgSeqNum.FIELD)));
       }
+      if (messageType.equals(MsgType.TEST_REQUEST)) {
+        inputDelay = testRequestDelay;
+      }
       if (pausesAfterReport && messageType.equals(MsgType.EXECUTION_REPORT)) {
         pausesAfterReport = false;
         writable = false;
@@ -441,7 +453,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
 
     private void deliverInput(Executable delivery) {
       run.schedule(
-          latency,
+          latency.plus(inputDelay),
           () -> {
             if (!inputLost) {
               assertDoesNotThrow(delivery);
