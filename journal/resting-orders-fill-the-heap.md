@@ -33,8 +33,5 @@ about 2,000,000 orders with numeric IDs in one shard, which is fewer than it som
 
 - The first limit uses only the leader's heap. If a follower's is much smaller, one firm can still make that node's shards refuse everybody.
   `HeapLimitTest.shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower` is expected to fail.
-- Four or more firms that fill and empty one shard after another can still exhaust a heap, because empty books keep their arrays until a restart.
-  The independent test showed it with 512 MiB. For the same reason the first limit lasts until a restart. `HeapBudgetTest` and `HeapLimitTest` each have an
-  expected failure. Rebuilding a mostly empty `OrderStore` would fix both.
 - Evenly filled shards all double their arrays between two checks, and an idle node with 64 shards uses 110 MB. That test exhausted heaps of 256 and 512 MiB so, but not of 1 GiB.
 - Checkpoints, of up to 64 MiB in a shard, and the snapshots that backups pin are not counted.

@@ -5,9 +5,8 @@ package com.rivanne.replication;
  *
  * @param filterBytes what grows with the retained files, including its next step
  * @param stateBytes what the state has allocated
- * @param liveBytes the least that the same state would need if it were restored
  * @param snapshotBytes what is needed in addition while a snapshot is saved
  */
-public record HeapUsage(long filterBytes, long stateBytes, long liveBytes, long snapshotBytes) {
-  public static final HeapUsage NONE = new HeapUsage(0, 0, 0, 0);
+public record HeapUsage(long filterBytes, long stateBytes, long snapshotBytes) {
+  public static final HeapUsage NONE = new HeapUsage(0, 0, 0);
 }

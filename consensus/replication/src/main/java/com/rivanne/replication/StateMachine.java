@@ -74,6 +74,16 @@ public interface StateMachine {
     return HeapUsage.NONE;
   }
 
+  /**
+   * Releases spare allocations, if there are many, without changing the replicated state. Polled
+   * while the heap is filling, also during a suspended entry.
+   *
+   * @return the number of records that it has moved
+   */
+  default int compactState() {
+    return 0;
+  }
+
   /** Returns whether a snapshot is due regardless of the log's length, because it frees space. */
   default boolean needsSnapshot() {
     return false;

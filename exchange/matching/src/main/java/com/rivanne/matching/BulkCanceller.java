@@ -63,12 +63,14 @@ final class BulkCanceller {
 
   private int runJob(Job job, CancelCause cause) {
     suspendedJob = job;
+    orders.setHandlesPinned(true);
     if (history.suspendIfBacklogged()) {
       return SUSPENDED;
     }
     while (remainingWork > 0) {
       if (!job.collectTargets() && !job.sortTargets() && !job.cancelTargets(cause)) {
         suspendedJob = null;
+        orders.setHandlesPinned(false);
         return job.cancelledCount;
       }
     }

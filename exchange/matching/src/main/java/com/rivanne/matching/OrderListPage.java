@@ -65,7 +65,7 @@ final class OrderListPage implements ReportSink {
   private void readMatches(long term, Consumer<QueryResult> callback) {
     if (start.term() != term) {
       // Another replica has other handles.
-      callback.accept(scanOrders(term, 0, history.getLastSequence()));
+      callback.accept(scanOrders(term, Integer.MAX_VALUE, history.getLastSequence()));
     } else if (history.getDays().isArchived(start.afterSequence() + 1)) {
       callback.accept(new QueryResult(query.queryId(), Reason.TRADING_DAY_ARCHIVED, List.of()));
     } else if (start.scanIndex() >= 0) {
@@ -115,12 +115,13 @@ final class OrderListPage implements ReportSink {
     return matches.size() >= MAX_MATCHES;
   }
 
-  private QueryResult scanOrders(long term, int firstIndex, long afterSequence) {
-    int handleLimit = orders.getHandleLimit();
-    int endIndex = (int) Math.min(handleLimit, (long) firstIndex + MAX_SCANNED_ORDERS);
+  /** Scans the handles below {@code handleLimit}, descending, because compaction lowers them. */
+  private QueryResult scanOrders(long term, int handleLimit, long afterSequence) {
+    int order = Math.min(handleLimit, orders.getHandleLimit());
+    int minOrder = Math.max(0, order - MAX_SCANNED_ORDERS);
     ClientOrderId id = new ClientOrderId();
-    int order = firstIndex;
-    for (; order < endIndex && !isFull(); order++) {
+    while (order > minOrder && !isFull()) {
+      order--;
       if (orders.getFirm(order) == query.firm()
           && orders.isLive(order)
           && includesInstrument(orders.getInstrumentId(order))) {
@@ -139,7 +140,7 @@ final class OrderListPage implements ReportSink {
         new ListPosition(
             start.shard(),
             term,
-            order < handleLimit ? order : ListPosition.SCANNED,
+            order > 0 ? order : ListPosition.SCANNED,
             afterSequence,
             history.getLastSequence()));
   }

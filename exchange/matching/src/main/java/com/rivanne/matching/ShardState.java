@@ -190,7 +190,7 @@ public final class ShardState {
     return markets.findBook(instrumentId);
   }
 
-  /** Returns the resting orders, only to read. */
+  /** Returns the resting orders, only to read or compact. */
   public OrderStore getOrders() {
     return markets.getOrders();
   }

@@ -57,6 +57,7 @@ final class TestShard implements ReportSink {
   private int suspensionCount;
   private int lastResultDay;
   private long sessionId;
+  private Runnable suspensionListener = () -> {};
 
   record Result(Reason reason, long orderId) {}
 
@@ -104,6 +105,10 @@ final class TestShard implements ReportSink {
 
   int getSuspensionCount() {
     return suspensionCount;
+  }
+
+  void setSuspensionListener(Runnable listener) {
+    suspensionListener = listener;
   }
 
   /** Sets the cancel-on-disconnect session of later requests; 0 for none. */
@@ -211,6 +216,7 @@ final class TestShard implements ReportSink {
           lastResultDay = tradingDay;
         })) {
       suspensionCount++;
+      suspensionListener.run();
       simulator.runUntil(replica::takeResumeRequest, TIMEOUT);
     }
     return results;

@@ -35,6 +35,7 @@ class HeapLimitTest {
   // The scenario's own traders use neither the added firms nor SYMBOL.
   private final int firstFirm = scenario.cluster.getConfig().firmCount() + 1;
   private RivanneClient client;
+  private int nextId;
 
   @BeforeEach
   void addFirmsAndLimitHeaps() {
@@ -81,16 +82,16 @@ class HeapLimitTest {
   }
 
   @Test
-  void shouldLetOneFirmReuseTheMemoryOfCancelledOrders() {
-    assertOneFirmReusesMemory(0.2);
-  }
+  void shouldAcceptAsManyOrdersOfOneFirmAfterAPeakAsBefore() {
+    int countBeforePeak = submitOrdersUntilRefusal(_ -> firstFirm);
+    cancelOrders(firstFirm);
+    int peakCount = submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+    IntStream.range(firstFirm, firstFirm + ADDED_FIRM_COUNT).forEach(this::cancelOrders);
 
-  @Test
-  @ExpectedToFail(
-      value = "Books never shrink, so the node stays near its limit until it restarts",
-      withExceptions = AssertionError.class)
-  void shouldLetOneFirmReuseHalfOfTheMemoryOfCancelledOrders() {
-    assertOneFirmReusesMemory(0.5);
+    int countAfterPeak = submitOrdersUntilRefusal(_ -> firstFirm);
+
+    // The counts include the orders that pass until the next health check.
+    assertThat(countAfterPeak).isGreaterThan(countBeforePeak * 3 / 4).isGreaterThan(peakCount / 3);
   }
 
   @Test
@@ -105,17 +106,6 @@ class HeapLimitTest {
     assertThat(submitOrder(firstFirm + 1, "other")).isEqualTo(Reason.NONE);
   }
 
-  private void assertOneFirmReusesMemory(double fraction) {
-    int peakCount = submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
-    IntStream.range(firstFirm, firstFirm + ADDED_FIRM_COUNT).forEach(this::cancelOrders);
-
-    for (int index = 0; index < peakCount * fraction; index++) {
-      assertThat(submitOrder(firstFirm, "again-" + index))
-          .as("order %d", index)
-          .isEqualTo(Reason.NONE);
-    }
-  }
-
   /** Returns the number of submitted orders. */
   private int submitOrdersUntilRefusal(IntUnaryOperator firmByIndex) {
     boolean refused = false;
@@ -124,7 +114,8 @@ class HeapLimitTest {
       assertThat(firstIndex).as("resting orders").isLessThan(MAX_ORDER_COUNT);
       List<Reason> reasons =
           IntStream.range(firstIndex, firstIndex + BATCH_SIZE)
-              .mapToObj(index -> createOrder(firmByIndex.applyAsInt(index), String.valueOf(index)))
+              .mapToObj(
+                  index -> createOrder(firmByIndex.applyAsInt(index), String.valueOf(nextId++)))
               .map(client::submitRequest)
               .toList()
               .stream()
@@ -139,7 +130,8 @@ class HeapLimitTest {
   }
 
   private void cancelOrders(int firm) {
-    var _ = scenario.awaitResult(client.cancelOrders(MassCancel.forFirm(firm, "cancel")));
+    var _ =
+        scenario.awaitResult(client.cancelOrders(MassCancel.forFirm(firm, "cancel-" + nextId++)));
     scenario.runFor(Duration.ofSeconds(2));
   }
 

@@ -8,11 +8,9 @@ import java.util.List;
  *
  * @param stateBytes the allocated states, and the largest snapshots that can be saved at once
  */
-record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes, long liveBytes) {
+record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes) {
   // What must remain of a large heap, for logs, caches and the collector.
   private static final long MAX_RESERVE_BYTES = 4L << 30;
-  // Allocations never shrink. Below this fraction of the limit, the states mostly reuse them.
-  private static final int MIN_LIVE_DIVISOR = 8;
 
   static HeapBudget sumUsages(long maxHeapBytes, List<HeapUsage> usages, int concurrentSaveCount) {
     long snapshotBytes =
@@ -24,18 +22,22 @@ record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes, long liv
     return new HeapBudget(
         maxHeapBytes,
         usages.stream().mapToLong(HeapUsage::filterBytes).sum(),
-        usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes,
-        usages.stream().mapToLong(HeapUsage::liveBytes).sum());
+        usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes);
   }
 
   boolean isExceeded() {
     return filterBytes > maxHeapBytes - Math.min(maxHeapBytes / 2, MAX_RESERVE_BYTES)
-        || (stateBytes > getMaxStateBytes() && liveBytes > getMaxStateBytes() / MIN_LIVE_DIVISOR);
+        || stateBytes > getMaxStateBytes();
   }
 
   /** Returns whether the states have taken three quarters of what the filters leave them. */
   boolean isStateNearLimit() {
     return stateBytes > getMaxStateBytes() / 4 * 3;
+  }
+
+  /** Returns whether the states have taken half. Compaction thus starts before any refusal. */
+  boolean needsCompaction() {
+    return stateBytes > getMaxStateBytes() / 2;
   }
 
   private long getMaxStateBytes() {

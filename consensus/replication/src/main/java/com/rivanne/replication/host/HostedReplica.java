@@ -258,6 +258,12 @@ final class HostedReplica implements ApplyScheduler.Applier {
     requestFlush();
   }
 
+  /** Returns the number of records that the state machine has moved. */
+  int compactState() {
+    StateMachineDriver driver = lifecycle.getDriver();
+    return driver == null ? 0 : driver.getMachine().compactState();
+  }
+
   void requestLeader(int nodeId) {
     leadership.requestLeader(nodeId);
     requestFlush();

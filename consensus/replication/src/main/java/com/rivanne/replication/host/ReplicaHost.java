@@ -35,6 +35,8 @@ public final class ReplicaHost {
       LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
   // The longest time for which a follower lets entries accumulate.
   private static final int TICKS_PER_BATCH = 10;
+  // Once a health check has moved this many records, further compactions wait for the next.
+  private static final int MAX_MOVED_RECORDS = 1 << 16;
 
   private final LoopContext context;
   private final NodeReplicas nodeReplicas;
@@ -210,6 +212,9 @@ public final class ReplicaHost {
       context.disk().setMemoryLow(budget.isExceeded());
       context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
       context.network().announceDiskCondition(context.disk().getCondition());
+      if (budget.needsCompaction()) {
+        compactStates();
+      }
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
       for (HostedReplica replica : replicas) {
         replica.getRaft().setHostNodeIds(getHostNodeIds());
@@ -217,6 +222,13 @@ public final class ReplicaHost {
       }
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);
       snapshots.startDueWork();
+    }
+  }
+
+  private void compactStates() {
+    int movedCount = 0;
+    for (int index = 0; index < replicas.size() && movedCount < MAX_MOVED_RECORDS; index++) {
+      movedCount += replicas.get(index).compactState();
     }
   }
 

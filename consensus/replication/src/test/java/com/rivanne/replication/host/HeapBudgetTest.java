@@ -6,32 +6,28 @@ import com.rivanne.replication.HeapUsage;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapBudgetTest {
   private static final long MAX_HEAP_BYTES = 900;
 
   @Test
   void shouldCountOnlyTheSnapshotsThatCanBeSavedAtOnce() {
-    List<HeapUsage> usages = Collections.nCopies(4, new HeapUsage(0, 100, 100, 100));
+    List<HeapUsage> usages = Collections.nCopies(4, new HeapUsage(0, 100, 100));
 
     assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 2).isExceeded()).isFalse();
     assertThat(HeapBudget.sumUsages(MAX_HEAP_BYTES, usages, 3).isExceeded()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The limit assumes that new orders reuse the allocations of empty books",
-      withExceptions = AssertionError.class)
   void shouldBeExceededByAllocationsThatHaveMovedFromShardToShard() {
-    assertThat(new HeapBudget(MAX_HEAP_BYTES, 0, 890, 70).isExceeded()).isTrue();
+    assertThat(new HeapBudget(MAX_HEAP_BYTES, 0, 890).isExceeded()).isTrue();
   }
 
   @Test
-  void shouldNotBeExceededByTheAllocationsOfEmptyStates() {
-    HeapBudget budget = new HeapBudget(MAX_HEAP_BYTES, 0, 700, 0);
+  void shouldNeedCompactionBeforeItIsNearTheLimit() {
+    HeapBudget budget = new HeapBudget(MAX_HEAP_BYTES, 0, 400);
 
-    assertThat(budget.isExceeded()).isFalse();
-    assertThat(budget.isStateNearLimit()).isTrue();
+    assertThat(budget.needsCompaction()).isTrue();
+    assertThat(budget.isStateNearLimit()).isFalse();
   }
 }

@@ -166,6 +166,14 @@ public final class OrderBook extends PriceLevels {
     orders.deleteOrder(order);
   }
 
+  /** Replaces each end of the queue at the existing {@code rank} by its entry in the array. */
+  void remapQueue(long rank, int[] newHandles) {
+    int side = getSideCode(rank);
+    int level = subtractQuantity(side, rank, 0);
+    long queue = getQueue(level);
+    setQueue(side, level, toQueue(newHandles[getHead(queue)], newHandles[getTail(queue)]));
+  }
+
   /**
    * Reads the fields and both sides' headers into the CPU cache, and returns an arbitrary value.
    */

@@ -11,7 +11,9 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,8 +47,6 @@ public final class OrderStore {
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
   private static final int COUNTED_RECORDS_PER_ORDER = 16;
 
-  // An order's record and its four slots of the index.
-  private static final long MIN_INDEXED_BYTES_PER_ORDER = (WORD_COUNT + 4L) * Long.BYTES;
   // An order's share of the price levels, the session IDs and the index by firm.
   private static final long AUXILIARY_BYTES_PER_ORDER = 32;
   // In a snapshot, without the text of its ID.
@@ -56,18 +56,19 @@ public final class OrderStore {
   // A firm dominates a shard with more than this many orders, and this fraction of all.
   private static final int DOMINANT_ORDER_COUNT = 256;
   private static final int DOMINANT_SHARE_DIVISOR = 4;
-  // No firm dominates below this fraction of the most orders that the shard has held. So few orders
-  // allocate no records, and are too few for the limit that refuses all firms.
-  private static final int REUSABLE_SHARE_DIVISOR = 4;
+  // A store with fewer free records is not worth compacting.
+  private static final int MIN_RELEASED_RECORDS = 64;
+  // Bounds the pause of a compaction, which must stay below the election timeout.
+  private static final int MAX_MOVED_ORDERS = 1 << 19;
 
   private final long hashMultiplier;
-  private final RecordPool records;
-  private final ClientOrderIdPool clientOrderIds;
+  private RecordPool records;
+  private ClientOrderIdPool clientOrderIds;
   private final HashIndex keyIndex = new HashIndex();
   private final KeyMatcher keyMatcher = new KeyMatcher();
   private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
-  private final FirmOrderCounts firmOrderCounts = new FirmOrderCounts();
+  private FirmOrderCounts firmOrderCounts = new FirmOrderCounts();
   // The counts cover the handles below this. It is 0 in a small shard, whose total count is enough
   // to show that no firm is at its limit.
   private int countedHandleLimit;
@@ -75,6 +76,7 @@ public final class OrderStore {
   private @Nullable FirmOrderIndex firmIndex;
   // By handle. Null until an order has a session.
   private long @Nullable [] sessionIds;
+  private boolean handlesPinned;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
@@ -123,21 +125,15 @@ public final class OrderStore {
     return request.getAction() == Action.NEW
         && request.getTimeInForce() == TimeInForce.DAY
         && request.getFirm() > 0
-        && orderCount > getHandleLimit() / REUSABLE_SHARE_DIVISOR
         && getOrderCount(request.getFirm())
             > Math.max(DOMINANT_ORDER_COUNT, orderCount / DOMINANT_SHARE_DIVISOR);
   }
 
-  /** Returns the heap of the orders and their books. Most of it stays allocated after cancels. */
+  /** Returns the heap of the orders and their books. Only compaction releases most of it. */
   public long estimateHeapBytes() {
     return estimatePoolBytes()
         + keyIndex.estimateHeapBytes()
         + orderCount * AUXILIARY_BYTES_PER_ORDER;
-  }
-
-  /** Returns what {@link #estimateHeapBytes} would be without any spare capacity. */
-  public long estimateLiveBytes() {
-    return orderCount * (MIN_INDEXED_BYTES_PER_ORDER + AUXILIARY_BYTES_PER_ORDER);
   }
 
   /** Returns the further heap that {@link #captureCopy} and the encoding of the copy need. */
@@ -145,6 +141,52 @@ public final class OrderStore {
     long textCount = Math.min(orderCount, clientOrderIds.getPeakTextCount());
     long encodedBytes = orderCount * ENCODED_BYTES_PER_ORDER + textCount * ClientOrderId.MAX_LENGTH;
     return estimatePoolBytes() + ENCODED_COPY_COUNT * encodedBytes;
+  }
+
+  /** Prevents compaction while the caller keeps handles across two tasks of the event loop. */
+  public void setHandlesPinned(boolean pinned) {
+    handlesPinned = pinned;
+  }
+
+  /**
+   * Moves the orders to new pools of their own size, if at least half of the records are free, the
+   * pause is short and no handles are pinned. No order's handle increases, so a descending scan
+   * misses none. A copy from {@link #captureCopy} keeps the old pools, which are never written
+   * again.
+   *
+   * @param findBook returns the book of an instrument ID
+   * @return the number of moved orders, which is 0 if nothing was done
+   */
+  public int compactOrders(IntFunction<@Nullable OrderBook> findBook) {
+    int freeCount = getHandleLimit() - orderCount;
+    if (handlesPinned
+        || orderCount > MAX_MOVED_ORDERS
+        || freeCount < Math.max(orderCount, MIN_RELEASED_RECORDS)) {
+      return 0;
+    }
+    int[] newHandles = new int[getHandleLimit()];
+    for (int order = NONE + 1, liveCount = 0; liveCount < orderCount; order++) {
+      newHandles[order] = isLive(order) ? ++liveCount : NONE;
+    }
+    OrderStore source = new OrderStore(hashMultiplier, records, clientOrderIds);
+    source.sessionIds = sessionIds;
+    records = new RecordPool(WORD_COUNT);
+    clientOrderIds = new ClientOrderIdPool();
+    keyIndex.removeAllEntries();
+    firmOrderCounts = new FirmOrderCounts();
+    countedHandleLimit = 0;
+    firmIndex = null;
+    sessionIds = null;
+    for (int order = NONE + 1; order < newHandles.length; order++) {
+      if (newHandles[order] != NONE) {
+        int newOrder = copyOrder(source, order, newHandles);
+        if (getPrevious(newOrder) == NONE) {
+          Objects.requireNonNull(findBook.apply(getInstrumentId(newOrder)))
+              .remapQueue(getRank(newOrder), newHandles);
+        }
+      }
+    }
+    return orderCount;
   }
 
   /** Returns a bound above the handle of every live order. */
@@ -357,6 +399,20 @@ public final class OrderStore {
     }
     orderCount--;
     records.releaseRecord(order);
+  }
+
+  /** Returns the handle of the copy. {@code newHandles} is indexed by those of {@code source}. */
+  private int copyOrder(OrderStore source, int sourceOrder, int[] newHandles) {
+    int order = records.allocateRecord();
+    for (int word = 0; word < WORD_COUNT; word++) {
+      setWord(order, word, source.getWord(sourceOrder, word));
+    }
+    setPrevious(order, newHandles[source.getPrevious(sourceOrder)]);
+    setNext(order, newHandles[source.getNext(sourceOrder)]);
+    ClientOrderId id = source.loadClientOrderId(sourceOrder, storedId);
+    setWord(order, CLIENT_ORDER_ID, addKey(order, getWord(order, FIRM_AND_INSTRUMENT), id));
+    setSessionId(order, source.getSessionId(sourceOrder));
+    return order;
   }
 
   private long estimatePoolBytes() {

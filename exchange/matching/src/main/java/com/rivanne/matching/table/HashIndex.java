@@ -114,7 +114,16 @@ public final class HashIndex {
     }
   }
 
-  /** Returns the heap of the segments, which never shrink. */
+  /** Empties the index, and releases its segments. */
+  public void removeAllEntries() {
+    directory = new Segment[] {new Segment(0, INITIAL_SEGMENT_CAPACITY)};
+    directoryBits = 0;
+    Arrays.fill(recentEntries, EMPTY);
+    additionCount = 0;
+    removalCount = 0;
+  }
+
+  /** Returns the heap of the segments, which {@link #removeEntry} does not shrink. */
   public long estimateHeapBytes() {
     long byteCount = 0;
     for (int index = 0; index < directory.length; ) {

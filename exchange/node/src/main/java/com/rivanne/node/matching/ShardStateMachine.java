@@ -145,8 +145,12 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     return new HeapUsage(
         state.getHistory().estimateFilterBytes(),
         state.getOrders().estimateHeapBytes(),
-        state.getOrders().estimateLiveBytes(),
         state.getOrders().estimateSnapshotBytes());
+  }
+
+  @Override
+  public int compactState() {
+    return state.getOrders().compactOrders(state::findBook);
   }
 
   @Override
