@@ -15,15 +15,7 @@ runs for a trial, 2 of 1,500 seeds of three voters failed before the fix, and no
 
 **Cost.** As for a false retirement, also where the unknown boot was an earlier one that only that voter had reached.
 
-## Open: five voters, and moves
-
-If the original reaches only peers that have restarted again, or that have joined since, none of them names the copy.
-`shouldKeepAnEntryIfTheEarlierProcessReachesOnlyPeersThatHaveRestartedAgain` is expected to fail.
-
-| Not built | Why |
-|---|---|
-| Store the retired boots | Peers that restart before the copy starts never retire the original. |
-| Spread the boots that third nodes know, and ignore a node until it has retired them | Probably sufficient, but it changes the protocol, and every restart's path through it. |
+With five voters, or after a move, that was [not enough](forgotten-process.md).
 
 ## Open: an earlier boot stops a ledger of three nodes
 

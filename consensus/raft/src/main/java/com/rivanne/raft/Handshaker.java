@@ -26,12 +26,15 @@ final class Handshaker {
   private @Nullable Tally answers;
   // The local membership, with the last revision in which a node has seen its target unchanged.
   private @Nullable Membership reportedMembership;
+  // The local membership at the previous tick.
+  private Membership previousMembership;
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
   Handshaker(RaftConfig config, LocalState local) {
     this.config = config;
     this.local = local;
+    previousMembership = local.getMembership();
     answers = new Tally(config, local);
   }
 
@@ -118,7 +121,12 @@ final class Handshaker {
   }
 
   void onTick() {
-    if (++ticksSinceRequest >= config.heartbeatTicks()) {
+    if (!local.getMembership().hasSameVersion(previousMembership)) {
+      // A new voter must hear of the boots that were admitted while it was disconnected.
+      previousMembership = local.getMembership();
+      confirmedIds.clear();
+      requestAnswers();
+    } else if (++ticksSinceRequest >= config.heartbeatTicks()) {
       requestAnswers();
     }
   }
@@ -139,7 +147,7 @@ final class Handshaker {
   }
 
   void requestAnswer(int peerId) {
-    if (!confirmedIds.get(peerId) || !isComplete()) {
+    if (!confirmedIds.get(peerId) || !isComplete() || local.isAmbiguous(peerId)) {
       sendUnsolicited(peerId, true);
     }
   }
@@ -177,6 +185,9 @@ final class Handshaker {
     }
 
     boolean isKnown = wasKnown || isNewBoot;
+    if (isKnown) {
+      local.mergeReportedBoots(peerId, handshake.attestation());
+    }
     long presumedLocalBootId = handshake.attestation().getBootId(config.localId());
     if (isKnown && presumedLocalBootId == local.getLocalBootId()) {
       confirmedIds.set(peerId);

@@ -28,6 +28,9 @@ final class LocalState {
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
   // The peers whose entry in bootIds is among retiredBoots.
   private final BitSet retiredPeerIds = new BitSet();
+  private final Map<Integer, ReportedBoots> reportedBootsByPeerId = new TreeMap<>();
+  // The peers that have a reported boot other than their entry in bootIds.
+  private final BitSet ambiguousPeerIds = new BitSet();
   // By node ID; 0 until a handshake has established the peer's boot.
   private long[] bootIds = {};
   private RetiredBoots retiredBoots = RetiredBoots.NONE;
@@ -157,9 +160,36 @@ final class LocalState {
     retiredPeerIds.clear(peerId);
   }
 
-  /** Returns whether {@code bootId} is the known boot of {@code peerId}, and is not retired. */
+  /**
+   * Returns whether {@code bootId} is the known boot of {@code peerId}, is not retired, and has
+   * superseded every other reported boot.
+   */
   boolean isCurrentBoot(int peerId, long bootId) {
-    return bootId == getBootId(peerId) && !retiredPeerIds.get(peerId);
+    return bootId == getBootId(peerId) && !retiredPeerIds.get(peerId) && !isAmbiguous(peerId);
+  }
+
+  /** Returns whether a boot of {@code peerId} has been reported that may follow the known one. */
+  boolean isAmbiguous(int peerId) {
+    return ambiguousPeerIds.get(peerId);
+  }
+
+  /** Takes an attestation of the known boot of {@code peerId}. */
+  void mergeReportedBoots(int peerId, Attestation attestation) {
+    getReportedBoots(peerId).setSupersededBoots(attestation.listSupersededBootIds(peerId));
+    if (membership.isVoter(peerId)) {
+      for (int nodeId : peerIds) {
+        if (nodeId != peerId) {
+          attestation.listNamedBootIds(nodeId).forEach(getReportedBoots(nodeId)::addBoot);
+        }
+      }
+    }
+    reportedBootsByPeerId.forEach(
+        (nodeId, boots) ->
+            ambiguousPeerIds.set(nodeId, !boots.listOtherBoots(getBootId(nodeId)).isEmpty()));
+  }
+
+  private ReportedBoots getReportedBoots(int peerId) {
+    return reportedBootsByPeerId.computeIfAbsent(peerId, _ -> new ReportedBoots());
   }
 
   /** Records that a quorum has told this boot about the node's earlier boots. */
@@ -194,9 +224,10 @@ final class LocalState {
       throw new RetiredBootException(localId);
     }
     retiredBoots = retiredBoots.merge(attestation.retiredBoots());
-    long presumedBootId = attestation.getBootId(localId);
-    if (presumedBootId != 0 && presumedBootId != localBootId) {
-      retiredBoots = retiredBoots.withBoot(localId, presumedBootId);
+    for (long namedBootId : attestation.listNamedBootIds(localId)) {
+      if (namedBootId != localBootId) {
+        retiredBoots = retiredBoots.withBoot(localId, namedBootId);
+      }
     }
     for (RetiredBoots.Boot boot : retiredBoots.boots()) {
       if (boot.bootId() == getBootId(boot.nodeId())) {
@@ -212,7 +243,22 @@ final class LocalState {
         knownBootIds.put(nodeId, bootIds[nodeId]);
       }
     }
-    return new Attestation(trust, knownBootIds, retiredBoots, membership);
+    return new Attestation(
+        trust, knownBootIds, collectUnorderedBootIds(), retiredBoots, membership);
+  }
+
+  private Map<Integer, List<Long>> collectUnorderedBootIds() {
+    Map<Integer, List<Long>> result = new TreeMap<>();
+    reportedBootsByPeerId.forEach(
+        (peerId, boots) -> result.put(peerId, boots.listOtherBoots(getBootId(peerId))));
+    result.put(
+        config.localId(),
+        retiredBoots.getBoots(config.localId()).stream()
+            .map(RetiredBoots.Boot::bootId)
+            .filter(this::mayBeLaterBoot)
+            .toList());
+    result.values().removeIf(List::isEmpty);
+    return result;
   }
 
   void sendMessage(int receiverId, Body body) {

@@ -2,6 +2,7 @@ package com.rivanne.raft;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * @param receiverBootId the boot of the sole voter whose handshake it answers, or else 0
    */
   public static Message createRemovalNotice(Membership tombstone, long receiverBootId) {
-    var attestation = new Attestation(Trust.DAMAGED, Map.of(), RetiredBoots.NONE, tombstone);
+    var attestation =
+        new Attestation(Trust.DAMAGED, Map.of(), Map.of(), RetiredBoots.NONE, tombstone);
     return new Message(0, receiverBootId, tombstone.term(), new Handshake(0, false, attestation));
   }
 
@@ -124,12 +126,37 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * A replica's recovery state at the moment of a vote or a handshake.
    *
    * @param bootIds the crash vector: the boot IDs that it knows, by node ID
+   * @param unorderedBootIds the other boots that it has heard of, and does not know to precede the
+   *     one in {@code bootIds}, by node ID
    */
   public record Attestation(
-      Trust trust, Map<Integer, Long> bootIds, RetiredBoots retiredBoots, Membership membership) {
+      Trust trust,
+      Map<Integer, Long> bootIds,
+      Map<Integer, List<Long>> unorderedBootIds,
+      RetiredBoots retiredBoots,
+      Membership membership) {
     /** Returns 0 if the sender knows no boot of {@code nodeId}. */
     long getBootId(int nodeId) {
       return bootIds.getOrDefault(nodeId, 0L);
+    }
+
+    List<Long> getUnorderedBootIds(int nodeId) {
+      return unorderedBootIds.getOrDefault(nodeId, List.of());
+    }
+
+    /** Returns the boots of {@code nodeId} that may be its latest, according to the sender. */
+    List<Long> listNamedBootIds(int nodeId) {
+      return Stream.concat(
+              getUnorderedBootIds(nodeId).stream(), Stream.ofNullable(bootIds.get(nodeId)))
+          .toList();
+    }
+
+    /** Returns the boots of the sender's node that were retired before the sender's admission. */
+    List<Long> listSupersededBootIds(int senderId) {
+      return retiredBoots.getBoots(senderId).stream()
+          .map(RetiredBoots.Boot::bootId)
+          .filter(bootId -> !getUnorderedBootIds(senderId).contains(bootId))
+          .toList();
     }
   }
 }

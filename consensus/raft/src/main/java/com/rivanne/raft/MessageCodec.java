@@ -29,7 +29,7 @@ import java.util.TreeMap;
  */
 public final class MessageCodec {
   /** The version of this format, which hosts compare when they connect. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
@@ -187,6 +187,11 @@ public final class MessageCodec {
       writer.writeVarInt(boot.getKey());
       writer.writeLong(boot.getValue());
     }
+    writer.writeVarInt(attestation.unorderedBootIds().size());
+    for (Map.Entry<Integer, List<Long>> boots : attestation.unorderedBootIds().entrySet()) {
+      writer.writeVarInt(boots.getKey());
+      ListCodec.writeList(writer, boots.getValue(), (bootId, output) -> output.writeLong(bootId));
+    }
     attestation.retiredBoots().writeTo(writer);
     attestation.membership().writeTo(writer);
   }
@@ -197,7 +202,15 @@ public final class MessageCodec {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       bootIds.put(reader.readVarInt(), reader.readLong());
     }
+    Map<Integer, List<Long>> unorderedBootIds = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      unorderedBootIds.put(reader.readVarInt(), ListCodec.readList(reader, ByteReader::readLong));
+    }
     return new Attestation(
-        trust, bootIds, RetiredBoots.readFrom(reader), Membership.readFrom(reader));
+        trust,
+        bootIds,
+        unorderedBootIds,
+        RetiredBoots.readFrom(reader),
+        Membership.readFrom(reader));
   }
 }

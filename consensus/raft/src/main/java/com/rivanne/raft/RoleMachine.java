@@ -250,12 +250,22 @@ final class RoleMachine {
       throw new RetiredBootException(config.localId());
     }
     if (mayBeEvicted
-        || (local.getMembership().isVoter(peerId)
-            && local.mayBeLaterBoot(attestation.getBootId(config.localId())))) {
+        || listReportedLocalBootIds(peerId, attestation).stream().anyMatch(local::mayBeLaterBoot)) {
       // Throws if the peer knows that the local boot is retired.
       local.mergeRetiredBoots(attestation);
       startNewBoot();
     }
+  }
+
+  /** A learner admits no boot, so only those count that it has heard of from a voter. */
+  private List<Long> listReportedLocalBootIds(int peerId, Attestation attestation) {
+    Membership membership = local.getMembership();
+    if (membership.isVoter(peerId)) {
+      return attestation.listNamedBootIds(config.localId());
+    }
+    return membership.isMember(peerId)
+        ? attestation.getUnorderedBootIds(config.localId())
+        : List.of();
   }
 
   private void startNewBoot() {
@@ -324,6 +334,7 @@ final class RoleMachine {
   private void onVote(int peerId, Vote vote) {
     checkForLaterBoots(peerId, vote.attestation());
     local.mergeRetiredBoots(vote.attestation());
+    local.mergeReportedBoots(peerId, vote.attestation());
     elector.recordVote(peerId, vote);
     advanceCampaign();
   }

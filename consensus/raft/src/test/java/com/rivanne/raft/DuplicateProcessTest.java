@@ -1,8 +1,11 @@
 package com.rivanne.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.rivanne.raft.TestGroup.Packet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,29 +59,56 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No replica that the earlier process reaches names the later one",
-      withExceptions = AssertionError.class)
   void shouldKeepAnEntryIfTheEarlierProcessReachesOnlyPeersThatHaveRestartedAgain() {
-    TestGroup ledger = TestGroup.startGroup(5);
-    ledger.duplicatePeerIds.set(0, 4);
-    ledger.startDuplicate(4);
-    IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
-    ledger.runUntilStable();
-    for (int id : List.of(2, 3)) {
-      ledger.duplicatePeerIds.clear(id);
-      ledger.getNode(id).restartProcess();
-      ledger.runUntilStable();
-    }
-    ledger.getLeader().replica.transferLeadership(0);
-    ledger.runUntilStable();
+    TestGroup ledger = createLedgerWithForgottenProcess();
 
+    // Both sides have three voters, so either may commit, but not both.
     ledger.blockPackets(
         packet -> !packet.hasEndpoint(4) && packet.senderId() < 2 != packet.receiverId() < 2);
-    ledger.replicateCommand(0, "a");
+    ledger.getLiveNodes().forEach(node -> node.proposeEntry("a"));
     ledger.runUntilStable();
 
-    assertThat(ledger.getLeaderIds()).containsExactly(0);
+    assertThat(ledger.getLeaderIds()).hasSizeLessThan(2);
+    assertThat(ledger.getLiveNodes())
+        .filteredOn(node -> node.id == 4 && node.replica.getTrust() == Trust.TRUSTED)
+        .hasSizeLessThan(2);
+  }
+
+  @Test
+  void shouldConvergeAfterAForgottenProcessHasRestartedAlone() {
+    TestGroup ledger = createLedgerWithForgottenProcess();
+
+    ledger.duplicate.crashProcess();
+    ledger.duplicatePeerIds.clear();
+    ledger.getNode(4).restartProcess();
+
+    assertConvergenceAfterHealing(ledger);
+  }
+
+  @Test
+  void shouldKeepAnEntryIfALearnerWasDisconnectedWhenTheLaterProcessStarted() {
+    assertMovedGroupKeepsEntry(_ -> false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A membership change does not wait for the handshakes that report the later process",
+      withExceptions = AssertionError.class)
+  void shouldKeepAnEntryIfALearnerReceivesHeartbeatsButNoHandshakesDuringAMove() {
+    assertMovedGroupKeepsEntry(
+        packet -> packet.hasEndpoint(3) && packet.hasBodyType(Message.Handshake.class));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "3, 1", "3, 2", "5, 2"})
+  void shouldStaySafeAfterAllOtherProcessesHaveRestartedTogether(int size, int spareCount) {
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThatCode(new ForgottenProcessRun(size, spareCount, seed)::run)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
   }
 
   @Test
@@ -146,6 +176,47 @@ class DuplicateProcessTest {
             .sum();
 
     assertThat(retirementCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Nodes 0 and 1 reach the duplicate of node 4. The others restart again, and reach node 4. */
+  private static TestGroup createLedgerWithForgottenProcess() {
+    TestGroup ledger = TestGroup.startGroup(5);
+    ledger.duplicatePeerIds.set(0, 4);
+    ledger.startDuplicate(4);
+    IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
+    ledger.runUntilStable();
+    for (int id : List.of(2, 3)) {
+      ledger.duplicatePeerIds.clear(id);
+      ledger.getNode(id).restartProcess();
+      ledger.runUntilStable();
+    }
+    return ledger;
+  }
+
+  /** Node 3 replaces node 1, and reaches only the earlier process of node 2. */
+  private static void assertMovedGroupKeepsEntry(Predicate<Packet> isLostDuringMove) {
+    TestGroup shard = TestGroup.startGroup(3, 1);
+    shard.getNode(3).diskStalled = true;
+    shard.getReplica(0).requestPlacement(new Placement(1, List.of(0, 2, 3)));
+    shard.runUntilStable();
+    shard.isolateNodes(2);
+    shard.nodes.subList(0, 2).forEach(TestNode::restartProcess);
+    shard.runUntilStable();
+
+    shard.isolateNodes(3);
+    shard.duplicatePeerIds.set(0, 2);
+    shard.startDuplicate(2);
+    shard.runUntilStable();
+    shard.getNode(3).diskStalled = false;
+    shard.blockPackets(
+        isLostDuringMove.or(packet -> packet.hasEndpoint(2) && packet.hasEndpoint(3)));
+    shard.runUntil(() -> shard.getReplica(3).getMembership().getPeerIds(3).size() == 2);
+
+    shard.blockPackets(packet -> packet.hasEndpoint(3) && !packet.hasEndpoint(2));
+    shard.getNode(0).proposeEntry("a");
+    shard.runUntilStable();
+
+    assertThat(shard.getLeaderIds()).hasSizeLessThan(2);
   }
 
   private static void assertProcessSurvivesTrust(int restartCount) {

@@ -22,6 +22,7 @@ class MessageCodecTest {
         new Attestation(
             Trust.DAMAGED,
             new TreeMap<>(Map.of(0, Long.MAX_VALUE, 200, 7L)),
+            new TreeMap<>(Map.of(1, List.of(8L), 200, List.of(Long.MAX_VALUE, 9L))),
             RetiredBoots.NONE.withBoot(200, 5).withBoot(200, 6),
             membership);
     List<Entry> entries =

@@ -1,0 +1,37 @@
+# A forgotten process voted with peers that knew no boot of its node
+
+**Found by.** Reading, during the fix of [a forgotten retirement](forgotten-retirement.md) (a model).
+
+**Symptom.** A process was cut off while a copy of it and all other replicas restarted together. It then reached only replicas that had
+restarted again or joined since. It and the copy each completed a quorum, and two entries were committed at one index. Shown in tests of
+the Raft core only.
+
+**Cause.** A replica learned a node's boot only from that node. Its handshake restored the term and the retired boots, but not the
+current boots of nodes that it could not reach. So nobody named the copy to the earlier process, which stayed trusted.
+
+**Fix.** A replica records the boots that voters name for third nodes, and passes them on. It ignores a peer until that peer shows that it
+had retired them before its admission. A process that had not starts a new boot, and is suspect. Replicas also repeat their handshakes
+after each membership change, since a learner may have been disconnected when the copy started.
+
+**Tests.** In `DuplicateProcessTest`, `shouldKeepAnEntryIfTheEarlierProcessReachesOnlyPeersThatHaveRestartedAgain` and
+`shouldKeepAnEntryIfALearnerWasDisconnectedWhenTheLaterProcessStarted` commit conflicting entries without the fix. The first no longer requires
+that the copy's side keeps its leader, because the copy is now retired. `ForgottenProcessRun` failed in 16 to 53 of 1,000 seeds for each of
+four group shapes before the fix, and in none after it. 300 seeds of the simulation pass. The Spin models do not have the rule.
+
+**Cost.** Raft protocol 6. One round of handshakes for each membership change. Both processes of a node may now exit, and the other replicas may
+start new boots, so the group can wait until one process of that node is started again. Without duplicates, 1,600 randomized
+runs started 81 new boots in a running process, against 103 before.
+
+**Wrong guesses.** Dropping a reported boot once it is retired is unsafe: its successor may not have been admitted yet, and then
+nobody names either. Restarting all other processes in `RandomizedGroupRun` did not find the bug in 600 seeds.
+
+## Open: a move during which only handshakes are lost
+
+A membership change does not wait for those handshakes. If all of them between a new voter and its peers are lost while the
+heartbeats of the move arrive, that voter still accepts the earlier process. Both use one TCP connection.
+`shouldKeepAnEntryIfALearnerReceivesHeartbeatsButNoHandshakesDuringAMove` is expected to fail.
+
+| Not built | Why |
+|---|---|
+| Promote a learner only after it has named the leader's boots | With five voters, the leader need not be in the quorum that admitted the copy. |
+| Put the boots into every message that carries a membership | Tombstones would have to store them, and acknowledgements to carry them back. |
