@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -116,14 +117,20 @@ final class SegmentFiles {
     }
   }
 
-  /** Creates a segment with all blocks allocated, so that overwrites change no metadata. */
+  /**
+   * Creates a segment with all blocks allocated, so that overwrites change no metadata.
+   *
+   * @throws StorageException if that would leave less than {@code length} free. A write that waited
+   *     for space would keep the disk full, and take the space that is freed next.
+   */
   Segment createPrewrittenSegment(int length) {
-    return createSegment(alignToBlock(length), 0);
+    return createSegment(
+        alignToBlock(length), 0, missingBytes -> checkSpace(missingBytes + length));
   }
 
   /** Creates a segment quickly. Each later write to it has to allocate blocks. */
   Segment createSparseSegment(int length) {
-    return createSegment(alignToBlock(length), alignToBlock(length) - getBlockBytes());
+    return createSegment(alignToBlock(length), alignToBlock(length) - getBlockBytes(), _ -> {});
   }
 
   void deleteSegment(Segment segment) {
@@ -135,13 +142,22 @@ final class SegmentFiles {
     directory.sync();
   }
 
-  private Segment createSegment(long length, long firstWrittenPosition) {
+  private void checkSpace(long requiredBytes) {
+    long usableBytes = directory.getUsableBytes();
+    if (usableBytes < requiredBytes) {
+      throw new StorageException(usableBytes + " bytes are free, " + requiredBytes + " required");
+    }
+  }
+
+  /** Passes the number of bytes that remain to be written to {@code beforeWrite}. */
+  private Segment createSegment(long length, long firstWrittenPosition, LongConsumer beforeWrite) {
     Segment segment = new Segment(lastNumber.incrementAndGet(), length);
     String temporaryName = getFileName(segment) + TEMPORARY_SUFFIX;
     byte[] zeros = new byte[(int) Math.min(PREWRITE_CHUNK_BYTES, length - firstWrittenPosition)];
     directory.createFile(temporaryName).close();
     try (StorageFile file = directory.openWriteThroughFile(temporaryName)) {
       for (long position = firstWrittenPosition; position < length; position += zeros.length) {
+        beforeWrite.accept(length - position);
         file.write(position, zeros, 0, (int) Math.min(zeros.length, length - position));
       }
     } catch (StorageException e) {

@@ -2,6 +2,7 @@ package com.rivanne.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final WalConfig CONFIG = new WalConfig(512, 2048);
@@ -425,6 +428,24 @@ class WriteAheadLogTest {
       assertThat(wal.damage() == null).isEqualTo(releasedIndex == 20);
       assertThat(wal.getGroup(1).getEntries()).hasSize(releasedIndex == 20 ? 5 : 0);
     }
+  }
+
+  /** A pre-write that waited would take the space that is freed next. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 10_000, 12_000})
+  void shouldPrewriteNoSpareThatWouldUseUpTheFreeSpace(int freeBytes) {
+    disk.listPaths().forEach(disk.getRoot()::deleteFile);
+    disk.setCapacityBytes(2048 + freeBytes);
+    disk.setSpaceRetryDelay(() -> fail("a write waits for space"));
+
+    openLog(new WalConfig(8192, 32_768));
+
+    assertThat(disk.getRoot().getUsableBytes()).isEqualTo(freeBytes);
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    commitEntries(1, 1, 60);
+    assertThat(countStoredBytes()).as("bytes with two spares").isGreaterThan(2 * 8192);
+    restartLog();
+    assertThat(wal.getGroup(1).getEntries()).hasSize(60);
   }
 
   private void scrubLog() {
