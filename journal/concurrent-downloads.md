@@ -13,3 +13,6 @@ written since the last measurement count too.
 about 62 MiB filled 100 MiB in four of four starts before the fix, and in none of four after it.
 
 **Cost.** A download that cannot finish now waits at once, also above the reserve. The log and the node's own snapshots reserve nothing.
+
+**No leak.** A reservation was suspected to outlast `stopReplica`, which does not end a download. But both callers require a running or preserved
+state, so none exists then. A reservation that a storing step renews after its attempt has ended lasts only until the scheduler postpones or restarts that download.

@@ -8,6 +8,6 @@
 
 **Fix.** A node's status says whether it is below its reserve. `drain` and `remove-node` take such a node only if no other is allowed, and `rebalance` never does.
 
-**Test.** `DrainTargetTest`.
+**Tests.** `DrainTargetTest`, for `drain` and `rebalance`.
 
 **Cost.** An optional last field in a node's status.

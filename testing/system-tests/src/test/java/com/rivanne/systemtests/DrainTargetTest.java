@@ -10,14 +10,7 @@ import org.junit.jupiter.api.Test;
 class DrainTargetTest extends UpFixture {
   @Test
   void shouldNotDrainIntoAnEmptyNodeThatLacksSpace() throws Exception {
-    var cluster = new ClusterDirectory(commands.clusterDirectory());
-    commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
-    // A node reads its reserve at its start.
-    writeReserve(cluster, Integer.MAX_VALUE);
-    commands.runInProcess("add-node matching-4").assertSuccess();
-    writeReserve(cluster, 0);
-    commands.runInProcess("add-node matching-5").assertSuccess();
-    commands.runInProcess("up").assertSuccess();
+    ClusterDirectory cluster = startClusterWithEmptyNodes(1);
 
     commands
         .runInProcess("drain matching-1 --timeout", Polling.TIMEOUT.toSeconds())
@@ -26,6 +19,30 @@ class DrainTargetTest extends UpFixture {
     var deployment = ClusterFileReader.readDeployment(cluster);
     assertThat(deployment.config().getReplicaNodeIds(0))
         .contains(deployment.getNode("matching-5").id());
+  }
+
+  @Test
+  void shouldNotRebalanceIntoAnEmptyNodeThatLacksSpace() throws Exception {
+    ClusterDirectory cluster = startClusterWithEmptyNodes(2);
+
+    commands.runInProcess("rebalance --timeout", Polling.TIMEOUT.toSeconds()).assertSuccess();
+
+    var deployment = ClusterFileReader.readDeployment(cluster);
+    assertThat(deployment.config().getGroupIds(deployment.getNode("matching-4").id())).isEmpty();
+    assertThat(deployment.config().getGroupIds(deployment.getNode("matching-5").id())).isNotEmpty();
+  }
+
+  /** Adds matching-4, which is below its reserve, and matching-5, which is not. */
+  private ClusterDirectory startClusterWithEmptyNodes(int shardCount) throws Exception {
+    var cluster = new ClusterDirectory(commands.clusterDirectory());
+    commands.runInProcess("up --gateways 1 --firms 10 --shards", shardCount).assertSuccess();
+    // A node reads its reserve at its start.
+    writeReserve(cluster, Integer.MAX_VALUE);
+    commands.runInProcess("add-node matching-4").assertSuccess();
+    writeReserve(cluster, 0);
+    commands.runInProcess("add-node matching-5").assertSuccess();
+    commands.runInProcess("up").assertSuccess();
+    return cluster;
   }
 
   private static void writeReserve(ClusterDirectory cluster, int reserveMib) throws Exception {
