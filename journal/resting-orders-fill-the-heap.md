@@ -29,9 +29,13 @@ In four shards, one firm was refused while others traded, and the 1,000,000 orde
 **Cost.** Each refusal of a dominant firm waits for a round of heartbeats, and so do the requests behind it on its gateway's link. A heap of 1 GiB holds
 about 2,000,000 orders with numeric IDs in one shard, which is fewer than it sometimes survived.
 
+**Later fixes.** Both exceptions for mostly empty books gave way to [compaction](books-never-shrank.md).
+
+The first limit used only the leader's heap, so one firm could make a follower with a smaller heap refuse everybody. Each node now appends
+that state to its keepalives, and the leader applies the limit for any connected voter. The independent test also found that `status` did not report
+the first limit, which it now does. Earlier releases ignore both fields. `HeapLimitTest` shows both.
+
 **What remains.**
 
-- The first limit uses only the leader's heap. If a follower's is much smaller, one firm can still make that node's shards refuse everybody.
-  `HeapLimitTest.shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower` is expected to fail.
 - Evenly filled shards all double their arrays between two checks, and an idle node with 64 shards uses 110 MB. That test exhausted heaps of 256 and 512 MiB so, but not of 1 GiB.
 - Checkpoints, of up to 64 MiB in a shard, and the snapshots that backups pin are not counted.

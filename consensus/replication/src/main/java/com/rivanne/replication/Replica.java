@@ -69,7 +69,7 @@ public interface Replica {
     return false;
   }
 
-  /** Returns whether the live states of this node have taken most of the heap that they may. */
+  /** Returns whether the states of a connected voter have taken most of the heap that they may. */
   default boolean isStateNearHeapLimit() {
     return false;
   }

@@ -41,7 +41,8 @@ class StatusWatcherTest {
                   0,
                   activity,
                   List.of(),
-                  /* spaceLow= */ false),
+                  /* spaceLow= */ false,
+                  false),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

@@ -86,7 +86,8 @@ class WarmUpPolicyTest {
             0,
             activity,
             List.of(),
-            /* spaceLow= */ false);
+            /* spaceLow= */ false,
+            false);
     return new NodeReport(node, status, "");
   }
 

@@ -20,7 +20,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resting orders on matching nodes whose heaps hold only a few thousand. */
 class HeapLimitTest {
@@ -95,15 +94,33 @@ class HeapLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader refuses dominant firms only when its own heap is near the limit",
-      withExceptions = AssertionError.class)
   void shouldRefuseOnlyTheFirmWhoseOrdersFillTheHeapOfAFollower() {
-    scenario.getMembers(0).getFirst().getHost().setMaxHeapBytes(Long.MAX_VALUE);
+    SimulatedNode leader = getLeader();
+    leader.getHost().setMaxHeapBytes(Long.MAX_VALUE);
 
     submitOrdersUntilRefusal(_ -> firstFirm);
 
+    assertThat(getLeader()).isSameAs(leader);
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
     assertThat(submitOrder(firstFirm + 1, "other")).isEqualTo(Reason.NONE);
+    cancelOrders(firstFirm);
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldReportInStatusThatDominantFirmsAreRefused() {
+    submitOrdersUntilRefusal(_ -> firstFirm);
+
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .anyMatch(line -> line.startsWith(getLeader().getName() + " is near its heap limit"));
+    cancelOrders(firstFirm);
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .noneMatch(line -> line.contains("heap"));
+  }
+
+  private SimulatedNode getLeader() {
+    int nodeId = scenario.collectStatus().getGroup(0).findLeader().orElseThrow().id();
+    return scenario.cluster.getNodes().get(nodeId);
   }
 
   /** Returns the number of submitted orders. */

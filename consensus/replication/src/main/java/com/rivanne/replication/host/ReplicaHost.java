@@ -114,6 +114,10 @@ public final class ReplicaHost {
     return context.disk().getCondition();
   }
 
+  public boolean isStateNearHeapLimit() {
+    return context.disk().isStateNearHeapLimit();
+  }
+
   public List<ReplicaStatus> getStatuses() {
     return replicas.stream().map(HostedReplica::getStatus).toList();
   }
@@ -211,7 +215,9 @@ public final class ReplicaHost {
       HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
       context.disk().setMemoryLow(budget.isExceeded());
       context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
-      context.network().announceDiskCondition(context.disk().getCondition());
+      context
+          .network()
+          .announceDiskCondition(context.disk().getCondition(), budget.isStateNearLimit());
       if (budget.needsCompaction()) {
         compactStates();
       }

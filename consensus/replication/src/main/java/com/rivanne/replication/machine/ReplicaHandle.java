@@ -193,7 +193,7 @@ public final class ReplicaHandle implements Replica {
 
   @Override
   public boolean isStateNearHeapLimit() {
-    return binding.getContext().disk().isStateNearHeapLimit();
+    return voterDisks.hasStateNearHeapLimit();
   }
 
   @Override

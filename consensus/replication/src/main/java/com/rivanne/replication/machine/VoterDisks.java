@@ -28,6 +28,16 @@ public final class VoterDisks {
     return found;
   }
 
+  /** Returns whether this node or a connected voter is near its heap limit. Allocates nothing. */
+  boolean hasStateNearHeapLimit() {
+    boolean found = binding.getContext().disk().isStateNearHeapLimit();
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    for (int index = 0; index < voterIds.size(); index++) {
+      found |= binding.getContext().network().isPeerNearHeapLimit(voterIds.get(index));
+    }
+    return found;
+  }
+
   /**
    * Returns whether a majority of the voters is connected and has sound disks with their reserve. A
    * leader also leaves out the followers that do not answer or need a snapshot.

@@ -25,7 +25,10 @@ public final class PeerChannel implements ConnectionHandler {
 
   /** The ordinal is the code on the wire. */
   private enum FrameType {
-    /** The sender's {@link DiskCondition}. */
+    /**
+     * The sender's {@link DiskCondition}, and whether its states are near its heap limit. Earlier
+     * releases omit and ignore the second field.
+     */
     KEEPALIVE,
     /** A group ID and a Raft message. */
     MESSAGE,
@@ -50,6 +53,8 @@ public final class PeerChannel implements ConnectionHandler {
   private int silentIntervalCount;
   private DiskCondition localDisk = DiskCondition.HEALTHY;
   private @Nullable DiskCondition peerDisk;
+  private boolean localNearHeapLimit;
+  private boolean peerNearHeapLimit;
 
   PeerChannel(int peerId, int peerLoopIndex, Listener listener) {
     this.peerId = peerId;
@@ -99,9 +104,14 @@ public final class PeerChannel implements ConnectionHandler {
     return peerDisk;
   }
 
-  void announceDiskCondition(DiskCondition condition) {
-    if (condition != localDisk) {
+  boolean isPeerNearHeapLimit() {
+    return peerNearHeapLimit;
+  }
+
+  void announceDiskCondition(DiskCondition condition, boolean nearHeapLimit) {
+    if (condition != localDisk || nearHeapLimit != localNearHeapLimit) {
       localDisk = condition;
+      localNearHeapLimit = nearHeapLimit;
       sendKeepalive();
     }
   }
@@ -134,7 +144,10 @@ public final class PeerChannel implements ConnectionHandler {
   public void onFrame(Connection source, ByteReader frame) {
     silentIntervalCount = 0;
     switch (frame.readEnum(FRAME_TYPES)) {
-      case KEEPALIVE -> peerDisk = frame.readEnum(DiskCondition.values());
+      case KEEPALIVE -> {
+        peerDisk = frame.readEnum(DiskCondition.values());
+        peerNearHeapLimit = frame.hasRemaining() && frame.readBoolean();
+      }
       case MESSAGE ->
           listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
       case REPORT -> listener.onReport(peerId, frame.readVarInt(), ReplicaReport.readFrom(frame));
@@ -146,6 +159,7 @@ public final class PeerChannel implements ConnectionHandler {
     if (closed.equals(connection)) {
       connection = null;
       peerDisk = null;
+      peerNearHeapLimit = false;
       listener.onConnectionChange(peerId, peerLoopIndex, false);
     }
   }
@@ -159,7 +173,9 @@ public final class PeerChannel implements ConnectionHandler {
   private void sendKeepalive() {
     Connection current = connection;
     if (current != null) {
-      beginFrame(current, FrameType.KEEPALIVE).writeByte(localDisk.ordinal());
+      ByteWriter frame = beginFrame(current, FrameType.KEEPALIVE);
+      frame.writeByte(localDisk.ordinal());
+      frame.writeBoolean(localNearHeapLimit);
       current.endFrame();
     }
   }

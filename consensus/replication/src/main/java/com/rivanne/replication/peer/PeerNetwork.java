@@ -119,9 +119,15 @@ public final class PeerNetwork {
     return route == null ? null : route.control().getPeerDisk();
   }
 
-  /** Tells every peer about a change of this node's disk condition. */
-  public void announceDiskCondition(DiskCondition condition) {
-    channels.values().forEach(channel -> channel.announceDiskCondition(condition));
+  /** Returns whether a connected peer has announced that its states are near its heap limit. */
+  public boolean isPeerNearHeapLimit(int peerId) {
+    Route route = routeByPeerId.get(peerId);
+    return route != null && route.control().isPeerNearHeapLimit();
+  }
+
+  /** Tells every peer about a change of this node's disk condition or of {@code nearHeapLimit}. */
+  public void announceDiskCondition(DiskCondition condition, boolean nearHeapLimit) {
+    channels.values().forEach(channel -> channel.announceDiskCondition(condition, nearHeapLimit));
   }
 
   /** Any of the node's replicas may move to this loop, and must not wait for a connection then. */

@@ -20,6 +20,7 @@ import java.util.List;
  *     empty
  * @param spaceLow whether its disk is below the reserve, also if it has no replica; omitted on the
  *     wire if false
+ * @param nearHeapLimit whether its shards refuse dominant firms; omitted on the wire if false
  */
 public record NodeStatus(
     long processId,
@@ -34,7 +35,8 @@ public record NodeStatus(
     long uptimeMs,
     Activity activity,
     List<Integer> frozenShards,
-    boolean spaceLow) {
+    boolean spaceLow,
+    boolean nearHeapLimit) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -50,6 +52,7 @@ public record NodeStatus(
         reader.readVarLong(),
         Activity.readFrom(reader),
         reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of(),
+        reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() && reader.readBoolean());
   }
 
@@ -65,10 +68,13 @@ public record NodeStatus(
     writer.writeBoolean(ledgerUnreachable);
     writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
-    if (!frozenShards.isEmpty() || spaceLow) {
+    if (!frozenShards.isEmpty() || spaceLow || nearHeapLimit) {
       ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
     }
-    if (spaceLow) {
+    if (spaceLow || nearHeapLimit) {
+      writer.writeBoolean(spaceLow);
+    }
+    if (nearHeapLimit) {
       writer.writeBoolean(true);
     }
   }

@@ -76,6 +76,7 @@ public final class StatusService {
     private boolean closedToClients;
     private boolean ledgerUnreachable;
     private boolean spaceLow;
+    private boolean nearHeapLimit;
     private int tradingDay;
     private boolean collecting;
 
@@ -93,6 +94,7 @@ public final class StatusService {
       started = true;
       ledgerUnreachable = false;
       spaceLow = false;
+      nearHeapLimit = false;
       groups.clear();
       frozenShards.clear();
       unreachableShards.clear();
@@ -120,6 +122,7 @@ public final class StatusService {
         closedToClients = source.isClosedToClients();
         ledgerUnreachable |= source.isLedgerUnreachable();
         spaceLow |= source.isSpaceLow();
+        nearHeapLimit |= source.isStateNearHeapLimit();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -153,7 +156,8 @@ public final class StatusService {
               TimeUnit.NANOSECONDS.toMillis(loops.getFirst().getTimeNs() - startTimeNs),
               activity,
               List.copyOf(frozenShards),
-              spaceLow)
+              spaceLow,
+              nearHeapLimit)
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

@@ -31,6 +31,10 @@ public interface StatusSource {
     return false;
   }
 
+  default boolean isStateNearHeapLimit() {
+    return false;
+  }
+
   default boolean isStarted() {
     return true;
   }

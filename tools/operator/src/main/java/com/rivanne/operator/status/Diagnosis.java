@@ -55,6 +55,7 @@ final class Diagnosis {
 
   List<String> describeAllProblems() {
     describeProblems();
+    status.getNodes().forEach(this::checkHeap);
     List<Integer> frozenShards =
         shards.stream().filter(this::isFrozen).map(GroupView::groupId).toList();
     if (!frozenShards.isEmpty()) {
@@ -65,6 +66,18 @@ final class Diagnosis {
               + " are right, restart the matching nodes once with -Drivanne.trustClocks=true");
     }
     return problems;
+  }
+
+  private void checkHeap(NodeReport report) {
+    if (report.status() != null
+        && report.status().nearHeapLimit()
+        && report.getGroups().stream()
+            .noneMatch(group -> group.disk() == DiskCondition.MEMORY_LOW)) {
+      problems.add(
+          report.node().name()
+              + " is near its heap limit, so its shards refuse the new day orders of a dominant firm"
+              + " as disk_full; cancel orders, or restart it with a larger heap");
+    }
   }
 
   private boolean isFrozen(GroupView shard) {

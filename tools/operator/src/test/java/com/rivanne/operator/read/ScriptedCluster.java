@@ -216,7 +216,8 @@ public final class ScriptedCluster {
               0,
               new Activity(0),
               List.of(),
-              /* spaceLow= */ false)
+              /* spaceLow= */ false,
+              false)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

@@ -246,7 +246,8 @@ class ClusterStatusTest {
             uptimeMs,
             activity,
             List.of(),
-            /* spaceLow= */ false)
+            /* spaceLow= */ false,
+            false)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -266,7 +267,8 @@ class ClusterStatusTest {
         0,
         activity,
         List.of(),
-        /* spaceLow= */ false);
+        /* spaceLow= */ false,
+        false);
   }
 
   private ClusterStatus createStatus() {
