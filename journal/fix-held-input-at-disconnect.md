@@ -21,7 +21,7 @@ Cancel-on-disconnect starts up to 1 s later while shards keep answering, and abo
 Input that is still held after that time is only asked for again. So is input behind a Logon that was never answered.
 
 **Still open.** That delay breaks the promise that the cancellation follows within 0.2 s after a grace period that starts at the close. With a period of 1 ms, the simulator cancels
-after 0.15 s without held input, and after 1.15 s behind 6,300 requests. `FixDisconnectTest.shouldCancelWithin200MsAfterGracePeriodBehindHeldInput` is expected to fail. No fix was built:
+after 0.15 s without held input, and after 1.15 s behind 6,300 requests. `FixDisconnectTest.shouldCancelDirectlyAfterGracePeriodBehindHeldInput` is expected to fail. No fix was built:
 
 - Discarding the held input after 0.1 s loses the mass cancel again.
 - A period that is shorter than the processing cannot end both on time and behind that input. A longer one could be backdated, but only a shard's leader measures it, so that needs a new

@@ -11,3 +11,15 @@ ID of the gateway's. But a replace with a resend flag got `cancelled_before_arri
 **Tests.** `FixRepeatTest.shouldRepeatRejectionOfWrongOrderId`.
 
 **Cost.** One more query. If the check passes meanwhile, the repeat is still rejected, but as `cancelled_before_arrival`.
+
+## An order of a closed day
+
+**Found by** an independent test of FIX (a model). A cancel or replace whose `OrderID` named an expired order got `order_not_live`, and its repeat with `PossResend` got `cancelled_before_arrival`.
+
+**Cause.** The check of a flagged request allowed an order of any day, because its original may have preceded the close. It still did when the shard had said that the ID was used up, and a cancel was not checked again at all.
+
+**Fix.** Both are checked again, against the day that used the ID up, or the request's own day if that is earlier.
+
+**Tests.** `FixRepeatTest.shouldRepeatRejectionOfOrderIdOfClosedDay`. `shouldRepeatStaleRejectionOfReplaceWithOrderIdAfterClose` checks that the close changes no earlier rejection.
+
+**Cost.** One more query for such a cancel.

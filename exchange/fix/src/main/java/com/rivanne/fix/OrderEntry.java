@@ -385,7 +385,9 @@ final class OrderEntry implements ReportRelay.Gate {
       finishOrder(tracked, result.reason(), OrderIds.NONE);
       return;
     }
-    Runnable rejection = findRejection(tracked, order, result);
+    // The original of a possible duplicate may have changed an order of any day.
+    int minOrderDay = tracked.open.request().isPossibleDuplicate() ? 0 : order.getTradingDay();
+    Runnable rejection = findRejection(tracked, minOrderDay, result);
     if (rejection != null) {
       rejectFinally(tracked, order, rejection);
       return;
@@ -399,10 +401,10 @@ final class OrderEntry implements ReportRelay.Gate {
 
   /**
    * Returns the action that rejects a request with an OrderID, or null if {@code result} has the
-   * order that it names.
+   * order that it names, and that is not of a day before {@code minOrderDay}.
    */
   private @Nullable Runnable findRejection(
-      UnreportedRequest tracked, OrderRequest order, OrderLookup.Result result) {
+      UnreportedRequest tracked, int minOrderDay, OrderLookup.Result result) {
     OpenRequest open = tracked.open;
     OrderLookup.FoundOrder found = result.found();
     if (found == null) {
@@ -413,9 +415,7 @@ final class OrderEntry implements ReportRelay.Gate {
       return () -> answers.rejectRequest(open, reason, text);
     }
     InvalidFieldException mismatch = open.order().findMismatch(found.order());
-    if (mismatch == null
-        && found.tradingDay() < order.getTradingDay()
-        && !open.request().isPossibleDuplicate()) {
+    if (mismatch == null && found.tradingDay() < minOrderDay) {
       // The order has ended, and the current day can give its ClOrdID to another one.
       mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
     }
@@ -448,15 +448,18 @@ final class OrderEntry implements ReportRelay.Gate {
 
   private void submitOrder(UnreportedRequest tracked, OrderRequest order) {
     boolean cancel = order.getAction() == Action.CANCEL;
-    boolean resolves = tracked.open.request().isPossibleDuplicate() && !cancel;
+    boolean possibleDuplicate = tracked.open.request().isPossibleDuplicate();
+    boolean resolves = possibleDuplicate && !cancel;
     boolean hasUncheckedOrderId =
-        resolves && !tracked.open.isNewOrder() && tracked.open.order().orderId() != OrderIds.NONE;
+        possibleDuplicate
+            && !tracked.open.isNewOrder()
+            && tracked.open.order().orderId() != OrderIds.NONE;
     ObjLongConsumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : (_, _) -> {};
     OrderSubmitter.ResultCallback callback =
         tracked.resultMask.apply(
-            (reason, orderId, _) -> {
+            (reason, orderId, resultDay) -> {
               if (hasUncheckedOrderId && reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
-                rejectUsedUpReplace(tracked, order);
+                rejectUsedUpRequest(tracked, resultDay);
               } else {
                 finishOrder(tracked, reason, orderId);
               }
@@ -471,15 +474,16 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   /** A shard does not store the cause of {@link #rejectFinally}, so this repeats the check. */
-  private void rejectUsedUpReplace(UnreportedRequest tracked, OrderRequest order) {
+  private void rejectUsedUpRequest(UnreportedRequest tracked, int resultDay) {
+    int requestDay = tracked.open.order().tradingDay();
     Consumer<OrderLookup.Result> callback =
         result -> {
           boolean stale =
               !result.isAnswered()
                   || result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
-                  || (result.found() != null
-                      && result.found().tradingDay() > order.getTradingDay());
-          Runnable rejection = stale ? null : findRejection(tracked, order, result);
+                  || (result.found() != null && result.found().tradingDay() > requestDay);
+          Runnable rejection =
+              stale ? null : findRejection(tracked, Math.min(requestDay, resultDay), result);
           if (rejection == null) {
             finishOrder(tracked, Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE);
           } else {

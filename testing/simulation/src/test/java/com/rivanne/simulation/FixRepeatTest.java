@@ -41,6 +41,31 @@ class FixRepeatTest extends FixScenario {
     assertAnswers(logOn("OTHER", "RIVANNE", Map.of(7001, "1")), request, rejection);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"35=G" + TERMS, "35=F" + BUY})
+  void shouldRepeatRejectionOfOrderIdOfClosedDay(String fields) {
+    String request = fields + "|11=c|41=a|37=" + enterOrder();
+    closeFirstDay(false);
+    String rejection = "35=9|11=c|39=C|102=0|58=order_not_live";
+    assertAnswers(buyer, request, rejection);
+
+    assertAnswers(buyer, request, rejection);
+    assertAnswers(buyer, request + "|97=Y", rejection);
+    proposeDayCommand(DayCommand.Type.CLOSE, 2);
+    runFor(10);
+    assertAnswers(buyer, request + "|97=Y", rejection);
+  }
+
+  @Test
+  void shouldRepeatStaleRejectionOfReplaceWithOrderIdAfterClose() {
+    String request = "35=G|97=Y|11=c|41=a|37=" + enterOrder() + TERMS;
+    String rejection = "35=9|11=c|58=cancelled_before_arrival";
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+
+    assertAnswers(buyer, request, rejection);
+  }
+
   @Test
   void shouldNotRejectResendOfFirmThatSessionNoLongerHas() {
     enterOrder();
