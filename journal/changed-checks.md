@@ -52,6 +52,7 @@ No seed was removed or changed, and no limit of `fault-test`.
 | `TestGroup`, `RandomizedGroupRun` | A retired process may exit | As strict: only if its node has two processes. |
 | `LayoutGuardTest` | Two cases were removed with a reverted fix | Restored with the next fix, and one more. |
 | `mutants.toml` | Two mutants follow their code | `recovered-ledger-stays-open` had stopped applying with `fdeb068d`, and follows its code again. |
+| `mutants.toml` | `fix-executes-poss-resend` names another test, and a new mutant names the old one | The mutant had survived, because the dating of a repeat now also stops it in that test. Two other tests failed with it. Each guard now has a mutant. |
 | `write-stored-cluster` | Ignores an exit code if any row is `unknown` | Too loose. It now accepts only `trading_day_archived`. The stored answers have no other reason. |
 | The testers' [three changed scripts](changed-reproductions.md) | Follow the fixes in their set-up | Two are as strict, and that of the clock jump is stricter. |
 | `FixNewDayLogonTest` | Requires the execution of a pipelined burst, but lost its check for `unknown` | Was too loose. The check is back. |
