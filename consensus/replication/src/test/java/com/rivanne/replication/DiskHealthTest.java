@@ -108,6 +108,33 @@ class DiskHealthTest {
   }
 
   @Test
+  void shouldApplyOnAFollowerThatLacksSpaceUntilTheRestartedOneHasCaughtUp() {
+    cluster.cutPower(1);
+    cluster.commitValues(2);
+    cluster.setFreeBytes(1500, 2);
+    cluster.startNode(1);
+    cluster.runUntil(() -> cluster.machines[1] != null);
+    ListMachine restarted = cluster.machines[1];
+    restarted.suspended = true;
+    cluster.runUntilStable();
+
+    cluster.commitValues(1);
+    cluster.runUntilStable();
+
+    assertThat(restarted.values).isEmpty();
+    assertThat(cluster.machines[2].values).hasSize(3);
+
+    restarted.suspended = false;
+    cluster.hosts[1].getEventLoop(0).execute(restarted.replica::resumeApply);
+    cluster.runUntilStable();
+    cluster.commitValues(1);
+    cluster.runUntilStable();
+
+    assertThat(restarted.values).hasSize(4);
+    assertThat(cluster.machines[2].values).hasSize(3);
+  }
+
+  @Test
   void shouldDownloadASnapshotOnAFollowerThatLacksSpaceOnceTheLeaderNeedsIt() {
     cluster.setFreeBytes(2400, 2);
     cluster.commitValues(100);

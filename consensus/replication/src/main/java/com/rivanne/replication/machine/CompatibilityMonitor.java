@@ -40,6 +40,8 @@ public final class CompatibilityMonitor {
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
   private long checkCount;
   private long reportsWithoutConsumerMajority;
+  // The commit index when this leader last lacked a majority with space. 0 once one has applied it.
+  private long catchUpIndex;
   private int clusterVersion;
   private long divergedIndex;
   private long proposalTerm;
@@ -175,8 +177,26 @@ public final class CompatibilityMonitor {
     }
   }
 
-  /** If no voter is connected to the consumer, a further up-to-date replica would not help it. */
+  /** A voter that returns replaces one without space only after it has applied what it missed. */
   private boolean checkLowSpaceVotersNeeded() {
+    if (checkMajorityMissing()) {
+      catchUpIndex = raft.getCommitIndex();
+      return true;
+    }
+    if (!raft.isLeader() || voterDisks.hasWritableMajority(this::hasAppliedCatchUpIndex)) {
+      catchUpIndex = 0;
+    }
+    return catchUpIndex != 0;
+  }
+
+  private boolean hasAppliedCatchUpIndex(int nodeId) {
+    ReplicaReport report = findReport(nodeId);
+    return nodeId == binding.getContext().nodeId()
+        || (report != null && report.latest().index() >= catchUpIndex);
+  }
+
+  /** If no voter is connected to the consumer, a further up-to-date replica would not help it. */
+  private boolean checkMajorityMissing() {
     boolean consumerLacksMajority =
         raft.isLeader()
             && raft.getMembership().voterIds().stream().anyMatch(this::isConnectedToConsumer)
