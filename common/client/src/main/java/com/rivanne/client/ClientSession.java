@@ -47,8 +47,7 @@ public final class ClientSession {
   private final SessionListener listener;
   private final GatewayLink link;
   private final GatewayProbe probe;
-  // Null without cancel-on-disconnect in the options.
-  private final @Nullable KeepaliveLink keepalive;
+  private final @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect in the options.
   private final RequestRouter requests;
   private final PendingQueries queries;
   private final UnlistedRequests unlistedRequests;
@@ -96,6 +95,10 @@ public final class ClientSession {
       throw new IllegalStateException("session has not logged on yet");
     }
     return logon;
+  }
+
+  public long getStreamId() {
+    return streamId;
   }
 
   public boolean isLoggedOn() {

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -33,6 +34,7 @@ public final class FixServer {
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
       DayStartSource dayStarts,
+      ConcurrentMap<Long, Long> logonTimesNs,
       String currency,
       int loopCount,
       Supplier<NodeCredential> certificate)
@@ -46,7 +48,13 @@ public final class FixServer {
                   loop,
                   _ ->
                       new Venue(
-                          loop, new SessionGroup(loop), gateway, limits, dayStarts, currency));
+                          loop,
+                          new SessionGroup(loop),
+                          gateway,
+                          limits,
+                          dayStarts,
+                          logonTimesNs,
+                          currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

@@ -7,15 +7,21 @@ import com.rivanne.client.SessionListener;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 
-/** How the FIX sessions of one event loop reach their gateway. */
+/**
+ * How the FIX sessions of one event loop reach their gateway.
+ *
+ * @param logonTimesNs by stream ID, the time at which the gateway dates each logon of a client
+ */
 public record Venue(
     EventLoop loop,
     SessionGroup sessions,
     Endpoint.ClientPort gateway,
     SharedLimits limits,
     DayStartSource dayStarts,
+    ConcurrentMap<Long, Long> logonTimesNs,
     String currency) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 

@@ -150,6 +150,7 @@ final class VenueSession implements StateStore.Listener {
     venue.limits().removeSession(token);
     requests.close();
     reports.close();
+    venue.logonTimesNs().remove(requests.getStreamId());
     if (relay != null) {
       relay.close();
     }
@@ -234,6 +235,10 @@ final class VenueSession implements StateStore.Listener {
 
   /** Takes the session over, and reserves outbound MsgSeqNums. */
   private void saveInitialState() {
+    if (options.cancelOnDisconnect() != null) {
+      // Precedes every later takeover, so a reconnect of this session cannot restore its period.
+      venue.logonTimesNs().putIfAbsent(requests.getStreamId(), getLoop().getTimeNs());
+    }
     store.saveState(
         new SessionState(
             loadedState.nextInboundSequence(),

@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
@@ -37,7 +39,7 @@ import java.util.stream.IntStream;
 /**
  * The gateway role: authenticates clients, routes their requests and queries to shard leaders, and
  * streams reports and nets back. It holds no durable state. Each event loop has its own sessions
- * and links, and the loops share only epochs, credentials and the firms' order rates.
+ * and links, and the loops share only epochs, credentials, logon times and the firms' order rates.
  */
 public final class Gateway {
   // By loop index. Each element is written and read only on its loop.
@@ -49,6 +51,7 @@ public final class Gateway {
   private final AtomicIntegerArray connectedShardCounts;
   private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
+  private final ConcurrentMap<Long, Long> logonTimesNs = new ConcurrentHashMap<>();
   private final Authenticator authenticator;
   private final Map<Integer, ShardListing> listingsByShard = new TreeMap<>();
   private Consumer<ShardListing> listingConsumer = _ -> {};
@@ -88,6 +91,7 @@ public final class Gateway {
               limits,
               authenticator,
               gateway.epochs,
+              gateway.logonTimesNs,
               new MessageEncoder(),
               new Activity(cluster.getShardCount()));
       gateway.listings[loopIndex] = context.listing();
@@ -152,6 +156,14 @@ public final class Gateway {
     return Arrays.stream(listings)
         .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day, earliest))
         .min();
+  }
+
+  /**
+   * Returns the modifiable map from the stream ID of a client in this process to the {@link
+   * EventLoop#getTimeNs} at which cancel-on-disconnect dates each of its logons. Thread-safe.
+   */
+  public ConcurrentMap<Long, Long> getLogonTimesNs() {
+    return logonTimesNs;
   }
 
   public Authenticator getAuthenticator() {

@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -99,6 +100,7 @@ final class GatewayBenchmark {
             GatewayLimits.DEFAULT,
             new Authenticator(List.of(credential)),
             new EpochTracker(),
+            Map.of(),
             new MessageEncoder(),
             new Activity(SHARD_COUNT));
     SessionRegistry registry = new SessionRegistry(context);

@@ -25,6 +25,7 @@ final class NodeListeners {
                 fixAddress,
                 context.getClientPort(),
                 Objects.requireNonNull(context.gateway())::findDayStartNs,
+                context.gateway().getLogonTimesNs(),
                 context.deployment().currency(),
                 context.node().eventLoopCount(),
                 context.certificate());

@@ -132,9 +132,6 @@ class FixDisconnectTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the internal connection logs on again before a save shows the takeover",
-      withExceptions = AssertionError.class)
   void shouldKeepGracePeriodOfTakeoverWhenEarlierSessionReconnectsInternally() {
     SimulatedNode earlierGateway = logOnAtOtherGateway();
     earlierGateway.getHost().pauseProcess();

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The grace period of a FIX engine that falls silent without closing its connection. */
+/** The grace period of a FIX session whose engine falls silent, or whose gateway stalls. */
 class FixGracePeriodTest extends FixScenario {
+  private static final String ORDER = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=1";
+
   private final ScriptedInitiator initiator = new ScriptedInitiator(run, "OTHER", 1);
 
   @Test
@@ -36,16 +40,42 @@ class FixGracePeriodTest extends FixScenario {
     assertThat(isOrderCancelled()).isTrue();
   }
 
-  /** Returns the session's gateway, which is not that of the buyer, who receives the reports. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepGracePeriodOfClosedTakeoverWhenEarlierSessionReconnects(boolean sameGateway) {
+    SimulatedNode earlierGateway = findOtherGateway();
+    var earlier = new ScriptedInitiator(run, "OTHER", 1);
+    earlier.logOn(earlierGateway, "7002=100");
+    earlier.exchangeMessage(ORDER);
+    initiator.nextSequence = earlier.nextSequence;
+    initiator.logOn(sameGateway ? earlierGateway : buyer.getGateway(), "7002=20000");
+    initiator.disconnect();
+
+    // The earlier session learns of the takeover only at its next save.
+    assertThat(earlier.isClosedByGateway()).isFalse();
+    run.simulator().getNetwork().resetConnections(earlierGateway.getId(), earlierGateway.getId());
+
+    runFor(15);
+    assertThat(isOrderCancelled()).isFalse();
+    runFor(15);
+    assertThat(isOrderCancelled()).isTrue();
+    assertThat(earlierGateway.getGateway().getLogonTimesNs()).isEmpty();
+  }
+
+  /** Returns a gateway other than that of the buyer, who receives the reports. */
+  private SimulatedNode findOtherGateway() {
+    return cluster.getNodes(Role.GATEWAY).stream()
+        .filter(node -> node != buyer.getGateway())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the session's gateway. */
   private SimulatedNode submitOrderAndFallSilent() {
-    SimulatedNode gateway =
-        cluster.getNodes(Role.GATEWAY).stream()
-            .filter(node -> node != buyer.getGateway())
-            .findFirst()
-            .orElseThrow();
+    SimulatedNode gateway = findOtherGateway();
     initiator.heartbeatSeconds = 2;
     initiator.logOn(gateway, "7002=20000");
-    initiator.exchangeMessage("35=D|11=a|55=SIM0|54=1|40=2|44=10|38=1");
+    initiator.exchangeMessage(ORDER);
     initiator.answersTestRequests = false;
     return gateway;
   }

@@ -158,6 +158,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         run.simulator().getClientPort(gateway.getId()),
         limits,
         gateway.getGateway()::findDayStartNs,
+        gateway.getGateway().getLogonTimesNs(),
         "USD");
   }
 

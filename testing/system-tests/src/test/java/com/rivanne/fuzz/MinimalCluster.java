@@ -104,6 +104,7 @@ final class MinimalCluster {
         simulator.getClientPort(GATEWAY_ID),
         new SharedLimits(16 << 20),
         gateway::findDayStartNs,
+        gateway.getLogonTimesNs(),
         "USD");
   }
 

@@ -7,6 +7,7 @@ import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.transport.EventLoop;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** What the components of one gateway event loop have in common. */
@@ -18,6 +19,7 @@ public record LoopContext(
     GatewayLimits limits,
     Authenticator authenticator,
     EpochTracker epochs,
+    Map<Long, Long> logonTimesNs,
     MessageEncoder encoder,
     Activity activity) {
   /**

@@ -297,7 +297,11 @@ public final class SessionProtocol {
         readOnly = credential.readOnly();
         session.acceptLogon(credential, usage, logon);
         if (session.cancelsOnDisconnect()) {
-          router.getPresence().addConnection(session.getSessionId(), session.getGracePeriodMs());
+          long timeNs =
+              context.logonTimesNs().getOrDefault(logon.streamId(), context.loop().getTimeNs());
+          router
+              .getPresence()
+              .addConnection(session.getSessionId(), session.getGracePeriodMs(), timeNs);
         }
       }
       return usage != null;

@@ -49,13 +49,16 @@ public final class PresencePublisher {
     tickTimeNs = loop.getTimeNs();
   }
 
-  public void addConnection(long sessionId, long gracePeriodMs) {
-    SessionEvent logon = createEvent(sessionId, gracePeriodMs);
+  /** {@code logonTimeNs} can precede a known logon of the session, whose period then stays. */
+  public void addConnection(long sessionId, long gracePeriodMs, long logonTimeNs) {
+    SessionEvent logon = new SessionEvent(new GracePeriod(sessionId, gracePeriodMs), logonTimeNs);
+    ClosedLogon closed = closedLogons.remove(sessionId);
+    SessionEvent known = closed == null ? latestLogons.get(sessionId) : closed.logon();
+    SessionEvent latest = known != null && known.timeNs() - logonTimeNs > 0 ? known : logon;
     connectionCounts.merge(sessionId, 1, Integer::sum);
-    latestLogons.put(sessionId, logon);
+    latestLogons.put(sessionId, latest);
     unconfirmedIds.remove(sessionId);
-    closedLogons.remove(sessionId);
-    broadcastUpdate(logon);
+    broadcastUpdate(latest);
   }
 
   public void removeConnection(long sessionId) {
@@ -70,7 +73,8 @@ public final class PresencePublisher {
       if (closedLogons.size() > MAX_CLOSED_LOGONS) {
         closedLogons.pollFirstEntry();
       }
-      broadcastUpdate(createEvent(sessionId, PresenceUpdate.DISCONNECTED));
+      var period = new GracePeriod(sessionId, PresenceUpdate.DISCONNECTED);
+      broadcastUpdate(new SessionEvent(period, loop.getTimeNs()));
     }
   }
 
@@ -133,10 +137,6 @@ public final class PresencePublisher {
 
   private boolean isConfirmed(long sessionId) {
     return !isResuming() && !unconfirmedIds.contains(sessionId);
-  }
-
-  private SessionEvent createEvent(long sessionId, long periodMs) {
-    return new SessionEvent(new GracePeriod(sessionId, periodMs), loop.getTimeNs());
   }
 
   private void broadcastUpdate(SessionEvent event) {
