@@ -23,3 +23,9 @@ ID of the gateway's. But a replace with a resend flag got `cancelled_before_arri
 **Tests.** `FixRepeatTest.shouldRepeatRejectionOfOrderIdOfClosedDay`. `shouldRepeatStaleRejectionOfReplaceWithOrderIdAfterClose` checks that the close changes no earlier rejection.
 
 **Cost.** One more query for such a cancel.
+
+The same test found that a repeat got another rejection once the next day had reused `OrigClOrdID`. The repeated check now reads the order that had the ID on that same day.
+`shouldRepeatRejectionOfOrderIdAfterReuseOfOriginalId` shows it.
+
+**Still open.** Once the order's day is archived, the check cannot be repeated, and the repeat gets `unknown_order`. It is still a rejection, and nothing executes. A fix needs the cause in the
+shard's history, and so a new request and history format. `shouldRepeatRejectionOfOrderIdAfterItsDayIsArchived` is expected to fail.

@@ -4,6 +4,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
@@ -138,6 +139,34 @@ final class DirectAnswers {
     } else {
       sendRejection(open, reason, text, OrderLookup.Result.NOT_FOUND);
     }
+  }
+
+  /**
+   * Returns the action that rejects a request with an OrderID, or null if {@code result} has the
+   * order that it names, and that is not of a day before {@code minOrderDay}.
+   */
+  @Nullable Runnable findRejection(OpenRequest open, int minOrderDay, OrderLookup.Result result) {
+    OrderLookup.FoundOrder found = result.found();
+    if (found == null) {
+      // If it were submitted, it could change an order that has arrived since the lookup.
+      Reason reason =
+          result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
+      String text = DayNotes.appendNote(reason.getLabel(), result.dayNote());
+      return () -> rejectRequest(open, reason, text);
+    }
+    InvalidFieldException mismatch = open.order().findMismatch(found.order());
+    if (mismatch == null && found.tradingDay() < minOrderDay) {
+      // The order has ended, and the current day can give its ClOrdID to another one.
+      mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
+    }
+    if (mismatch == null) {
+      return null;
+    }
+    InvalidFieldException problem = mismatch;
+    return () -> {
+      noteFailure(open);
+      sendRejection(open, problem.getReason(), problem.getText(), result);
+    };
   }
 
   /** Sends a rejection that states the order of {@code result}. */

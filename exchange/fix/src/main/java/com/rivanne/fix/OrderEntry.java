@@ -387,9 +387,9 @@ final class OrderEntry implements ReportRelay.Gate {
     }
     // The original of a possible duplicate may have changed an order of any day.
     int minOrderDay = tracked.open.request().isPossibleDuplicate() ? 0 : order.getTradingDay();
-    Runnable rejection = findRejection(tracked, minOrderDay, result);
+    Runnable rejection = answers.findRejection(tracked.open, minOrderDay, result);
     if (rejection != null) {
-      rejectFinally(tracked, order, rejection);
+      rejectFinally(tracked, order, result.found(), rejection);
       return;
     }
     OrderLookup.FoundOrder found = Objects.requireNonNull(result.found());
@@ -400,47 +400,28 @@ final class OrderEntry implements ReportRelay.Gate {
   }
 
   /**
-   * Returns the action that rejects a request with an OrderID, or null if {@code result} has the
-   * order that it names, and that is not of a day before {@code minOrderDay}.
-   */
-  private @Nullable Runnable findRejection(
-      UnreportedRequest tracked, int minOrderDay, OrderLookup.Result result) {
-    OpenRequest open = tracked.open;
-    OrderLookup.FoundOrder found = result.found();
-    if (found == null) {
-      // If it were submitted, it could change an order that has arrived since the lookup.
-      Reason reason =
-          result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
-      String text = DayNotes.appendNote(reason.getLabel(), result.dayNote());
-      return () -> answers.rejectRequest(open, reason, text);
-    }
-    InvalidFieldException mismatch = open.order().findMismatch(found.order());
-    if (mismatch == null && found.tradingDay() < minOrderDay) {
-      // The order has ended, and the current day can give its ClOrdID to another one.
-      mismatch = new InvalidFieldException(Reason.ORDER_NOT_LIVE, Reason.ORDER_NOT_LIVE.getLabel());
-    }
-    if (mismatch == null) {
-      return null;
-    }
-    InvalidFieldException problem = mismatch;
-    return () -> {
-      answers.noteFailure(open);
-      answers.sendRejection(open, problem.getReason(), problem.getText(), result);
-    };
-  }
-
-  /**
    * Runs {@code rejection} once no copy of {@code order} can execute, on any connection. If its
    * ClOrdID was in use already, the request gets its first result.
    */
-  private void rejectFinally(UnreportedRequest tracked, OrderRequest order, Runnable rejection) {
+  private void rejectFinally(
+      UnreportedRequest tracked,
+      OrderRequest order,
+      OrderLookup.@Nullable FoundOrder found,
+      Runnable rejection) {
     submitter.useUpId(
         order,
         tracked.resultMask.apply(
-            (reason, _, _) -> {
+            (reason, _, resultDay) -> {
               switch (reason) {
                 case DUPLICATE_CLIENT_ORDER_ID -> submitOrder(tracked, order);
-                case CANCELLED_BEFORE_ARRIVAL -> finishRejection(tracked, rejection);
+                case CANCELLED_BEFORE_ARRIVAL -> {
+                  // The first rejection cannot have been about an order of a later day.
+                  if (found != null && found.tradingDay() > resultDay) {
+                    rejectUsedUpRequest(tracked, resultDay);
+                  } else {
+                    finishRejection(tracked, rejection);
+                  }
+                }
                 default -> finishOrder(tracked, reason, OrderIds.NONE);
               }
             }));
@@ -475,15 +456,16 @@ final class OrderEntry implements ReportRelay.Gate {
 
   /** A shard does not store the cause of {@link #rejectFinally}, so this repeats the check. */
   private void rejectUsedUpRequest(UnreportedRequest tracked, int resultDay) {
-    int requestDay = tracked.open.order().tradingDay();
+    // A later day can have given OrigClOrdID to another order.
+    int checkDay = Math.min(tracked.open.order().tradingDay(), resultDay);
+    tracked.open = tracked.open.withTradingDay(checkDay);
     Consumer<OrderLookup.Result> callback =
         result -> {
           boolean stale =
               !result.isAnswered()
                   || result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
-                  || (result.found() != null && result.found().tradingDay() > requestDay);
-          Runnable rejection =
-              stale ? null : findRejection(tracked, Math.min(requestDay, resultDay), result);
+                  || (result.found() != null && result.found().tradingDay() > checkDay);
+          Runnable rejection = stale ? null : answers.findRejection(tracked.open, checkDay, result);
           if (rejection == null) {
             finishOrder(tracked, Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE);
           } else {

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent and repeated FIX requests: across connections, and across the close of a day. */
 class FixRepeatTest extends FixScenario {
@@ -54,6 +55,50 @@ class FixRepeatTest extends FixScenario {
     proposeDayCommand(DayCommand.Type.CLOSE, 2);
     runFor(10);
     assertAnswers(buyer, request + "|97=Y", rejection);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"35=G" + TERMS, "35=F" + BUY})
+  void shouldRepeatRejectionOfOrderIdAfterReuseOfOriginalId(String fields) {
+    String orderId = enterOrder();
+    String request = fields.replace("54=1", "54=2") + "|11=c|41=a|37=" + orderId;
+    String rejection = "35=9|11=c|58=side_mismatch|37=" + orderId;
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+    String laterOrderId = enterOrder();
+
+    assertAnswers(buyer, request + "|97=Y", rejection + "|39=C");
+    // A flagged request that names the later order gets that order's status.
+    assertAnswers(
+        buyer,
+        fields + "|97=Y|11=c|41=a|37=" + laterOrderId,
+        "35=9|58=cancelled_before_arrival|39=0|37=" + laterOrderId);
+  }
+
+  @Test
+  void shouldRepeatRejectionOfCancelOfUsedUpIdAfterClose() {
+    String request = "35=F|11=c|41=x|37=" + enterOrder() + BUY;
+    assertAnswers(buyer, "35=D|97=Y|11=x" + TERMS, "150=8|103=8");
+    String rejection = "35=9|11=c|58=order_not_live";
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+
+    assertAnswers(buyer, request + "|97=Y", rejection + "; trading_day 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard stores that the ClOrdID is used up, but not the cause",
+      withExceptions = AssertionError.class)
+  void shouldRepeatRejectionOfOrderIdAfterItsDayIsArchived() {
+    String request = "35=F|11=c|41=a|37=" + enterOrder() + BUY;
+    closeFirstDay(false);
+    String rejection = "35=9|11=c|58=order_not_live";
+    assertAnswers(buyer, request, rejection);
+    proposeDayCommand(DayCommand.Type.ARCHIVE);
+    runFor(2);
+
+    assertAnswers(buyer, request, rejection);
   }
 
   @Test
