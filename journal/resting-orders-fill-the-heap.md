@@ -35,7 +35,16 @@ The first limit used only the leader's heap, so one firm could make a follower w
 that state to its keepalives, and the leader applies the limit for any connected voter. The independent test also found that `status` did not report
 the first limit, which it now does. Earlier releases ignore both fields. `HeapLimitTest` shows both.
 
+That test also exhausted heaps of 512 MiB with 64 evenly filled shards, which all doubled their arrays between two checks. A table now counts with its next
+size from seven eighths of its capacity (`OrderStoreTest`). And a node with 64 shards used 300 MB after 2,000,000 requests with almost no resting order, which
+exceeded the reserve of a third. The limit now leaves room for these caches (`HeapBudgetTest`). Both lower the number of orders that a small heap accepts:
+with text IDs in 64 shards, refusals start at about 470,000 orders with 512 MiB, and at 1,850,000 instead of 2,120,000 with 1 GiB. No node exited in these runs.
+
 **What remains.**
 
-- Evenly filled shards all double their arrays between two checks, and an idle node with 64 shards uses 110 MB. That test exhausted heaps of 256 and 512 MiB so, but not of 1 GiB.
-- Checkpoints, of up to 64 MiB in a shard, and the snapshots that backups pin are not counted.
+- 64 shards exhaust a heap of 256 MiB with their caches alone, and `up` gives a node that little on a machine with 2 GiB. `MachineTest` has an expected failure.
+  A fix must shrink the caches, because such a machine cannot hold three larger heaps.
+- Checkpoints, of up to 64 MiB in a shard, are not counted. `HeapLimitTest` has an expected failure. Counting alone would let one credential stop all orders,
+  and still exhaust the heap. A fix must also refuse the swaps that grow a table, outside the log.
+- The snapshots that a backup pins are not counted, and must fit the reserve. In one run, they did so on a heap of 1 GiB with 1,872,000 orders in 64 shards.
+  Counting them once they exist would come too late.

@@ -3,10 +3,11 @@ package com.rivanne.replication;
 /**
  * The heap of a state machine that grows with its requests.
  *
+ * @param cacheBytes what the caches and buffers take when they are full
  * @param filterBytes what grows with the retained files, including its next step
  * @param stateBytes what the state has allocated
  * @param snapshotBytes what is needed in addition while a snapshot is saved
  */
-public record HeapUsage(long filterBytes, long stateBytes, long snapshotBytes) {
-  public static final HeapUsage NONE = new HeapUsage(0, 0, 0);
+public record HeapUsage(long cacheBytes, long filterBytes, long stateBytes, long snapshotBytes) {
+  public static final HeapUsage NONE = new HeapUsage(0, 0, 0, 0);
 }

@@ -45,6 +45,9 @@ public record HistoryConfig(
       new HistoryConfig(
           new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0), 8, 16, 256, 8, 256, 4096, 1 << 16);
 
+  // Measured with DEFAULT and text IDs. It includes the index's tables and the replica's log.
+  private static final long HEAP_BYTES_PER_CACHED_SEQUENCE = 72;
+
   public HistoryConfig {
     if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {
       throw new IllegalArgumentException(
@@ -64,6 +67,11 @@ public record HistoryConfig(
   /** Returns the number of sequences in the blocks that stay in memory. */
   int getCachedSequenceCount() {
     return cachedBlockCount << layout.sequencesPerBlockLog2();
+  }
+
+  /** Returns the heap of a shard's caches and buffers once they are full. */
+  public long estimateCacheBytes() {
+    return getCachedSequenceCount() * HEAP_BYTES_PER_CACHED_SEQUENCE;
   }
 
   /** Returns these sizes with another {@link HistoryLayout#hashSeed}. */

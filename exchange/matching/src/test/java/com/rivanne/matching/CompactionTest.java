@@ -75,7 +75,7 @@ class CompactionTest {
   void shouldReleaseMemoryOnlyAfterASuspendedMassCancel() {
     TestShard shard = new TestShard();
     OrderStore orders = shard.getState().getOrders();
-    shard.submitRequests(createOrders(10_000, 10));
+    shard.submitRequests(createOrders(10_000, 20));
     long peakBytes = orders.estimateHeapBytes();
     List<Integer> orderCounts = new ArrayList<>();
     shard.setSuspensionListener(
@@ -85,10 +85,10 @@ class CompactionTest {
         });
 
     assertThat(shard.submitRequest(createMassCancel("cancel").setFirm(PEAK_FIRM)).orderId())
-        .isEqualTo(9000);
+        .isEqualTo(9500);
 
     assertThat(orderCounts).anyMatch(count -> count > 1000 && count < 5000);
-    assertThat(compactOrders(shard)).isEqualTo(1000);
+    assertThat(compactOrders(shard)).isEqualTo(500);
     assertThat(orders.estimateHeapBytes()).isLessThan(peakBytes / 8);
   }
 

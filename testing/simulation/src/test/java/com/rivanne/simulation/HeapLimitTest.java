@@ -3,23 +3,31 @@ package com.rivanne.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ClientSession;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.Request;
 import com.rivanne.client.Result;
 import com.rivanne.client.RivanneClient;
+import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.wire.Checkpoint;
+import com.rivanne.protocol.wire.SwapCheckpoint;
+import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resting orders on matching nodes whose heaps hold only a few thousand. */
 class HeapLimitTest {
@@ -116,6 +124,43 @@ class HeapLimitTest {
     cancelOrders(firstFirm);
     assertThat(scenario.collectStatus().describeAllProblems())
         .noneMatch(line -> line.contains("heap"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The heap limit neither counts checkpoints nor refuses their swaps",
+      withExceptions = AssertionError.class)
+  void shouldRefuseCheckpointsThatExceedTheHeap() {
+    List<Checkpoint> answers = new ArrayList<>();
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onCheckpoint(Checkpoint checkpoint) {
+            answers.add(checkpoint);
+          }
+        };
+    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
+    ClientSession session =
+        new SessionGroup(loop)
+            .openSession(
+                scenario.cluster.getClientPorts(),
+                SimulatedCluster.TOKEN,
+                ClientOptions.DEFAULT,
+                listener);
+    scenario.waitUntil(session::isLoggedOn);
+
+    byte[] value = new byte[SwapCheckpoint.MAX_VALUE_BYTES];
+    int swapCount = (int) (4 * MAX_HEAP_BYTES / value.length);
+    for (int index = 0; index < swapCount; index++) {
+      var swap = new SwapCheckpoint("name-" + index, 0, value);
+      loop.execute(() -> session.swapCheckpoint(swap));
+      scenario.runFor(Duration.ofMillis(10));
+    }
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(answers.stream().filter(answer -> answer.version() == 1).count())
+        .as("stored checkpoints")
+        .isLessThan(swapCount);
   }
 
   private SimulatedNode getLeader() {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param stateBytes the allocated states, and the largest snapshots that can be saved at once
  */
-record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes) {
+record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long stateBytes) {
   // What must remain of a large heap, for logs, caches and the collector.
   private static final long MAX_RESERVE_BYTES = 4L << 30;
 
@@ -21,6 +21,7 @@ record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes) {
             .sum();
     return new HeapBudget(
         maxHeapBytes,
+        usages.stream().mapToLong(HeapUsage::cacheBytes).sum(),
         usages.stream().mapToLong(HeapUsage::filterBytes).sum(),
         usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes);
   }
@@ -41,6 +42,15 @@ record HeapBudget(long maxHeapBytes, long filterBytes, long stateBytes) {
   }
 
   private long getMaxStateBytes() {
-    return maxHeapBytes - Math.min(maxHeapBytes / 3, MAX_RESERVE_BYTES) - filterBytes;
+    long availableBytes = maxHeapBytes - filterBytes;
+    long eighthBytes = maxHeapBytes / 8;
+    // The collector needs an eighth beside the caches. Those fill only with traffic, so they never
+    // leave the states less than an eighth.
+    long besideCachesBytes =
+        Math.max(
+            eighthBytes,
+            availableBytes - cacheBytes - Math.min(eighthBytes, MAX_RESERVE_BYTES / 2));
+    return Math.min(
+        besideCachesBytes, availableBytes - Math.min(maxHeapBytes / 3, MAX_RESERVE_BYTES));
   }
 }

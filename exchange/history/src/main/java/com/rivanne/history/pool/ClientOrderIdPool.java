@@ -67,8 +67,9 @@ public final class ClientOrderIdPool {
     return texts.getIndexLimit() - 1;
   }
 
-  public long estimateHeapBytes() {
-    return texts.estimateHeapBytes();
+  /** See {@link RecordPool#estimateHeapBytes}. */
+  public long estimateHeapBytes(int textCount) {
+    return texts.estimateHeapBytes(textCount);
   }
 
   /** See {@link RecordPool#captureCopy}. */

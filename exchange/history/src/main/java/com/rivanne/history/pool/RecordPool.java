@@ -28,6 +28,7 @@ public final class RecordPool {
   private static final int REGION_CAPACITY = (1 << 14) - 1;
   private static final int REGION_BYTES = 1 << 20;
   private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int GROWTH_MARGIN_DIVISOR = 8;
   private static final int FREE_LINK_WORD = 0;
   private static final long[] NO_WORDS = {};
 
@@ -78,14 +79,29 @@ public final class RecordPool {
     return indexLimit;
   }
 
-  /** Returns the heap of the pages, which never shrink. */
-  public long estimateHeapBytes() {
-    return pages.length * estimateArrayBytes(pages[0]);
+  /**
+   * Returns the heap of the pages, which never shrink. It includes their next growth, if {@code
+   * recordCount} live records are close to causing it.
+   */
+  public long estimateHeapBytes(int recordCount) {
+    int pageCapacity = Math.min(capacity, RECORDS_PER_PAGE);
+    int expectedCapacity =
+        isNearGrowth(capacity - recordCount, pageCapacity) ? getNextCapacity() : capacity;
+    return Math.ceilDiv(expectedCapacity, RECORDS_PER_PAGE)
+        * estimateArrayBytes(getPageLength(Math.min(expectedCapacity, RECORDS_PER_PAGE)));
   }
 
-  /** Returns the heap of {@code array}. G1 gives whole regions to one above half a region. */
-  public static long estimateArrayBytes(long[] array) {
-    long byteCount = ARRAY_HEADER_BYTES + (long) array.length * Long.BYTES;
+  /**
+   * Returns whether a table with {@code freeCount} of {@code capacity} entries left must be
+   * estimated at its next size. The tables of evenly loaded shards all grow between two estimates.
+   */
+  public static boolean isNearGrowth(int freeCount, int capacity) {
+    return freeCount < capacity / GROWTH_MARGIN_DIVISOR;
+  }
+
+  /** Returns the heap of an array of longs. G1 gives whole regions to one above half a region. */
+  public static long estimateArrayBytes(int length) {
+    long byteCount = ARRAY_HEADER_BYTES + (long) length * Long.BYTES;
     return byteCount > REGION_BYTES / 2
         ? Math.ceilDiv(byteCount, REGION_BYTES) * REGION_BYTES
         : byteCount;
@@ -181,19 +197,23 @@ public final class RecordPool {
   }
 
   private void growCapacity() {
-    if (capacity >= RECORDS_PER_PAGE) {
+    capacity = getNextCapacity();
+    if (capacity > RECORDS_PER_PAGE) {
       pages = Arrays.copyOf(pages, pages.length + 1);
       pages[pages.length - 1] = new long[getPageLength(RECORDS_PER_PAGE)];
-      capacity += RECORDS_PER_PAGE;
-      return;
+    } else {
+      pages[0] = Arrays.copyOf(pages[0], getPageLength(capacity));
+    }
+  }
+
+  private int getNextCapacity() {
+    if (capacity >= RECORDS_PER_PAGE) {
+      return capacity + RECORDS_PER_PAGE;
     }
     // A small page grows faster, so that few pools have an array that G1 must copy.
-    capacity =
+    int nextCapacity =
         capacity < REGION_CAPACITY ? Math.min(8 * capacity + 7, REGION_CAPACITY) : 2 * capacity + 1;
-    if (capacity == RECORDS_PER_PAGE - 1) {
-      capacity = RECORDS_PER_PAGE;
-    }
-    pages[0] = Arrays.copyOf(pages[0], getPageLength(capacity));
+    return nextCapacity == RECORDS_PER_PAGE - 1 ? RECORDS_PER_PAGE : nextCapacity;
   }
 
   private void preserveChunk(int chunk) {

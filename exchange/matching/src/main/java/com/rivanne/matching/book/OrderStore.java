@@ -138,7 +138,7 @@ public final class OrderStore {
 
   /** Returns the further heap that {@link #captureCopy} and the encoding of the copy need. */
   public long estimateSnapshotBytes() {
-    long textCount = Math.min(orderCount, clientOrderIds.getPeakTextCount());
+    long textCount = estimateTextCount();
     long encodedBytes = orderCount * ENCODED_BYTES_PER_ORDER + textCount * ClientOrderId.MAX_LENGTH;
     return estimatePoolBytes() + ENCODED_COPY_COUNT * encodedBytes;
   }
@@ -416,7 +416,12 @@ public final class OrderStore {
   }
 
   private long estimatePoolBytes() {
-    return records.estimateHeapBytes() + clientOrderIds.estimateHeapBytes();
+    return records.estimateHeapBytes(orderCount)
+        + clientOrderIds.estimateHeapBytes(estimateTextCount());
+  }
+
+  private int estimateTextCount() {
+    return Math.min(orderCount, clientOrderIds.getPeakTextCount());
   }
 
   private void extendFirmCounts(int handleLimit) {

@@ -123,12 +123,14 @@ public final class HashIndex {
     removalCount = 0;
   }
 
-  /** Returns the heap of the segments, which {@link #removeEntry} does not shrink. */
+  /**
+   * Returns the heap of the segments, and of their growth if that is near. Removals shrink none.
+   */
   public long estimateHeapBytes() {
     long byteCount = 0;
     for (int index = 0; index < directory.length; ) {
       Segment segment = directory[index];
-      byteCount += RecordPool.estimateArrayBytes(segment.entries);
+      byteCount += segment.estimateHeapBytes();
       index += 1 << (directoryBits - segment.prefixBits);
     }
     return byteCount;
@@ -253,6 +255,16 @@ public final class HashIndex {
     Segment(int prefixBits, int capacity) {
       this.prefixBits = prefixBits;
       this.entries = new long[capacity];
+    }
+
+    long estimateHeapBytes() {
+      int maxEntryCount = entries.length / MIN_SLOTS_PER_ENTRY;
+      if (!RecordPool.isNearGrowth(maxEntryCount - entryCount, maxEntryCount)) {
+        return RecordPool.estimateArrayBytes(entries.length);
+      }
+      return entries.length < MAX_SEGMENT_CAPACITY
+          ? RecordPool.estimateArrayBytes(2 * entries.length)
+          : 2 * RecordPool.estimateArrayBytes(entries.length);
     }
 
     void insertEntry(long entry) {

@@ -2,6 +2,7 @@ package com.rivanne.matching.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -38,5 +39,26 @@ class OrderStoreTest {
 
     assertThat(IntStream.rangeClosed(1, FIRM_COUNT).map(orders::getOrderCount).toArray())
         .isEqualTo(expectedCounts);
+  }
+
+  /** Evenly loaded shards grow together, faster than a node can start to refuse orders. */
+  @Test
+  void shouldEstimateEachGrowthBeforeItHappens() {
+    OrderStore orders = new OrderStore(1);
+    OrderBook book = new OrderBook(orders, 1);
+    OrderRequest request = new OrderRequest().setFirm(1).setPrice(1).setQuantity(1);
+    int id = 0;
+    for (int capacity : new int[] {8192, 16_384, 32_768, 65_536, 131_072}) {
+      long[] estimates = new long[2];
+      for (int step = 0; step < estimates.length; step++) {
+        while (id < capacity + (2 * step - 1) * capacity / 32) {
+          request.getClientOrderId().copyFrom(ClientOrderId.of("order-" + ++id));
+          book.addOrder(id, request, 1);
+        }
+        estimates[step] = orders.estimateHeapBytes();
+      }
+
+      assertThat(estimates[0]).as("near %d orders", capacity).isGreaterThan(estimates[1] * 9 / 10);
+    }
   }
 }

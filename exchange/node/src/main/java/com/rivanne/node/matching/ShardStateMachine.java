@@ -143,6 +143,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public HeapUsage estimateHeapUsage() {
     return new HeapUsage(
+        context.config().history().estimateCacheBytes(),
         state.getHistory().estimateFilterBytes(),
         state.getOrders().estimateHeapBytes(),
         state.getOrders().estimateSnapshotBytes());

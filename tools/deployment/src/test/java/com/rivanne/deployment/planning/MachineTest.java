@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.NodeConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineTest {
   private final Machine machine = new Machine(32, 128L << 30);
@@ -29,8 +30,21 @@ class MachineTest {
         .isTrue();
   }
 
+  /** A node with 64 shards uses 300 MiB after 2,000,000 requests, without any resting order. */
+  @Test
+  @ExpectedToFail(
+      value = "The minimum heap of a matching node does not depend on its shard count",
+      withExceptions = AssertionError.class)
+  void shouldGiveAMatchingNodeOnASmallMachineTheHeapThatItsShardsNeed() {
+    assertThat(readSizeMib(new Machine(2, 2L << 30), "-Xmx", 64)).isGreaterThan(300);
+  }
+
   private int readSizeMib(String prefix, int shardCount) {
-    return machine.getJvmOptions(nodes.getFirst(), nodes, shardCount).stream()
+    return readSizeMib(machine, prefix, shardCount);
+  }
+
+  private int readSizeMib(Machine target, String prefix, int shardCount) {
+    return target.getJvmOptions(nodes.getFirst(), nodes, shardCount).stream()
         .filter(option -> option.startsWith(prefix))
         .mapToInt(option -> Integer.parseInt(option.replaceAll("\\D", "")))
         .findFirst()
