@@ -61,6 +61,10 @@ of about 1 ms at 30,000 resting orders and 3 to 10 ms at a million. Its first ve
 wall clock, which on this machine showed up to 524 ms; CPU time leaves out both preemption and collector
 pauses.
 
+The shard itself still waits for the last step (open; `ControlsTest` has an expected failure). No fix was tried. The cancellations take consecutive report
+sequences, which order IDs derive from, so deciding a later request between two steps changes results. A fix needs a new entry type that cancels a bounded
+number of orders, the unfinished cancel in the snapshot, and matching that skips the orders which it has not reached yet.
+
 ## Cancel-on-disconnect is decided by shard leaders
 
 | Option | Why not |

@@ -18,8 +18,8 @@ None of the rejected ones was built or measured.
 | Scan in pages, and start again after a change | Never ends for an active firm |
 | **Scan in pages while orders change, then send the reports since the first page** | No state on the leader, and nothing in the order path |
 
-The last works because a report holds absolute values. An order without a report in the interval kept its handle, so the scan
-saw it once and unchanged. Any other gets its final state from its reports, whatever the scan saw. A page reads at most
+The last works because a report holds absolute values. An order without a report in the interval kept its handle, or got a lower one from a
+[compaction](books-never-shrank.md), so the descending scan saw it unchanged. Any other gets its final state from its reports, whatever the scan saw. A page reads at most
 16,384 records and returns 512 orders. It is an ordinary query, so the windows and work limits of a credential apply to it.
 Handles differ between replicas, so the position names the leader's term, and another term starts the scan again.
 

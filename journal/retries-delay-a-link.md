@@ -15,5 +15,6 @@ kept 8,000 requests pending for 8 s, while another sent one order at a time. The
 The other firm was never refused. The credential's window bounds the searches ahead of a request.
 
 **Not tried.** Removing the delay needs admission by stream and results out of batch order, which changes the whole order path.
+`RequestPipeline` assigns results to a link by their position in the log, so a request that overtakes another would need its own identifier in the answer.
 
 **Test.** `SearchIsolationTest`, expected to fail.
