@@ -31,4 +31,4 @@ acknowledged orders, until it stopped with "shard 0 has lost committed state". T
 **Test.** `ObsoleteFormatTest` failed without the fix.
 
 **Limits.** The check needs a running peer in each of the node's groups. A new cluster's `unformatted` marker has no such check, because
-a node's bundle lacks the operator's key: `format` in a second copy of such a bundle still creates the groups anew.
+a node's bundle lacks the operator's key: the node [detects a second format](second-format.md) itself.

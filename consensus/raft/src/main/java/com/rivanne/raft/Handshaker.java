@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshaker {
   private final RaftConfig config;
+  private final RaftLog log;
   private final LocalState local;
   // The peers whose known boot has shown that it knows the local boot.
   private final BitSet confirmedIds = new BitSet();
@@ -31,8 +32,9 @@ final class Handshaker {
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
-  Handshaker(RaftConfig config, LocalState local) {
+  Handshaker(RaftConfig config, RaftLog log, LocalState local) {
     this.config = config;
+    this.log = log;
     this.local = local;
     previousMembership = local.getMembership();
     answers = new Tally(config, local);
@@ -194,7 +196,7 @@ final class Handshaker {
       recordAnswer(peerId, handshake);
     }
     if (handshake.replyRequested() || !wasKnown) {
-      Handshake reply = new Handshake(presumedLocalBootId, !isKnown, local.createAttestation());
+      Handshake reply = createHandshake(presumedLocalBootId, !isKnown);
       local.sendHandshake(peerId, message.senderBootId(), reply);
     }
     return isNewBoot;
@@ -221,7 +223,11 @@ final class Handshaker {
   }
 
   private void sendUnsolicited(int peerId, boolean replyRequested) {
-    Handshake handshake = new Handshake(0, replyRequested, local.createAttestation());
-    local.sendHandshake(peerId, local.getBootId(peerId), handshake);
+    local.sendHandshake(peerId, local.getBootId(peerId), createHandshake(0, replyRequested));
+  }
+
+  private Handshake createHandshake(long supersededBootId, boolean replyRequested) {
+    return new Handshake(
+        supersededBootId, replyRequested, log.getLastIndex() > 0, local.createAttestation());
   }
 }

@@ -42,6 +42,8 @@ final class LocalState {
   private List<Integer> peerIds;
   private Placement requestedPlacement;
   private Trust trust;
+  // Whether storage was that of a new group at the start, and the replica has not voted since.
+  private boolean isBlank;
   // The write of the current term and membership, or 0 once that is durable.
   private long stateWriteNumber;
   // The write that clears the damaged mark, while it is not durable; otherwise 0.
@@ -58,6 +60,7 @@ final class LocalState {
     this.output = output;
     term = hardState.term();
     trust = hardState.damaged() ? Trust.DAMAGED : Trust.SUSPECT;
+    isBlank = term == 0 && !hardState.damaged();
     membership = hardState.membership();
     peerIds = membership.getPeerIds(config.localId());
     requestedPlacement = membership.target();
@@ -136,6 +139,20 @@ final class LocalState {
 
   boolean isTrusted() {
     return trust == Trust.TRUSTED;
+  }
+
+  boolean isBlank() {
+    return isBlank;
+  }
+
+  void clearBlank() {
+    isBlank = false;
+  }
+
+  void becomeDamaged() {
+    isBlank = false;
+    trust = Trust.DAMAGED;
+    stateWriteNumber = writeHardState();
   }
 
   void becomeTrusted() {

@@ -24,7 +24,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   public static Message createRemovalNotice(Membership tombstone, long receiverBootId) {
     var attestation =
         new Attestation(Trust.DAMAGED, Map.of(), Map.of(), RetiredBoots.NONE, tombstone);
-    return new Message(0, receiverBootId, tombstone.term(), new Handshake(0, false, attestation));
+    return new Message(
+        0, receiverBootId, tombstone.term(), new Handshake(0, false, false, attestation));
   }
 
   /**
@@ -118,8 +119,11 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * Exchanges boot IDs and terms. The only body that is accepted from or for an unknown boot.
    *
    * @param supersededBootId the sender's boot ID according to the handshake that this one answers
+   * @param hasEntries whether the sender has a log entry or a snapshot, so that the group is not
+   *     new
    */
-  public record Handshake(long supersededBootId, boolean replyRequested, Attestation attestation)
+  public record Handshake(
+      long supersededBootId, boolean replyRequested, boolean hasEntries, Attestation attestation)
       implements Body {}
 
   /**

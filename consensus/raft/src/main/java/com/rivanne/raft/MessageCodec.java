@@ -104,10 +104,15 @@ public final class MessageCodec {
         writer.writeBoolean(preVote);
         writeAttestation(attestation, writer);
       }
-      case Handshake(long supersededBootId, boolean replyRequested, Attestation attestation) -> {
+      case Handshake(
+              long supersededBootId,
+              boolean replyRequested,
+              boolean hasEntries,
+              Attestation attestation) -> {
         writer.writeByte(HANDSHAKE);
         writer.writeLong(supersededBootId);
         writer.writeBoolean(replyRequested);
+        writer.writeBoolean(hasEntries);
         writeAttestation(attestation, writer);
       }
     }
@@ -150,7 +155,11 @@ public final class MessageCodec {
               Membership.readFrom(reader));
       case VOTE -> new Vote(reader.readBoolean(), readAttestation(reader));
       case HANDSHAKE ->
-          new Handshake(reader.readLong(), reader.readBoolean(), readAttestation(reader));
+          new Handshake(
+              reader.readLong(),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              readAttestation(reader));
       default -> throw new MalformedDataException("unknown Raft message type " + typeCode);
     };
   }

@@ -42,7 +42,7 @@ public final class RaftReplica {
             stored.hardState().damaged() || hasGap,
             stored.hardState().membership());
     local = new LocalState(config, hardState, random, writes, output);
-    handshaker = new Handshaker(config, local);
+    handshaker = new Handshaker(config, log, local);
     roles =
         new RoleMachine(new ReplicaContext(config, log, writes, local, output), handshaker, random);
   }
@@ -227,6 +227,7 @@ public final class RaftReplica {
    */
   public boolean fenceTerms(long fenceTerm) {
     ensureStarted();
+    local.clearBlank();
     roles.observeTerm(fenceTerm);
     skipHandshake();
     return getTerm() == fenceTerm && local.isTermDurable();

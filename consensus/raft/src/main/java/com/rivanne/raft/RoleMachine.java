@@ -143,6 +143,9 @@ final class RoleMachine {
   }
 
   void onMessage(int peerId, Message message) {
+    if (message.body() instanceof Handshake handshake) {
+      checkForSecondFormat(handshake);
+    }
     if (message.body() instanceof Handshake || admitMessage(peerId, message)) {
       observeTerm(message.term());
       observeMembership(message.findMembership());
@@ -222,6 +225,19 @@ final class RoleMachine {
       stepDown();
       elector.abandonCampaign();
       local.setMembership(membership);
+    }
+  }
+
+  /**
+   * A group elects its first leader unanimously, unless the operator trusts the voters. So a blank
+   * replica whose peer has entries has probably lost its data, and its storage is not merely old.
+   */
+  private void checkForSecondFormat(Handshake handshake) {
+    if (handshake.hasEntries() && local.isBlank() && context.log().getLastIndex() == 0) {
+      local.becomeDamaged();
+      if (handshaker.isComplete()) {
+        startNewBoot();
+      }
     }
   }
 
@@ -318,6 +334,7 @@ final class RoleMachine {
   private void onVoteRequest(int peerId, Message message, VoteRequest request) {
     if (!request.preVote()) {
       if (elector.answerRequest(peerId, request)) {
+        local.clearBlank();
         resetElectionTimer();
       } else if (!elector.hasVoted() && getLeaderId() == RaftReplica.NO_LEADER) {
         // A leader that resumed after the pre-vote has extended this log, so nobody may win.
@@ -386,6 +403,7 @@ final class RoleMachine {
   private void startElection() {
     if (canCampaign()) {
       observeTerm(local.getTerm() + 1);
+      local.clearBlank();
       elector.requestVotes();
       advanceCampaign();
     }

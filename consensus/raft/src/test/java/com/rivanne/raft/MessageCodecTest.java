@@ -42,7 +42,7 @@ class MessageCodecTest {
             new Message.TermNotice(),
             new Message.VoteRequest(true, 15, 16, membership),
             new Message.Vote(false, attestation),
-            new Message.Handshake(17, true, attestation))
+            new Message.Handshake(17, true, false, attestation))
         .map(body -> new Message(Long.MAX_VALUE, 18, 300, body));
   }
 

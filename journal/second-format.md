@@ -1,0 +1,26 @@
+# A second `format` made a lost disk look like an old one
+
+**Found by.** Reading, during the fix of [`format NODE`](format-of-proxied-nodes.md) (a model).
+
+**Symptom.** A node lost its disk, and was formatted in a second copy of the new cluster's bundle. With the other current replica down, `trust`
+accepted it. On real processes, the lagging third replica then exited, and the shard had no leader. In the Raft core, that replica led without a committed entry.
+Two such disks did the same without `trust`, where two empty ones halt the group.
+
+**Cause.** `format` writes an intact state at term 0, which is also what an old disk may hold.
+
+**Fix.** A handshake says whether its sender has entries. A group elects its first leader unanimously, so a replica that started at term 0, has not
+voted and has no entry has lost its data if a peer has one. It stores the damaged mark. If it was already trusted, it starts a new boot.
+
+**Tests.** `BlankDiskTest`: three cases failed without the fix. On real processes, `trust` now refuses the node, and the order is kept.
+
+**Cost.** One byte in a handshake. If a new cluster was started by `trust` or `trust_restarted_disk`, a node that missed the first election counts
+as empty until it has caught up.
+
+**Limit.** Some peer that the replica reaches must have an entry, before the replica restarts with a term from a peer that has none. A shard's only
+replica has no peer.
+
+| Rejected | Why |
+|---|---|
+| Let `format` ask the peers | A node's bundle lacks the operator's key, and the peers may be down. |
+| Never trust a replica without entries | A new cluster could not start while one node is missing. |
+| Take a peer's term as the evidence | A power loss during the first election would mark a majority as damaged. |
