@@ -96,8 +96,21 @@ public final class Node {
       Directory dataDirectory,
       List<Credential> initialCredentials,
       NodeSettings settings) {
+    var status = new StatusService(host, cluster.getConfig().getShardCount());
+    return startReplicas(
+        host, status, cluster, nodeId, dataDirectory, initialCredentials, settings);
+  }
+
+  /** Starts a matching or ledger node whose {@code status} is already listening, and returns it. */
+  public static StatusService startReplicas(
+      Host host,
+      StatusService status,
+      ClusterView cluster,
+      int nodeId,
+      Directory dataDirectory,
+      List<Credential> initialCredentials,
+      NodeSettings settings) {
     NodeConfig node = cluster.getConfig().getNode(nodeId);
-    StatusService status = new StatusService(host, cluster.getConfig().getShardCount());
     var recovered = new RecoveredNode(host, dataDirectory, cluster, nodeId, settings.replication());
     status.setReplicas(recovered.getReplicas());
     OperatorServices services = new OperatorServices(host, cluster.getConfig().getShardCount());

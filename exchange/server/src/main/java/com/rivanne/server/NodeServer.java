@@ -21,6 +21,7 @@ import com.rivanne.deployment.security.InitialCredentials;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
+import com.rivanne.node.status.StatusService;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.replication.host.NodeReplicas;
@@ -117,14 +118,18 @@ public final class NodeServer {
         // This may be another machine or a copied directory, whose process would retire the node's.
         successorCheck.requireNoOtherProcess();
       }
+      StatusService status = null;
+      // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
       if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
-          && !resolver.getDeployment().storage().trustRestartedDisk()) {
-        // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
+          && !resolver.getDeployment().storage().trustRestartedDisk()
+          && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
+        // The operator may start the ledger nodes only after this node has answered.
+        status = new StatusService(host, resolver.getConfig().getShardCount());
         waitUntil(
             () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
             "a majority of the ledger nodes confirms the revision of cluster.toml");
       }
-      startRole(host, resolver, node, peers);
+      startRole(host, resolver, node, peers, status);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
         runWarmUp(
@@ -240,7 +245,11 @@ public final class NodeServer {
   }
 
   private void startRole(
-      NettyHost host, ClusterFileResolver resolver, NodeConfig node, OperatorSession peers)
+      NettyHost host,
+      ClusterFileResolver resolver,
+      NodeConfig node,
+      OperatorSession peers,
+      @Nullable StatusService earlyStatus)
       throws IOException {
     Deployment deployment = resolver.getDeployment();
     Gateway gateway =
@@ -260,8 +269,11 @@ public final class NodeServer {
       NodeSettings settings = deployment.storage().applyTo(NodeSettings.DEFAULT);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();
+      StatusService status =
+          Objects.requireNonNullElseGet(
+              earlyStatus, () -> new StatusService(host, resolver.getConfig().getShardCount()));
       NodeReplicas replicas =
-          Node.startReplicas(host, resolver, node.id(), data, initialCredentials, settings)
+          Node.startReplicas(host, status, resolver, node.id(), data, initialCredentials, settings)
               .getReplicas();
       GracefulShutdown.installHandover(
           Objects.requireNonNull(replicas), deployment.config().electionTimeoutMs());

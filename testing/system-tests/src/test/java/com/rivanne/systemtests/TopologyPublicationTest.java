@@ -88,12 +88,7 @@ class TopologyPublicationTest extends UpFixture {
 
   @Test
   void shouldStartASoleReplicaOnlyWithAConfirmedRevision() throws Exception {
-    commands.runInProcess("init --shards 1 --gateways 1 --firms 10").assertSuccess();
-    ClusterDirectory cluster = new ClusterDirectory(commands.clusterDirectory());
-    String text = Files.readString(cluster.getConfigFile());
-    Files.writeString(
-        cluster.getConfigFile(),
-        text.replaceAll("replicas = \\[.*?]", "replicas = [\"matching-1\"]"));
+    ClusterDirectory cluster = createClusterWithSoleReplica();
     Deployment reduced = ClusterFileReader.readDeployment(cluster);
     var node = reduced.getNode("matching-1");
     commands.runInProcess("format").assertSuccess();
@@ -105,6 +100,27 @@ class TopologyPublicationTest extends UpFixture {
         () -> contentOf(cluster.getLogFile(node.name()).toFile()),
         log -> log.contains("Waiting until a majority of the ledger nodes"));
     commands.runInProcess("up").assertSuccess();
+  }
+
+  @Test
+  void shouldListenWhileASoleReplicaWaitsForTheLedgerNodes() throws Exception {
+    createClusterWithSoleReplica();
+
+    commands.runInProcess("up matching-1 --timeout", Polling.TIMEOUT.toSeconds()).assertSuccess();
+
+    assertThat(commands.runInProcess("status").stdout())
+        .containsPattern("matching-1 is recovering: .*a majority of the ledger nodes");
+    commands.runInProcess("up").assertSuccess();
+  }
+
+  private ClusterDirectory createClusterWithSoleReplica() throws IOException {
+    commands.runInProcess("init --shards 1 --gateways 1 --firms 10").assertSuccess();
+    ClusterDirectory cluster = new ClusterDirectory(commands.clusterDirectory());
+    String text = Files.readString(cluster.getConfigFile());
+    Files.writeString(
+        cluster.getConfigFile(),
+        text.replaceAll("replicas = \\[.*?]", "replicas = [\"matching-1\"]"));
+    return cluster;
   }
 
   private ClusterDirectory copyClusterDirectory(String name) throws IOException {

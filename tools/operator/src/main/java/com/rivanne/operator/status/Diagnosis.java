@@ -154,8 +154,13 @@ final class Diagnosis {
     List<GroupStatus> groups = report.getGroups();
     long behindCount = groups.stream().filter(group -> !group.current()).count();
     if (behindCount == 0) {
-      return report.status() != null && report.status().started()
-          ? "it votes in " + formatShards(report.missingShards()) + ", but has no replica there yet"
+      if (report.status() != null && report.status().started()) {
+        return "it votes in "
+            + formatShards(report.missingShards())
+            + ", but has no replica there yet";
+      }
+      return status.getConfig().shardReplicas().contains(List.of(report.node().id()))
+          ? "it is reading its disk, or waits for a majority of the ledger nodes"
           : "it is reading its disk";
     }
     List<NodeConfig> awaitedNodes = findAwaitedNodes(groups.stream());
