@@ -31,3 +31,4 @@ which they committed an entry. An election by the other three would lose it.
 | Ignore a boot that only one peer names, or a peer that has not restarted | Both hold for that later copy too. |
 | Ignore it if the peer's crash vector still has the boots that admitted the local one | The handshake may be delayed. The reply would then supersede a copy that has been admitted since, and no peer would name it again. A second round might close that, but was not proved. |
 | Store each boot's ID on its disk | That orders the starts, but not the admissions: a process can be paused before its handshake. It also changes the hard state's format. |
+| Keep the trust across the new boot if a boot that admitted the old one answers it | With [reported boots](forgotten-process.md), a later copy must then have retired the old boot. But the new boot retires it too, so the answers cannot show which did. |
