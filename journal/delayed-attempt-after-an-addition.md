@@ -14,10 +14,14 @@ that can still be added. The shard's rejection advances the stream, so every ear
 sequence and succeeds. Behind a refused predecessor the stream cannot advance, so a batch with the flag `LASTING_REJECTIONS` answers `out_of_order` there.
 The Java client never sends an unlisted symbol, so that has no delayed attempt.
 
+**Regression.** An independent test of recent fixes (a model) saw `replay` apply rows behind one that it printed as `unknown`. The first fix had turned
+the shard's `unknown_firm` into `timeout`, but the shard had advanced the stream, so the successors in flight passed. The second fix had made that conversion
+needless for a firm, so it is removed there. The test of the delayed attempt now requires the rejection from the first call.
+
 **Tests.** `ControlScenarioTest.shouldNotExecuteTheDelayedAttemptOfARejectedOrderAfterTheAdditionOfItsFirm`,
 `ControlsTest.shouldRejectAnUnknownFirmOnlyIfNoEarlierAttemptOfTheStreamCanExecute` and `OutdatedListingTest.shouldLetTheShardDecideAFirmThatCanStillBeAdded`.
 
-**Cost.** A request for a wrong firm takes a log entry and needs its shard's leader. If it coincides with a failover, it needs one more retry to be rejected.
+**Cost.** A request for a wrong firm takes a log entry and needs its shard's leader. Below cluster version 4, the rejection does not always stop a delayed attempt.
 
 **What remains.** A delayed attempt without a stream in common: over HTTP, from another client instance, or with an unlisted instrument ID in the
 binary protocol, which has no shard. It has the same bytes as the [retry that must succeed](rejections-that-executed.md).

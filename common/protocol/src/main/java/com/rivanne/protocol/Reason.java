@@ -124,11 +124,12 @@ public enum Reason {
   }
 
   /**
-   * Returns whether this answer also holds for an unanswered earlier attempt. A missing firm or
-   * instrument can be added before that attempt arrives.
+   * Returns whether this answer also holds for an unanswered earlier attempt. A missing instrument
+   * can be added before that attempt arrives. So can a firm, but a shard's rejection of it advances
+   * the stream past that attempt.
    */
   public boolean resolvesEarlierAttempt() {
-    return endsRetries() && this != UNKNOWN_INSTRUMENT && this != UNKNOWN_FIRM;
+    return endsRetries() && this != UNKNOWN_INSTRUMENT;
   }
 
   /** Returns the lower-case name that command output uses, which is empty for {@link #NONE}. */

@@ -315,8 +315,7 @@ class ControlScenarioTest {
         .isEqualTo(Reason.UNKNOWN_FIRM);
     network.blockTraffic(clientHostId, gateways.getFirst().getId());
 
-    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
-        .isEqualTo(Reason.TIMEOUT);
+    // The client fails over, and the shard's rejection also decides the first attempt.
     assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
         .isEqualTo(Reason.UNKNOWN_FIRM);
     scenario.awaitResult(
