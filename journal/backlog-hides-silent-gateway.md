@@ -19,6 +19,11 @@ Treating the late answer as a timeout would reconnect every 2.5 s during a catch
 waited in the backlog. During a backlog, deadlines are now compared with the send time of the last answered heartbeat, which also advances if
 the backlog never ends. `shouldTimeOutARequestOnlyIfNoAnswerWaitsBehindTheBacklog` shows it.
 
+Another independent test (a model) still got `unknown`, because answers also wait in the socket, and a loop without a cancel-on-disconnect session has no backlog.
+That time now also applies after a tick that followed input and took over 250 ms. It ends after four ticks without such a delay or a backlog, or with the connection.
+The cost: a real timeout comes 200 ms later after a delay, and one heartbeat interval plus the listener's lag later while the delays last.
+`shouldTimeOutARequestOnlyIfNoAnswerWaitsInTheSocket` shows it.
+
 **Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
 `shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
 was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.

@@ -38,6 +38,10 @@ final class GatewayLink {
   private static final int LOGON_TIMEOUT_FACTOR = 2;
   // Requests that timed out stay in the send queue, so the pending limit alone does not bound it.
   private static final long MAX_QUEUED_BYTES = 256L << 20;
+  // A later tick shows that the loop reads slowly, so more input can wait in the socket.
+  private static final long MAX_TICK_INTERVAL_NS = 5 * SessionGroup.TICK_NS;
+  // The number of consecutive ticks without a delay after which the socket counts as drained.
+  private static final int CATCH_UP_TICKS = 4;
 
   /** The session's side of the link. */
   interface Handler {
@@ -89,6 +93,8 @@ final class GatewayLink {
   private long timedHeartbeatNumber;
   private long timedHeartbeatSentAtNs;
   private long inputDeliveredThroughNs;
+  private long tickTimeNs;
+  private int remainingCatchUpTicks;
   // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
   private long idleSinceNs;
   private long frameCount;
@@ -113,6 +119,7 @@ final class GatewayLink {
     maxHeartbeatIntervalNs =
         monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
     loggedOffAtNs = resources.loop.getTimeNs();
+    tickTimeNs = loggedOffAtNs;
     resources.deliveries.addMonitoredLinkCount(monitored ? 1 : 0);
   }
 
@@ -237,6 +244,7 @@ final class GatewayLink {
     silence.countTick(
         mayLeaveEarly && hadPendingMessages && hasPendingMessages && isGatewaySilent());
     hadPendingMessages = hasPendingMessages;
+    updateCatchUpTicks(nowNs);
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
@@ -321,9 +329,9 @@ final class GatewayLink {
     }
   }
 
-  /** Returns the time through which no answer can still wait in or behind the backlog. */
+  /** Returns the time through which no answer can still wait in the backlog or the socket. */
   long getInputTimeNs(long nowNs) {
-    return backlog.isEmpty() ? nowNs : inputDeliveredThroughNs;
+    return remainingCatchUpTicks == 0 ? nowNs : inputDeliveredThroughNs;
   }
 
   boolean isHeartbeatAnswered(long heartbeatNumber) {
@@ -386,6 +394,16 @@ final class GatewayLink {
     if (monitored && !backlog.isEmpty() && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
       flushHeartbeat(nowNs);
     }
+  }
+
+  private void updateCatchUpTicks(long nowNs) {
+    boolean hasReadSlowly =
+        frameCount > checkedFrameCount && nowNs - tickTimeNs > MAX_TICK_INTERVAL_NS;
+    tickTimeNs = nowNs;
+    remainingCatchUpTicks =
+        loggedOn && (hasReadSlowly || !backlog.isEmpty())
+            ? CATCH_UP_TICKS
+            : Math.max(0, remainingCatchUpTicks - 1);
   }
 
   private void updateReading() {
@@ -471,6 +489,7 @@ final class GatewayLink {
     }
     attempt = null;
     backlog.clear();
+    remainingCatchUpTicks = 0;
     if (loggedOn) {
       loggedOffAtNs = resources.loop.getTimeNs();
     }

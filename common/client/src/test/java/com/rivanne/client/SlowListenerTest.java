@@ -42,6 +42,7 @@ class SlowListenerTest {
   private final EventLoop loop = fixture.clientHost.getEventLoop(0);
   // Simulated time stands still within an iteration, so the listener advances the client's clock.
   private long listenerTimeMs;
+  private ClientOptions options = MONITORED;
   private final List<Long> flushTimesMs = new ArrayList<>(List.of(0L));
   private final List<Long> deliveredSequences = new ArrayList<>();
   private final List<RivanneClient> clients = new ArrayList<>();
@@ -240,6 +241,26 @@ class SlowListenerTest {
     assertThat(fixture.awaitValue(matches)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, TIMEOUT"})
+  void shouldTimeOutARequestOnlyIfNoAnswerWaitsInTheSocket(
+      boolean dropResults, Reason expectedReason) {
+    options = ClientOptions.DEFAULT;
+    ByteWriter frame = subscribeToReportBacklog();
+    fixture.venue.resultsDropped = dropResults;
+    // To the client, the delayed answer equals one that waits behind the reports in its socket.
+    fixture.venue.getCurrentGateway().pauseProcess();
+    var result = clients.getFirst().submitRequest(ClientFixture.createOrder("A", "AAA"));
+    fixture.runForMs(1);
+
+    deliverFrame(frame);
+    listenerTimeMs += 20_000;
+    fixture.runForMs(100);
+    fixture.venue.getCurrentGateway().resumeProcess();
+
+    assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
+  }
+
   private void subscribeToTrades() {
     MarketDataListener listener =
         new MarketDataListener() {
@@ -321,7 +342,7 @@ class SlowListenerTest {
     clients.add(
         fixture.awaitValue(
             RivanneClient.connect(
-                createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, MONITORED)));
+                createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, options)));
     return clients.getLast();
   }
 
