@@ -21,6 +21,9 @@ final class MarketStream {
   private final MarketEvent view = new MarketEvent();
   private final BitSet[] instrumentIdsByShard;
   private final long[] reportSequences;
+  // The instruments that were removed and have had no snapshot since. The shard's position can
+  // precede trades of their earlier subscriptions, which the gateway sends before the snapshot.
+  private final BitSet[] removedIdsByShard;
   // By instrument ID, the heartbeat whose answer ends the events of the instrument's earlier
   // subscriptions.
   private long[] startHeartbeats = {};
@@ -35,6 +38,7 @@ final class MarketStream {
     this.link = link;
     this.listener = listener;
     instrumentIdsByShard = createEmptySets(shardCount);
+    removedIdsByShard = createEmptySets(shardCount);
     reportSequences = new long[shardCount];
   }
 
@@ -44,8 +48,10 @@ final class MarketStream {
     for (int shard = 0; shard < selections.length; shard++) {
       if (instrumentIdsByShard[shard].isEmpty()) {
         reportSequences[shard] = Subscribe.FROM_NOW;
+        removedIdsByShard[shard].clear();
       }
       if (!selections[shard].equals(instrumentIdsByShard[shard])) {
+        markRemovedInstruments(shard, selections[shard]);
         markAddedInstruments(shard, selections[shard]);
         instrumentIdsByShard[shard] = selections[shard];
         sendSubscription(shard);
@@ -114,14 +120,29 @@ final class MarketStream {
       int instrumentId = data.getEvent(index, view).getInstrumentId();
       if (instrumentIdsByShard[data.shard()].get(instrumentId)
           && (deferred ? deferredInstrumentIds.get(instrumentId) : hasStarted(instrumentId))) {
-        listener.onMarketEvent(view);
+        deliverEvent(removedIdsByShard[data.shard()], instrumentId);
       }
+    }
+  }
+
+  private void deliverEvent(BitSet removedIds, int instrumentId) {
+    if (view.getKind() == MarketEvent.Kind.SNAPSHOT_START) {
+      removedIds.clear(instrumentId);
+    }
+    if (!removedIds.get(instrumentId)) {
+      listener.onMarketEvent(view);
     }
   }
 
   /** Events of a removed instrument can still be in transit, even if it was added again. */
   private boolean hasStarted(int instrumentId) {
     return link.isHeartbeatAnswered(startHeartbeats[instrumentId]);
+  }
+
+  private void markRemovedInstruments(int shard, BitSet selection) {
+    instrumentIdsByShard[shard].stream()
+        .filter(id -> !selection.get(id))
+        .forEach(removedIdsByShard[shard]::set);
   }
 
   private void markAddedInstruments(int shard, BitSet selection) {

@@ -124,6 +124,33 @@ class MarketDataTest {
     assertThat(tradeSequences).containsExactly(1001L);
   }
 
+  @Test
+  void shouldNotGiveAnInstrumentThatIsAddedAgainTheTradesOfAnOutage() {
+    ClusterConfig config = cluster.getConfig();
+    String otherSymbol = "SIM" + config.getShardCount();
+    List<SimulatedHost> gateways =
+        cluster.getNodes().stream()
+            .filter(node -> node.getRole() == Role.GATEWAY)
+            .map(SimulatedNode::getHost)
+            .toList();
+    subscribeTo(List.of(SYMBOL, otherSymbol));
+    // The reader misses the trades, and has no gateway while it changes its instruments.
+    readerHost.pauseProcess();
+    executeTrades(1000);
+    gateways.forEach(SimulatedHost::pauseProcess);
+    readerHost.resumeProcess();
+    subscribeTo(List.of(otherSymbol));
+    assertThat(tradeSequences).hasSizeLessThan(1000);
+    tradeSequences.clear();
+    subscribeTo(List.of(SYMBOL, otherSymbol));
+    gateways.forEach(SimulatedHost::resumeProcess);
+    run.simulator().runFor(Duration.ofSeconds(10));
+    executeTrades(1);
+    run.simulator().runFor(Duration.ofSeconds(2));
+
+    assertThat(tradeSequences).containsExactly(1001L);
+  }
+
   /** A matching node's random settings could limit the book to a few orders. */
   private void startNode(SimulatedNode node) {
     if (node.getRole() == Role.MATCHING) {
