@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -178,7 +177,8 @@ final class OrderEntry implements ReportRelay.Gate {
   @Override
   public boolean mayReport(RequestKey key) {
     UnreportedRequest unreported = unreportedRequests.get(key);
-    return unreported == null || sequencer.flushAnswersBefore(unreported.open.position());
+    return unreported == null
+        || sequencer.flushAnswersBefore(unreported.findFirstAttempt().open.position());
   }
 
   @Override
@@ -284,9 +284,8 @@ final class OrderEntry implements ReportRelay.Gate {
     tracked.predecessor = unfinishedRequests.get(named.key());
     unfinishedRequests.put(tracked.key, tracked);
     if (!request.resent() || action == Action.CANCEL) {
-      removeUnreported(tracked.key);
-      unreportedRequests.put(tracked.key, tracked);
-      unreportedWeight += request.getWeight();
+      tracked.earlierAttempt = unreportedRequests.get(tracked.key);
+      putUnreported(tracked);
     }
     ShardQueues.Entry submission = submissions.addEntry(named.shard());
     days.stampRequest(
@@ -320,6 +319,12 @@ final class OrderEntry implements ReportRelay.Gate {
     } else {
       submission.runInOrder(() -> submitOrder(tracked, order));
     }
+  }
+
+  private void putUnreported(UnreportedRequest tracked) {
+    removeUnreported(tracked.key);
+    unreportedRequests.put(tracked.key, tracked);
+    unreportedWeight += tracked.open.request().getWeight();
   }
 
   private void removeUnreported(RequestKey key) {
@@ -498,8 +503,14 @@ final class OrderEntry implements ReportRelay.Gate {
     }
     tracked.predecessor = null;
     unfinishedRequests.remove(tracked.key, tracked);
-    if (orderId == OrderIds.NONE && unreportedRequests.remove(tracked.key, tracked)) {
-      unreportedWeight -= tracked.open.request().getWeight();
+    UnreportedRequest firstAttempt = tracked.findFirstAttempt();
+    // Bounds the length of the chain.
+    tracked.earlierAttempt = firstAttempt == tracked ? null : firstAttempt;
+    if (tracked.hasFailed() && unreportedRequests.get(tracked.key) == tracked) {
+      removeUnreported(tracked.key);
+      if (firstAttempt != tracked) {
+        putUnreported(firstAttempt);
+      }
     }
     // Deferred, because a chain of requests that name each other could overflow the stack.
     tracked.resultActions.forEach(loop::defer);
@@ -560,22 +571,5 @@ final class OrderEntry implements ReportRelay.Gate {
           case REJECTED -> Answers.createRejection(request, reason, reason.getLabel(), null);
           default -> Answers.createBusinessRefusal(request, reason);
         });
-  }
-
-  /** A valid order, cancel or replace whose ExecutionReport has not been sent. */
-  private static final class UnreportedRequest {
-    private final RequestKey key;
-    private final List<Runnable> resultActions = new ArrayList<>(0);
-    private OpenRequest open;
-    // The unfinished request whose ClOrdID this one named when it arrived.
-    private @Nullable UnreportedRequest predecessor;
-    private UnaryOperator<OrderSubmitter.ResultCallback> resultMask = UnaryOperator.identity();
-    private boolean finished;
-    private @Nullable Acceptance acceptance;
-
-    UnreportedRequest(OpenRequest open) {
-      this.open = open;
-      key = open.getOwnKey();
-    }
   }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FixStatusOrderTest extends FixScenario {
   private static final String BUY = "|55=SIM0|54=1";
   private static final String TERMS = BUY + "|40=2|44=10|38=10";
+  private static final String CANCEL = "35=F|11=c|41=a" + BUY;
 
   @ParameterizedTest
   @CsvSource({"20, 35=9|39=0", "300, 35=j|58=unknown: timeout"})
@@ -27,6 +28,29 @@ class FixStatusOrderTest extends FixScenario {
     var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
 
     assertAnswers(other, "35=F|11=c|41=a" + replaceCount + BUY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1", "|97=Y, 1", "|97=Y, 3"})
+  void shouldRejectReplaceAfterReportOfRepeatedCancel(String flag, int repeatCount) {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    buyer.sendMessage(CANCEL);
+    buyer.sendMessage("35=G|11=r|41=a" + TERMS);
+    for (int index = 0; index < repeatCount; index++) {
+      buyer.sendMessage(CANCEL + flag);
+    }
+
+    expectMessages(buyer, () -> {}, "11=c|150=4", "35=9|11=r|39=4|102=0");
+  }
+
+  @Test
+  void shouldRejectReplaceBeforeReportOfCancelWhoseIdIsDuplicated() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    buyer.sendMessage("35=G|11=r|41=a" + TERMS + "|44=10.005");
+    buyer.sendMessage(CANCEL);
+    buyer.sendMessage("35=G|11=c|41=a" + TERMS);
+
+    expectMessages(buyer, () -> {}, "35=9|11=r|39=0", "11=c|150=4", "35=9|11=c|39=4|102=6");
   }
 
   @Test
