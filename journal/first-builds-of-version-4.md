@@ -13,6 +13,7 @@ code that reads them have not changed.
 
 `ddc2b944` was on main too, and was followed by entry type 17, batch flag 128 and shard snapshot version 7. Each of the three
 numbers therefore rose once more, to 7, 5 and 4, and `stored-clusters/0.3.0-ddc2b944` holds what that build wrote.
+After `ca25d2fe`, [the Raft messages changed](forgotten-process.md), so the preamble has version 8. No stored format changed.
 
 **Tests.** `DataDirectoryVersionTest` with versions 3 and 4, and `BackupTest` with manifests of versions 2 and 3.
 `stored-clusters/cluster-version-4` was written by `b517ea05`, and
