@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
@@ -56,6 +57,14 @@ public final class HistoryDays {
   /** Returns the last archived day, or 0. */
   public int getArchivedDay() {
     return dayEnds.getArchivedEnd().day();
+  }
+
+  /** Returns the closes of the last archived day and of each later day that has ended. */
+  public List<DaySchedule> listCloses() {
+    return dayEnds.getEnds().stream()
+        .filter(end -> end.day() > 0)
+        .map(end -> new DaySchedule(end.day(), end.closeEpoch(), 0))
+        .toList();
   }
 
   /** Returns the day of an order that is not archived. */

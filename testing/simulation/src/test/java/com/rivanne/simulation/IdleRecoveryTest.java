@@ -7,6 +7,7 @@ import com.rivanne.archive.backup.Backup;
 import com.rivanne.archive.backup.BackupWriter;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.day.ClosedDay;
+import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.operator.read.ClusterHistory;
@@ -18,8 +19,10 @@ import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -143,41 +146,62 @@ class IdleRecoveryTest {
   }
 
   @Test
-  void shouldRefuseALedgerThatMissedTwoDayCloses() {
-    stopSurvivors(LEDGER);
-    closeDay(1);
-    closeDay(2);
-    wipeMajority(LEDGER);
-
-    assertThat(scenario.createRecovery().createPlan().refusals())
+  void shouldRefuseALedgerThatMissedTheClosesOfTwoArchivedDays() {
+    assertThat(planLedgerThatMissedTwoArchivedDays().refusals())
         .singleElement()
         .asString()
         .contains("but shards saw epoch");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Shards forget the closes before that of the last archived day",
+      withExceptions = AssertionError.class)
+  void shouldRecoverALedgerThatMissedTheClosesOfTwoArchivedDays() {
+    assertThat(planLedgerThatMissedTwoArchivedDays().refusals()).isEmpty();
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldRecoverALedgerThatMissedADayClose(boolean archived) {
+  @CsvSource({"0, 1, 0", "0, 1, 1", "0, 2, 0", "0, 3, 1", "1, 3, 2", "2, 4, 0"})
+  void shouldRecoverALedgerThatMissedDayCloses(int knownDay, int lastDay, int archivedDay) {
+    IntStream.rangeClosed(1, knownDay).forEach(this::closeDay);
     stopSurvivors(LEDGER);
-    closeDay(1);
-    if (archived) {
-      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
-    }
+    IntStream.rangeClosed(knownDay + 1, lastDay).forEach(this::closeDay);
+    archiveDays(archivedDay);
     TradingCalendar lostCalendar = readCalendar();
 
     recoverGroup(LEDGER);
 
     assertThat(readCalendar().schedule()).isEqualTo(lostCalendar.schedule());
     assertThat(readCalendar().closedDays())
-        .singleElement()
-        .matches(day -> day.requestTimeMs() == ClosedDay.UNKNOWN_TIME_MS)
-        .matches(lostCalendar.getClosedDay(1)::isSameClose);
+        .hasSize(lastDay)
+        .allMatch(
+            day -> (day.day() > knownDay) == (day.requestTimeMs() == ClosedDay.UNKNOWN_TIME_MS))
+        .allMatch(day -> lostCalendar.getClosedDay(day.day()).isSameClose(day));
     checkReaders();
     scenario.submitRequest(RequestGenerator.createProbe(0));
+    closeDay(lastDay + 1);
+    archiveDays(lastDay + 1 - archivedDay);
+  }
+
+  @Test
+  void shouldRecoverALedgerFromTheMiddleOfOneCloseToTheMiddleOfAnother() {
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(10));
+    beginClose(1);
+    scenario.getMembers(LEDGER).subList(0, 2).forEach(SimulatedNode::losePower);
+    closeDay(1);
     closeDay(2);
-    for (int day = archived ? 2 : 1; day <= 2; day++) {
-      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
-    }
+    TradingCalendar lostCalendar = beginClose(3);
+
+    recoverGroup(LEDGER);
+
+    assertThat(closeDay(3)).isEqualTo(lostCalendar.schedule().closeEpoch());
+    assertThat(lostCalendar.closedDays())
+        .hasSize(2)
+        .allMatch(day -> readCalendar().getClosedDay(day.day()).isSameClose(day));
+    checkReaders();
+    archiveDays(3);
   }
 
   @Test
@@ -200,6 +224,21 @@ class IdleRecoveryTest {
     scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
     readers.checkTrades(history.reports());
     return history;
+  }
+
+  private RecoveryPlan planLedgerThatMissedTwoArchivedDays() {
+    stopSurvivors(LEDGER);
+    closeDay(1);
+    closeDay(2);
+    archiveDays(2);
+    wipeMajority(LEDGER);
+    return scenario.createRecovery().createPlan();
+  }
+
+  private void archiveDays(int dayCount) {
+    for (int index = 0; index < dayCount; index++) {
+      assertThat(scenario.archiveNextDay().isPassed()).isTrue();
+    }
   }
 
   private long readLastSequence() {
@@ -256,6 +295,16 @@ class IdleRecoveryTest {
   private long closeDay(int day) {
     var history = new ClusterHistory(scenario.operator, TIMEOUT);
     return scenario.awaitResult(new DayCommands(history).closeDay(day, CLOSE_TIME_MS)).lastEpoch();
+  }
+
+  private TradingCalendar beginClose(int day) {
+    var ledger = new ClusterHistory(scenario.operator, TIMEOUT).getLedger();
+    scenario.awaitResult(
+        ledger.proposeCommand(new DayCommand(DayCommand.Type.CLOSE, day, CLOSE_TIME_MS)));
+    scenario.runFor(Duration.ofMillis(500));
+    TradingCalendar calendar = scenario.awaitResult(ledger.readCalendar()).calendar();
+    assertThat(calendar.isClosing()).isTrue();
+    return calendar;
   }
 
   private TradingCalendar readCalendar() {

@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a shard or the ledger has come, in terms that the other can check.
@@ -16,19 +17,44 @@ import java.util.List;
  *     shard includes its open epoch.
  * @param calendar the ledger's published calendar
  * @param schedule the latest that the group knows, which the ledger may not have published yet
+ * @param sealedCloses a shard's closes from that of its last archived day on, and none for the
+ *     ledger. Null from a build whose ledger can repeat only the latest close.
  */
 public record SettlementPosition(
     long settledEpoch,
     long sealedEpoch,
     List<Totals> totals,
     TradingCalendar calendar,
-    DaySchedule schedule) {
+    DaySchedule schedule,
+    @Nullable List<DaySchedule> sealedCloses) {
   public static final SettlementPosition NONE =
       new SettlementPosition(0, 0, List.of(), DaySchedule.NONE);
 
   public SettlementPosition(
       long settledEpoch, long sealedEpoch, List<Totals> totals, DaySchedule schedule) {
     this(settledEpoch, sealedEpoch, totals, TradingCalendar.INITIAL, schedule);
+  }
+
+  public SettlementPosition(
+      long settledEpoch,
+      long sealedEpoch,
+      List<Totals> totals,
+      TradingCalendar calendar,
+      DaySchedule schedule) {
+    this(settledEpoch, sealedEpoch, totals, calendar, schedule, List.of());
+  }
+
+  public SettlementPosition withSealedCloses(List<DaySchedule> closes) {
+    return new SettlementPosition(settledEpoch, sealedEpoch, totals, calendar, schedule, closes);
+  }
+
+  /** Returns the {@code sealedCloses} before that of {@code schedule}. */
+  public List<DaySchedule> listEarlierCloses() {
+    return sealedCloses == null
+        ? List.of()
+        : sealedCloses.stream()
+            .filter(close -> close.closingDay() < schedule.closingDay())
+            .toList();
   }
 
   /** The count, digest and last Raft term of all fills of {@code shard} through {@code epoch}. */
@@ -74,7 +100,8 @@ public record SettlementPosition(
         reader.readVarLong(),
         ListCodec.readList(reader, Totals::readFrom),
         TradingCalendar.readFrom(reader),
-        DaySchedule.readFrom(reader));
+        DaySchedule.readFrom(reader),
+        reader.hasRemaining() ? ListCodec.readList(reader, DaySchedule::readFrom) : null);
   }
 
   public byte[] encode() {
@@ -84,6 +111,9 @@ public record SettlementPosition(
     ListCodec.writeList(writer, totals, Totals::writeTo);
     calendar.writeTo(writer);
     schedule.writeTo(writer);
+    if (sealedCloses != null) {
+      ListCodec.writeList(writer, sealedCloses, DaySchedule::writeTo);
+    }
     return writer.toByteArray();
   }
 }

@@ -31,16 +31,21 @@ final class MissedEpochs {
 
   private void addMissedEntries(RecoveryTarget target, int archivedDay) {
     DaySchedule schedule = target.calendar().schedule();
-    if (schedule.getSchedulingEpoch() >= settledEpoch) {
-      settleThrough(schedule.getSchedulingEpoch());
-      addCommand(DayCommand.Type.CLOSE, schedule.closingDay());
-    }
+    target.earlierCloses().forEach(this::repeatClose);
+    repeatClose(schedule);
     for (int day = archivedDay + 1; day <= schedule.archivedDay(); day++) {
       // The day must be closed before this command, and the last epoch publishes it.
       settleThrough(target.settledEpoch() - 1);
       addCommand(DayCommand.Type.ARCHIVE, day);
     }
     settleThrough(target.settledEpoch());
+  }
+
+  private void repeatClose(DaySchedule close) {
+    if (close.getSchedulingEpoch() >= settledEpoch) {
+      settleThrough(close.getSchedulingEpoch());
+      addCommand(DayCommand.Type.CLOSE, close.closingDay());
+    }
   }
 
   private void settleThrough(long epoch) {

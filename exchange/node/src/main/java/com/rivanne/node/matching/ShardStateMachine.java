@@ -166,7 +166,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public byte[] encodePosition() {
-    return getEpochs().getPosition(replica.getGroupId(), state.getDays().getSchedule()).encode();
+    return getEpochs()
+        .getPosition(replica.getGroupId(), state.getDays().getSchedule())
+        .withSealedCloses(state.getHistory().getDays().listCloses())
+        .encode();
   }
 
   @Override

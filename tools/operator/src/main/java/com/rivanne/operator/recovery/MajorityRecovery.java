@@ -88,7 +88,11 @@ public final class MajorityRecovery {
               survivor.round(),
               survivor.state().lastLogTerm(),
               survivor.state().lastLogIndex(),
-              new RecoveryTarget(position.sealedEpoch(), plan.settledEpoch(), survivor.calendar())
+              new RecoveryTarget(
+                      position.sealedEpoch(),
+                      plan.settledEpoch(),
+                      survivor.calendar(),
+                      survivor.earlierCloses())
                   .encode(),
               survivor.keptIndex(),
               position.getTotals(groupId, plan.settledEpoch()).fillCount(),
@@ -132,7 +136,9 @@ public final class MajorityRecovery {
         client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
     SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
     List<Survivor> survivors =
-        lostShards.stream().map(shard -> selectSurvivor(status, shard, ledger.calendar())).toList();
+        lostShards.stream()
+            .map(shard -> selectSurvivor(status, shard, ledger.calendar(), List.of()))
+            .toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
   }
@@ -186,7 +192,10 @@ public final class MajorityRecovery {
             positionsByShard.values(), Comparator.comparingLong(SettlementPosition::settledEpoch));
     Survivor survivor =
         selectSurvivor(
-            status, status.getLedger(), new TradingCalendar(List.of(), furthest.schedule()));
+            status,
+            status.getLedger(),
+            new TradingCalendar(List.of(), furthest.schedule()),
+            furthest.listEarlierCloses());
     SettlementPosition ledger = survivor.decodePosition();
     long epoch = ledger.settledEpoch();
     long discardedEpoch = furthest.settledEpoch();
@@ -202,18 +211,34 @@ public final class MajorityRecovery {
     return new RecoveryPlan(List.of(survivor), Math.max(epoch, discardedEpoch), refusals);
   }
 
-  /** A shard's schedule has the last epoch of only the latest close. */
+  /** A shard has forgotten the closes before that of its last archived day. */
   private static boolean canRepeatDayCommands(SettlementPosition ledger, SettlementPosition shard) {
+    List<DaySchedule> closes = new ArrayList<>(shard.listEarlierCloses());
+    closes.add(shard.schedule());
     DaySchedule known = ledger.schedule();
-    DaySchedule latest = shard.schedule();
-    long schedulingEpoch = latest.getSchedulingEpoch();
-    boolean hasLatestClose =
-        known.closingDay() == latest.closingDay() && known.closeEpoch() == latest.closeEpoch();
-    boolean lacksOnlyLatestClose =
-        known.closingDay() + 1 == latest.closingDay()
-            && Math.max(ledger.settledEpoch(), known.closeEpoch()) <= schedulingEpoch
-            && schedulingEpoch < shard.settledEpoch();
-    return (hasLatestClose || lacksOnlyLatestClose) && known.archivedDay() <= latest.archivedDay();
+    // Until its last epoch has settled, the survivor's close may be one that never committed.
+    boolean isKnownCloseConfirmed =
+        known.closeEpoch() <= ledger.settledEpoch()
+            || closes.stream().anyMatch(close -> isSameClose(close, known));
+    closes.removeIf(close -> close.closingDay() <= known.closingDay());
+    DaySchedule previous = known;
+    for (DaySchedule close : closes) {
+      long schedulingEpoch = close.getSchedulingEpoch();
+      if (close.closingDay() != previous.closingDay() + 1
+          || schedulingEpoch < Math.max(ledger.settledEpoch(), previous.closeEpoch())
+          || schedulingEpoch >= shard.settledEpoch()) {
+        return false;
+      }
+      previous = close;
+    }
+    return isKnownCloseConfirmed
+        && isSameClose(previous, shard.schedule())
+        && (closes.size() <= 1 || ledger.sealedCloses() != null)
+        && known.archivedDay() <= shard.schedule().archivedDay();
+  }
+
+  private static boolean isSameClose(DaySchedule first, DaySchedule second) {
+    return first.closingDay() == second.closingDay() && first.closeEpoch() == second.closeEpoch();
   }
 
   private static boolean hasEqualTotals(
@@ -228,7 +253,11 @@ public final class MajorityRecovery {
   }
 
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
-  private Survivor selectSurvivor(ClusterStatus status, GroupView group, TradingCalendar calendar) {
+  private Survivor selectSurvivor(
+      ClusterStatus status,
+      GroupView group,
+      TradingCalendar calendar,
+      List<DaySchedule> earlierCloses) {
     int groupId = group.groupId();
     List<NodeConfig> replicas = group.listReplicas();
     List<RecoveryResponse> logs =
@@ -250,7 +279,8 @@ public final class MajorityRecovery {
         state,
         keptIndex,
         RecoveryRequest.computeNextRound(highestTerm),
-        calendar);
+        calendar,
+        earlierCloses);
   }
 
   private static List<String> findUnresponsiveReplicas(

@@ -2,6 +2,7 @@ package com.rivanne.operator.recovery;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.replicationapi.RecoveryResponse;
@@ -19,6 +20,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
    * @param voters the {@code replicas} that vote after the recovery
    * @param keptIndex entries after it are kept only as far as settled fills need them
    * @param calendar see {@code RecoveryTarget}
+   * @param earlierCloses see {@code RecoveryTarget}
    */
   public record Survivor(
       int groupId,
@@ -28,7 +30,8 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
       RecoveryResponse state,
       long keptIndex,
       long round,
-      TradingCalendar calendar) {
+      TradingCalendar calendar,
+      List<DaySchedule> earlierCloses) {
     public SettlementPosition decodePosition() {
       return SettlementPosition.decode(state.encodedPosition());
     }
