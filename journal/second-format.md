@@ -15,6 +15,8 @@ voted and has no entry has lost its data if a peer has one. It stores the damage
 
 **Cost.** One byte in a handshake. If a new cluster was started by `trust` or `trust_restarted_disk`, a node that missed the first election counts
 as empty until it has caught up.
+A disk that is rolled back to before the first election is now empty too, so it halts two voters during a change.
+`RandomizedGroupTest` still expects progress there: its 300 seeds pass, but 5 of the first 2,000 for two voters, such as 694, halt with `MAJORITY_DAMAGED`.
 
 **Limit.** Some peer that the replica reaches must have an entry, before the replica restarts with a term from a peer that has none. A shard's only
 replica has no peer.

@@ -60,7 +60,7 @@ final class LogReceiver {
   void onHeartbeat(Heartbeat heartbeat, boolean campaigningAllowed, int connectivity) {
     onLeaderCommit(heartbeat.commitIndex());
     catchUpIndex = Math.min(catchUpIndex, heartbeat.lastIndex());
-    boolean electable = campaigningAllowed && local.isTrusted();
+    boolean electable = campaigningAllowed && local.getReportedTrust() == Trust.TRUSTED;
     local.sendMessage(
         leaderId,
         new HeartbeatResponse(

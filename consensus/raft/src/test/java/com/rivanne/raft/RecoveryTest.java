@@ -27,6 +27,29 @@ class RecoveryTest {
   }
 
   @Test
+  void shouldPromoteALearnerOnlyAfterItsDamagedMarkIsDurablyCleared() {
+    group = TestGroup.startGroup(3, 1);
+    TestNode learner = group.getNode(3);
+    group.blockPackets(packet -> packet.hasEndpoint(3) && packet.hasBodyType(Append.class));
+    group.getReplica(0).requestPlacement(new Placement(1, List.of(0, 1, 3)));
+    group.runUntilStable();
+    learner.diskStalled = true;
+    group.healNetwork();
+    group.runUntil(() -> learner.replica.getLastIndex() == group.getReplica(0).getLastIndex());
+    learner.diskStalled = false;
+    learner.syncWrites(Integer.MAX_VALUE);
+    learner.diskStalled = true;
+    group.runUntilStable();
+
+    assertThat(learner.disk.hardState.damaged()).isTrue();
+    assertThat(group.getReplica(0).getMembership().learnerIds()).containsExactly(3);
+
+    learner.diskStalled = false;
+    group.runUntilStable();
+    assertThat(group.getReplica(0).getMembership().voterIds()).containsExactlyInAnyOrder(0, 1, 3);
+  }
+
+  @Test
   void shouldHealRolledBackLeader() {
     StoredState backup = group.getNode(0).disk.copyState();
     group.replicateCommand(0, "a");
