@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
@@ -13,10 +15,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
 class FixResendTest extends FixScenario {
   private static final String TERMS = "|54=1|40=2|44=10|38=10";
+  private static final int ORDER_COUNT = 20;
 
   @Test
   void shouldNotCountStaleOrdersAgainstOrderRate() {
@@ -34,6 +38,19 @@ class FixResendTest extends FixScenario {
   }
 
   @Test
+  void shouldReportCancelOfFirmWithOrderRate() {
+    assertCancelIsReportedBehindRepeats(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reading a first result counts against the order rate, and later reports wait for it",
+      withExceptions = AssertionError.class)
+  void shouldReportCancelBehindRepeatsThatExceedOrderRate() {
+    assertCancelIsReportedBehindRepeats(ORDER_COUNT);
+  }
+
+  @Test
   void shouldReportCancelBehindResentOrderOfUnopenedInstrument() {
     int instrumentId = cluster.getConfig().instruments().size();
     var listing = new Listing(0, List.of(new InstrumentConfig(instrumentId, "NEW", 100, 0)));
@@ -45,6 +62,25 @@ class FixResendTest extends FixScenario {
     runFor(10);
 
     assertMessages(buyer.received, "150=0", "35=j|58=unknown: unknown_instrument", "150=4");
+  }
+
+  private void assertCancelIsReportedBehindRepeats(int repeatCount) {
+    for (int index = 0; index < ORDER_COUNT; index++) {
+      buyer.sendMessage("35=D|55=SIM0|11=a" + index + TERMS);
+    }
+    waitUntil(() -> buyer.received.size() == ORDER_COUNT);
+    submitCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_RATE, 1));
+    runFor(2);
+    for (int index = 0; index < repeatCount; index++) {
+      buyer.sendMessage("35=D|97=Y|55=SIM0|11=a" + index + TERMS);
+    }
+
+    buyer.sendMessage("35=F|11=c|41=a0|55=SIM0|54=1");
+    runFor(5);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "11=|150="))
+        .contains("11=c|150=4");
   }
 
   private void submitCommand(ShardCommand command) {
