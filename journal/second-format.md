@@ -17,9 +17,10 @@ voted and has no entry has lost its data if a peer has one. It stores the damage
 as empty until it has caught up.
 A disk that is rolled back to before the first election is now empty too, so it halts two voters during a change.
 `RandomizedGroupTest` still expects progress there: its 300 seeds pass, but 5 of the first 2,000 for two voters, such as 694, halt with `MAJORITY_DAMAGED`.
+That seed is an expected failure. The fix stays, because the two disks have the same bytes, and a halt is better than a lost entry.
 
 **Limit.** Some peer that the replica reaches must have an entry, before the replica restarts with a term from a peer that has none. A shard's only
-replica has no peer.
+replica has no peer. An expected failure of `BlankDiskTest` shows it.
 
 | Rejected | Why |
 |---|---|

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.raft.Message.Append;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica starts on the storage of a new group, which may have been formatted a second time. */
 class BlankDiskTest {
@@ -25,6 +26,27 @@ class BlankDiskTest {
     group.getReplica(1).trustDisk();
 
     assertEntryIsKept(group);
+  }
+
+  @Test
+  @ExpectedToFail("No reachable peer has an entry that shows the second format")
+  void shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry() {
+    var group = new TestGroup(3, 1);
+    group.nodes.forEach(TestNode::start);
+    group.blockPackets(packet -> packet.hasBodyType(Append.class));
+    group.runUntil(() -> !group.getLeaderIds().isEmpty());
+    int leaderId = group.getLeader().id;
+    int reformattedId = (leaderId + 1) % 3;
+    group.healNetwork();
+    group.isolateNodes((leaderId + 2) % 3);
+    group.runUntilStable();
+    group.replicateCommand(leaderId, "a");
+    group.getNode(leaderId).crashProcess();
+    reformatNode(group, reformattedId);
+    group.healNetwork();
+    group.runUntilStable();
+
+    assertThat(group.getReplica(reformattedId).trustDisk()).isFalse();
   }
 
   @Test

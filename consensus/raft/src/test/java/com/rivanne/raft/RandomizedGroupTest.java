@@ -3,8 +3,10 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a fixed range of seeds. {@code -Draft.seedCount=N} extends the range. */
 class RandomizedGroupTest {
@@ -51,6 +53,12 @@ class RandomizedGroupTest {
             .sum();
 
     assertThat(damageCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("A disk from before the first election counts as empty")
+  void shouldTolerateADiskFromBeforeTheFirstElectionDuringAChangeOfTwoVoters() {
+    assertThat(runSeed(2, 2, 694).damages()).isPositive();
   }
 
   private static Coverage runSeed(int size, int spareCount, long seed) {
