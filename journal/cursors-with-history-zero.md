@@ -15,7 +15,10 @@ cannot parse. A binary client that never named its history ID must do so on a ne
 
 **No fix is possible for a cursor that release 0.2.0 wrote.** It holds only positions and history ID 0. Two clusters of that age that have both
 passed those positions can have issued the same text, and each must accept its own. Refusing all such cursors would end every stored
-subscription at the upgrade. The cursors that the client delivers after it has resumed do name the cluster. The cursors
-of order lists keep format 2, so that old jars can parse those of the HTTP API.
+subscription at the upgrade. The cursors that the client delivers after it has resumed do name the cluster.
+
+**Order lists.** Their cursors first kept format 2, so that old jars could parse those of the HTTP API. An independent test of the clients (a model) then
+skipped 5 fills with the cursor of another cluster's list. They now name the cluster too, so on an older cluster the jar of 0.2.0 cannot parse them.
+`ClusterIdentityTest.shouldRefuseTheCursorOfAnotherClustersOrderList` failed without that.
 
 **Rejected.** A new history ID at the upgrade, which would have invalidated every stored cursor.

@@ -226,7 +226,7 @@ public final class ClientSession {
             cursor.hasHistory() ? cursor.getHistoryId() : historyId,
             resources,
             listener);
-    SessionError error = findCursorError(cursor);
+    SessionError error = cursor.findError(historyId, clusterId);
     if (error != null) {
       close();
       // Deferred, so that the caller is ready for the failure.
@@ -239,13 +239,8 @@ public final class ClientSession {
     }
   }
 
-  private @Nullable SessionError findCursorError(ReportCursor cursor) {
-    if (cursor.hasHistory() && cursor.getHistoryId() != historyId) {
-      return SessionError.forChangedHistory(cursor.getHistoryId(), historyId);
-    }
-    return clusterId == 0 || cursor.getClusterId() == 0 || cursor.getClusterId() == clusterId
-        ? null
-        : SessionError.forOtherCluster(cursor.getClusterId(), clusterId);
+  long getClusterId() {
+    return clusterId;
   }
 
   /** Delivers the reports after each shard's earlier {@link #getReportSequence} again. */

@@ -140,7 +140,8 @@ final class FutureAdapter implements SessionListener {
             future.complete(
                 new OrderList(
                     outcome.orders(),
-                    ReportCursor.ofReports(outcome.reportSequences(), 0, historyId)));
+                    ReportCursor.ofReports(outcome.reportSequences(), 0, historyId)
+                        .withClusterId(getSession().getClusterId())));
           } else {
             future.completeExceptionally(new ClientException(outcome.reason()));
           }

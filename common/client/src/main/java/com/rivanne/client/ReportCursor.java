@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
 import java.util.Arrays;
 import java.util.Base64;
@@ -121,8 +122,19 @@ public final class ReportCursor {
     return historyId;
   }
 
-  long getClusterId() {
-    return clusterId;
+  ReportCursor withClusterId(long newClusterId) {
+    return new ReportCursor(
+        reportSequences, settledEpoch, netCount, highestFillEpoch, historyId, newClusterId);
+  }
+
+  /** Returns why the cursor is invalid for a session with these IDs, or null. */
+  @Nullable SessionError findError(long sessionHistoryId, long sessionClusterId) {
+    if (hasHistory() && historyId != sessionHistoryId) {
+      return SessionError.forChangedHistory(historyId, sessionHistoryId);
+    }
+    return sessionClusterId == 0 || clusterId == 0 || clusterId == sessionClusterId
+        ? null
+        : SessionError.forOtherCluster(clusterId, sessionClusterId);
   }
 
   long getSettledEpoch() {

@@ -14,6 +14,8 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.SessionError;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -38,6 +40,15 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void shouldRefuseTheCursorOfAnotherClustersOrderList() {
+    ReportCursor cursor = callClient(1, client -> client.listOrders(1, null)).cursor();
+    ReportCursor stored = ReportCursor.parse(cursor.toString());
+
+    assertThat(subscribeFrom(1, stored)).isNotNull();
+    assertThatThrownBy(() -> subscribeFrom(2, stored)).hasMessageContaining("another cluster");
+  }
+
+  @Test
   void shouldAcceptACursorOfAnEarlierRelease() {
     assertThat(subscribeFrom(1, ReportCursor.ofReports(new long[] {0, 0}, 0, 0))).isNotNull();
   }
@@ -55,18 +66,24 @@ class ClusterIdentityTest {
   }
 
   private static ReportCursor subscribeFrom(long clusterSeed, ReportCursor cursor) {
+    return callClient(
+        clusterSeed,
+        client ->
+            client.subscribe(
+                FirmSet.of(1), Set.of(ReportTopic.FILLS), cursor, new ReportListener() {}));
+  }
+
+  private static <T> T callClient(
+      long clusterSeed, Function<RivanneClient, CompletableFuture<T>> call) {
     GatewayFixture fixture = new GatewayFixture(clusterSeed, 1, GatewayLimits.SMALL);
-    var subscribed =
+    CompletableFuture<T> result =
         RivanneClient.connect(
                 fixture.simulator.startClient(1).getEventLoop(0),
                 List.of(fixture.simulator.getClientPort(GatewayFixture.GATEWAY_ID)),
                 "firm-1",
                 ClientOptions.DEFAULT)
-            .thenCompose(
-                client ->
-                    client.subscribe(
-                        FirmSet.of(1), Set.of(ReportTopic.FILLS), cursor, new ReportListener() {}));
-    fixture.runUntil(subscribed::isDone);
-    return subscribed.join();
+            .thenCompose(call);
+    fixture.runUntil(result::isDone);
+    return result.join();
   }
 }

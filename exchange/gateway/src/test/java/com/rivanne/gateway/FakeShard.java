@@ -10,6 +10,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import java.util.ArrayList;
@@ -74,6 +75,11 @@ final class FakeShard {
   }
 
   QueryResponse answerQuery(Query query) {
+    if (query.listPosition() != null) {
+      var end = new ListPosition(number, 1, ListPosition.SCANNED, 0, 0);
+      return new QueryResponse(
+          number, query.firm(), new QueryResult(query.queryId(), Reason.NONE, List.of(), 0, end));
+    }
     List<QueryResult.Match> matches = new ArrayList<>(extraMatches);
     int firm = query.firm();
     for (ExecutionReport report : reports) {
