@@ -29,3 +29,19 @@ The same test found that a repeat got another rejection once the next day had re
 
 **Still open.** Once the order's day is archived, the check cannot be repeated, and the repeat gets `unknown_order`. It is still a rejection, and nothing executes. A fix needs the cause in the
 shard's history, and so a new request and history format. `shouldRepeatRejectionOfOrderIdAfterItsDayIsArchived` is expected to fail.
+
+## A later day's order in the repeated rejection
+
+**Found by** an independent test of FIX (a model). Once the next day had reused `OrigClOrdID`, the repeat of a cancel or replace that the shard had rejected stated the later, live order. If no order had
+that ID at first, the repeat also got `cancelled_before_arrival` instead of `unknown_order`.
+
+**Cause.** Only a used-up ID limited the lookup to the day of the first result. And a lookup returns the later order if no earlier one had the ID, which the repeated check counted as stale.
+
+**Fix.** Every stored rejection limits the lookup to its day, except a duplicate, whose day is that of another request. The repeated check ignores an order of a later day unless `OrderID` names it.
+
+**Tests.** `FixRepeatTest.shouldNotStateLaterDaysOrderInRepeatedRejection`. `shouldStateLiveOrderIfAnotherRequestOfClosedDayHasTheId` guards the exception.
+
+**Cost.** Two more queries for such a repeat. A new request with a resend flag that equals an earlier day's rejected one counts as its repeat, so its rejection now states that day's order.
+
+**Still open.** If `OrigClOrdID` first named a rejected request, a repeat without `OrderID` still states the later order, and one with it can get `unknown_order` instead of `order_not_live`. Nothing executes.
+The query for an ID's earlier use returns only orders. `shouldRepeatRejectionAfterReuseOfIdOfRejectedOrder` is expected to fail.

@@ -444,6 +444,12 @@ final class OrderEntry implements ReportRelay.Gate {
     OrderSubmitter.ResultCallback callback =
         tracked.resultMask.apply(
             (reason, orderId, resultDay) -> {
+              // The resultDay of a duplicate is that of another request.
+              if (reason.getStatus() == ResultStatus.REJECTED
+                  && reason != Reason.DUPLICATE_CLIENT_ORDER_ID
+                  && resultDay > 0) {
+                limitLookupDay(tracked, resultDay);
+              }
               if (hasUncheckedOrderId && reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
                 rejectUsedUpRequest(tracked, resultDay);
               } else {
@@ -461,11 +467,16 @@ final class OrderEntry implements ReportRelay.Gate {
 
   /** A shard does not store the cause of {@link #rejectFinally}, so this repeats the check. */
   private void rejectUsedUpRequest(UnreportedRequest tracked, int resultDay) {
-    // A later day can have given OrigClOrdID to another order.
-    int checkDay = Math.min(tracked.open.order().tradingDay(), resultDay);
-    tracked.open = tracked.open.withTradingDay(checkDay);
+    int checkDay = limitLookupDay(tracked, resultDay);
     Consumer<OrderLookup.Result> callback =
-        result -> {
+        lookupResult -> {
+          OrderLookup.FoundOrder found = lookupResult.found();
+          // The first check cannot have found an order of a later day.
+          boolean isLaterOrder =
+              found != null
+                  && found.tradingDay() > resultDay
+                  && found.order().getOrderId() != tracked.open.order().orderId();
+          OrderLookup.Result result = isLaterOrder ? OrderLookup.Result.NOT_FOUND : lookupResult;
           boolean stale =
               !result.isAnswered()
                   || result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL
@@ -478,6 +489,13 @@ final class OrderEntry implements ReportRelay.Gate {
           }
         };
     runAfterResult(tracked.predecessor, () -> lookup.findOrder(tracked.open.order(), callback));
+  }
+
+  /** Returns the new day. A day after {@code resultDay} can give OrigClOrdID to another order. */
+  private static int limitLookupDay(UnreportedRequest tracked, int resultDay) {
+    int day = Math.min(tracked.open.order().tradingDay(), resultDay);
+    tracked.open = tracked.open.withTradingDay(day);
+    return day;
   }
 
   private void finishRejection(UnreportedRequest tracked, Runnable rejection) {

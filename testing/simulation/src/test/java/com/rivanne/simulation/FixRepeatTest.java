@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -73,6 +74,55 @@ class FixRepeatTest extends FixScenario {
         buyer,
         fields + "|97=Y|11=c|41=a|37=" + laterOrderId,
         "35=9|58=cancelled_before_arrival|39=0|37=" + laterOrderId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "35=F" + BUY + "|41=a, true, 39=4|102=0|58=order_not_live",
+    "35=G" + TERMS + "|41=a, true, 39=4|102=0|58=order_not_live",
+    "35=F" + BUY + "|41=a, false, 39=4|102=0|58=order_not_live",
+    "35=G" + TERMS + "|41=a, false, 39=4|102=0|58=order_not_live",
+    "35=F" + BUY + "|41=x, true, 39=4|102=0|58=unknown_order",
+    "35=G" + TERMS + "|41=x, true, 39=4|102=0|58=unknown_order"
+  })
+  void shouldNotStateLaterDaysOrderInRepeatedRejection(
+      String fields, boolean hasOrderId, String expectedFields) {
+    String orderIdField = "|37=" + enterOrder();
+    assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
+    String request = fields + "|11=c" + (hasOrderId ? orderIdField : "");
+    String rejection = "35=9|11=c|" + expectedFields + orderIdField;
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+    enterOrder();
+    assertAnswers(buyer, "35=D|11=x" + TERMS, "150=0");
+
+    assertAnswers(buyer, request + "|97=Y", rejection);
+    assertAnswers(buyer, request + OLD_TIME, rejection);
+  }
+
+  @Test
+  void shouldStateLiveOrderIfAnotherRequestOfClosedDayHasTheId() {
+    assertAnswers(buyer, "35=D|11=c" + TERMS, "150=0");
+    enterOrder();
+    closeFirstDay(false);
+    String laterOrderId = enterOrder();
+
+    assertAnswers(buyer, "35=F|97=Y|11=c|41=a" + BUY, "35=9|102=6|39=0|37=" + laterOrderId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lookup finds only orders behind a reused ClOrdID, not rejected requests",
+      withExceptions = AssertionError.class)
+  void shouldRepeatRejectionAfterReuseOfIdOfRejectedOrder() {
+    assertAnswers(buyer, ORDER + "|97=Y", "150=8|103=8");
+    String request = "35=F|11=c|41=a" + BUY;
+    String rejection = "35=9|11=c|37=NONE";
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+    enterOrder();
+
+    assertAnswers(buyer, request + "|97=Y", rejection);
   }
 
   @Test
