@@ -12,3 +12,5 @@ as `down`, and asked the operator to start it.
 **Test.** `TopologyPublicationTest.shouldListenWhileASoleReplicaWaitsForTheLedgerNodes`. The symptom was seen with the same commands before the fix.
 
 **Cost.** None. The replicas start no earlier.
+
+**Follow-up.** An independent test of this fix (a model) saw `trust` blame the disk for that wait, after its 2 minutes. The message now refers to `status`. It has no test.
