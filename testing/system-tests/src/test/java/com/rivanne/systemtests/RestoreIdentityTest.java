@@ -2,6 +2,7 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.archive.DivergedArchives;
 import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
@@ -89,6 +90,35 @@ class RestoreIdentityTest extends UpFixture {
     reopenVenue(ledger);
 
     assertThat(operator.readFills()).hasSize(1);
+  }
+
+  @Test
+  void shouldDeleteADayOnlyIfItsExistingArchiveHasTheEventsOfTheCluster() throws IOException {
+    commands.runInProcess("up").assertSuccess();
+    commands.runInProcess("day close 1").assertSuccess();
+    commands
+        .runInProcess("replay", writeOrderFile("1,resting,new,RV0001,buy,limit,day,1,1,\n"))
+        .assertSuccess();
+    commands.runInProcess("day close 2").assertSuccess();
+    takeBackup(commands, "closed").assertSuccess();
+    commands.runInProcess("down").assertSuccess();
+    Path archives = directory.resolve("archives");
+    Commands drill = startMachine("closed", LEDGER_NODES + " " + OTHER_NODES);
+    reopenVenue(drill);
+    drill.runInProcess("day archive 2", archives).assertSuccess();
+    drill.runInProcess("down").assertSuccess();
+    DivergedArchives.dropEvents(archives.resolve("day-00002"));
+    commands.runInProcess("day verify", archives).assertSuccess();
+    commands.runInProcess("up").assertSuccess();
+
+    assertThat(commands.runInProcess("day archive 2", archives).assertExitCode(1).stderr())
+        .contains("The nodes now delete day 1", "other events of shard 0");
+    assertThat(
+            commands
+                .runInProcess("day archive 2", directory.resolve("other"))
+                .assertSuccess()
+                .stderr())
+        .contains("The nodes now delete day 2");
   }
 
   private Commands startMachine(String backupName, String nodeNames) {

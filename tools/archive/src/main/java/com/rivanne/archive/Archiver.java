@@ -3,13 +3,16 @@ package com.rivanne.archive;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.read.ClusterHistory;
+import com.rivanne.operator.read.ShardClient;
 import com.rivanne.storage.Directory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Moves closed days out of a cluster. The cluster is told to delete a day only after its archive
@@ -40,7 +43,8 @@ public final class Archiver {
             _ -> {
               Directory directory = root.openSubdirectory(DayArchive.getDirectoryName(day.day()));
               return writeUnlessComplete(previousDay, day, directory)
-                  .thenComposeAsync(isNew -> verifyArchive(day, directory, isNew), executor);
+                  .thenComposeAsync(
+                      isNew -> verifyArchive(previousDay, day, directory, isNew), executor);
             },
             executor)
         .thenCompose(
@@ -89,7 +93,7 @@ public final class Archiver {
   }
 
   private CompletableFuture<AuditReport> verifyArchive(
-      ClosedDay day, Directory directory, boolean isNew) {
+      ClosedDay previousDay, ClosedDay day, Directory directory, boolean isNew) {
     // An existing archive may be an unsynced copy, and the audit must read the disk, not the cache.
     directory.syncWithFiles();
     DayArchive archive = new DayArchive(directory, executor);
@@ -126,6 +130,40 @@ public final class Archiver {
                           isNew ? "" : "; remove it before the next attempt",
                           report.findings().getFirst().description()));
             },
-            executor);
+            executor)
+        .thenCompose(
+            report ->
+                isNew
+                    ? CompletableFuture.completedFuture(report)
+                    : AsyncLoop.collectAll(
+                            IntStream.range(0, cluster.getShardCount())
+                                .mapToObj(cluster::getShard)
+                                .map(shard -> compareDigest(shard, previousDay, archive, directory))
+                                .toList())
+                        .thenApply(_ -> report));
+  }
+
+  /**
+   * The ledger's hash covers only fills. A cluster that was restored from a backup taken during the
+   * close has the same close, but can have other requests.
+   */
+  private static CompletableFuture<Void> compareDigest(
+      ShardClient shard, ClosedDay previousDay, DayArchive archive, Directory directory) {
+    return shard
+        .findEpochStart(previousDay.closeEpoch() + 1)
+        .thenCompose(
+            start ->
+                shard
+                    .findEpochStart(archive.getDay().closeEpoch() + 1)
+                    .thenCompose(
+                        end -> shard.computeDigest(start.lastSequence(), end.lastSequence())))
+        .thenAccept(
+            digest -> {
+              if (digest != archive.getDigest(shard.getShard())) {
+                throw new OperatorException(
+                    "the archive in %s has other events of shard %d than the cluster, so nothing was deleted; move it away, or archive to another directory"
+                        .formatted(directory, shard.getShard()));
+              }
+            });
   }
 }

@@ -86,6 +86,11 @@ public final class DayArchive implements HistorySource, LedgerReader {
     return manifest.previousDay();
   }
 
+  /** Returns the digest that {@link #verifyContents} requires of the events of {@code shard}. */
+  long getDigest(int shard) {
+    return manifest.shards().get(shard).digest();
+  }
+
   /** Audits the day. Fails with {@link CorruptDataException} if a file is damaged or missing. */
   public CompletableFuture<AuditReport> verifyContents(int parallelism) {
     ChecksumFile.requireLines(
