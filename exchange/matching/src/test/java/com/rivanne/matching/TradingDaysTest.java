@@ -480,6 +480,23 @@ class TradingDaysTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Cluster version 1 records neither this rejection nor the highest archived ID",
+      withExceptions = AssertionError.class)
+  void shouldKeepARejectionOfTheOpenDayAcrossTheUpgradeFromVersionOne() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V1);
+    submitRequest(createOrder("1").setTradingDay(1, DaySource.SESSION));
+    closeDay();
+    archiveThrough(1);
+    submitRequest(createOrder("2").setTradingDay(2, DaySource.SESSION));
+    OrderRequest duplicate = createOrder("2").setQuantity(9).setTradingDay(2, DaySource.SESSION);
+    Answer rejection = submitRequest(duplicate);
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
+
+    assertThat(submitUndated(duplicate)).isEqualTo(rejection);
+  }
+
+  @Test
   void shouldNotApplyTheRejectionOfALaterDayToAnArchivedOrderWithEqualTerms() {
     assertAccepted(submitUndated(createOrder("5")), 1);
     closeDay();
