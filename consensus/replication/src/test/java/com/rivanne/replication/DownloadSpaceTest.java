@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.host.ReplicaLoad;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.storage.StorageFile;
@@ -38,6 +39,21 @@ class DownloadSpaceTest {
     assertThat(cluster.getStatus(2).caughtUp()).isFalse();
     setFreeBytes(Integer.MAX_VALUE);
     cluster.commitValues(1);
+  }
+
+  @Test
+  void shouldReportADownloadThatExceedsTheFreeSpaceAboveTheReserve() {
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(40_000);
+    cluster.commitValues(100);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runUntilStable();
+
+    assertThat(cluster.getStatus(2).disk()).isEqualTo(DiskCondition.HEALTHY);
+    assertThat(cluster.replicaHosts[2].hasDownloadExceedingSpace()).isTrue();
+    setFreeBytes(Integer.MAX_VALUE);
+    assertThat(cluster.replicaHosts[2].hasDownloadExceedingSpace()).isFalse();
   }
 
   /** 1,000 values fit only after the deletion of the obsolete file. */

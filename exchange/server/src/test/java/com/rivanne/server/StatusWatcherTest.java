@@ -42,7 +42,8 @@ class StatusWatcherTest {
                   activity,
                   List.of(),
                   /* spaceLow= */ false,
-                  false),
+                  false,
+                  /* downloadExceedsSpace= */ false),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

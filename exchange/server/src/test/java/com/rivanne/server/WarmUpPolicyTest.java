@@ -87,7 +87,8 @@ class WarmUpPolicyTest {
             activity,
             List.of(),
             /* spaceLow= */ false,
-            false);
+            false,
+            /* downloadExceedsSpace= */ false);
     return new NodeReport(node, status, "");
   }
 

@@ -114,6 +114,15 @@ public final class ReplicaHost {
     return context.disk().getCondition();
   }
 
+  /** Returns whether a snapshot download is idle because it does not fit on the disk. */
+  public boolean hasDownloadExceedingSpace() {
+    return replicas.stream()
+        .map(replica -> replica.getLifecycle().getDownload())
+        .anyMatch(
+            download ->
+                download != null && !download.isAttemptActive() && download.exceedsFreeSpace());
+  }
+
   public boolean isStateNearHeapLimit() {
     return context.disk().isStateNearHeapLimit();
   }

@@ -21,6 +21,8 @@ import java.util.List;
  * @param spaceLow whether its disk is below the reserve, also if it has no replica; omitted on the
  *     wire if false
  * @param nearHeapLimit whether its shards refuse dominant firms; omitted on the wire if false
+ * @param downloadExceedsSpace whether a snapshot download waits for free disk space; omitted on the
+ *     wire if false
  */
 public record NodeStatus(
     long processId,
@@ -36,7 +38,8 @@ public record NodeStatus(
     Activity activity,
     List<Integer> frozenShards,
     boolean spaceLow,
-    boolean nearHeapLimit) {
+    boolean nearHeapLimit,
+    boolean downloadExceedsSpace) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -53,6 +56,7 @@ public record NodeStatus(
         Activity.readFrom(reader),
         reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of(),
         reader.hasRemaining() && reader.readBoolean(),
+        reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() && reader.readBoolean());
   }
 
@@ -68,13 +72,16 @@ public record NodeStatus(
     writer.writeBoolean(ledgerUnreachable);
     writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
-    if (!frozenShards.isEmpty() || spaceLow || nearHeapLimit) {
+    if (!frozenShards.isEmpty() || spaceLow || nearHeapLimit || downloadExceedsSpace) {
       ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
     }
-    if (spaceLow || nearHeapLimit) {
+    if (spaceLow || nearHeapLimit || downloadExceedsSpace) {
       writer.writeBoolean(spaceLow);
     }
-    if (nearHeapLimit) {
+    if (nearHeapLimit || downloadExceedsSpace) {
+      writer.writeBoolean(nearHeapLimit);
+    }
+    if (downloadExceedsSpace) {
       writer.writeBoolean(true);
     }
   }

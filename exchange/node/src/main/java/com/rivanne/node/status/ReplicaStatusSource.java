@@ -64,6 +64,11 @@ public final class ReplicaStatusSource implements StatusSource {
   }
 
   @Override
+  public boolean hasDownloadExceedingSpace() {
+    return replicas.hasDownloadExceedingSpace();
+  }
+
+  @Override
   public boolean isStateNearHeapLimit() {
     return replicas.isStateNearHeapLimit();
   }

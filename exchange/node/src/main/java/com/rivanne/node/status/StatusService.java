@@ -77,6 +77,7 @@ public final class StatusService {
     private boolean ledgerUnreachable;
     private boolean spaceLow;
     private boolean nearHeapLimit;
+    private boolean downloadExceedsSpace;
     private int tradingDay;
     private boolean collecting;
 
@@ -95,6 +96,7 @@ public final class StatusService {
       ledgerUnreachable = false;
       spaceLow = false;
       nearHeapLimit = false;
+      downloadExceedsSpace = false;
       groups.clear();
       frozenShards.clear();
       unreachableShards.clear();
@@ -123,6 +125,7 @@ public final class StatusService {
         ledgerUnreachable |= source.isLedgerUnreachable();
         spaceLow |= source.isSpaceLow();
         nearHeapLimit |= source.isStateNearHeapLimit();
+        downloadExceedsSpace |= source.hasDownloadExceedingSpace();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -157,7 +160,8 @@ public final class StatusService {
               activity,
               List.copyOf(frozenShards),
               spaceLow,
-              nearHeapLimit)
+              nearHeapLimit,
+              downloadExceedsSpace)
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

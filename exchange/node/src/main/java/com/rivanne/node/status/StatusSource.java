@@ -31,6 +31,10 @@ public interface StatusSource {
     return false;
   }
 
+  default boolean hasDownloadExceedingSpace() {
+    return false;
+  }
+
   default boolean isStateNearHeapLimit() {
     return false;
   }

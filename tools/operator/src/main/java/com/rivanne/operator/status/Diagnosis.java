@@ -165,7 +165,10 @@ final class Diagnosis {
     }
     List<NodeConfig> awaitedNodes = findAwaitedNodes(groups.stream());
     return "%d of its %d replicas have not caught up".formatted(behindCount, groups.size())
-        + (awaitedNodes.isEmpty() ? "" : "; it waits to hear from " + formatNodes(awaitedNodes));
+        + (awaitedNodes.isEmpty() ? "" : "; it waits to hear from " + formatNodes(awaitedNodes))
+        + (report.status() != null && report.status().downloadExceedsSpace()
+            ? "; a snapshot download needs more disk space than it has free"
+            : "");
   }
 
   private void checkLeaders() {

@@ -217,7 +217,8 @@ public final class ScriptedCluster {
               new Activity(0),
               List.of(),
               /* spaceLow= */ false,
-              false)
+              false,
+              /* downloadExceedsSpace= */ false)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

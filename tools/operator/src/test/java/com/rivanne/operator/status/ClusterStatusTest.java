@@ -41,6 +41,7 @@ class ClusterStatusTest {
 
   private final Map<Integer, NodeStatus> answersByNodeId = new HashMap<>();
   private long uptimeMs = 60_000;
+  private boolean downloadExceedsSpace;
 
   @BeforeEach
   void setHealthyAnswers() {
@@ -65,6 +66,18 @@ class ClusterStatusTest {
         .startsWith("the release of b cannot run together with this one");
     answersByNodeId.remove(1);
     assertThat(createStatus().findReleaseConflict()).isEmpty();
+  }
+
+  @Test
+  void shouldNameDiskSpaceIfADownloadDoesNotFit() {
+    downloadExceedsSpace = true;
+    setAnswer(2, createRestarted(false));
+
+    assertThat(createStatus().describeProblems())
+        .singleElement()
+        .asString()
+        .startsWith("c is recovering")
+        .contains("a snapshot download needs more disk space");
   }
 
   @Test
@@ -247,7 +260,8 @@ class ClusterStatusTest {
             activity,
             List.of(),
             /* spaceLow= */ false,
-            false)
+            false,
+            downloadExceedsSpace)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -268,7 +282,8 @@ class ClusterStatusTest {
         activity,
         List.of(),
         /* spaceLow= */ false,
-        false);
+        false,
+        /* downloadExceedsSpace= */ false);
   }
 
   private ClusterStatus createStatus() {
