@@ -59,7 +59,7 @@ public final class TrustCommand extends ClusterCommand {
       if (report.status() == null) {
         failures.add(report.failure());
       } else if (isStarting(report)) {
-        failures.add(name + " has not started its replicas; `rivanne status` shows why");
+        failures.add(name + " has not started its replicas; see 'rivanne status'");
       } else if (report.getGroups().stream().anyMatch(group -> hasLostData(report.node(), group))) {
         failures.add(name + " has lost data, which it must copy from its peers");
       } else {
