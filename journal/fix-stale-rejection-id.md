@@ -17,4 +17,4 @@ stale order would be rejected as a duplicate.
 `MatchingRulesTest.shouldRepeatResultOfCancelThatNamesItself`.
 
 **Cost.** A cancel that names itself got `unknown_order` before. A resent order that did reach its shard is still
-submitted once, to compare its content, and counts against the rate.
+submitted once, to compare its content, and counts against the rate, which [cannot refuse it](fix-reports-behind-rate-limited-repeats.md).

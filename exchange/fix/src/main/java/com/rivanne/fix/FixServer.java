@@ -1,6 +1,7 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.SessionGroup;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.netty.NodeCredential;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +37,7 @@ public final class FixServer {
       Endpoint.ClientPort gateway,
       DayStartSource dayStarts,
       ConcurrentMap<Long, Long> logonTimesNs,
+      ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions,
       String currency,
       int loopCount,
       Supplier<NodeCredential> certificate)
@@ -54,6 +57,7 @@ public final class FixServer {
                           limits,
                           dayStarts,
                           logonTimesNs,
+                          rateExemptions,
                           currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };

@@ -7,7 +7,9 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.QueryResult;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Submits requests to the venue, and turns an unknown result into a known one. Loop-owned. */
@@ -17,7 +19,20 @@ final class OrderSubmitter {
   private final ClientSession client;
   private final Long2ObjectHashMap<ResultCallback> callbacks = new Long2ObjectHashMap<>();
   private final OrderDays orderDays = new OrderDays();
+  // The number of pending requests that only read a first result. The gateway's loops read this.
+  private final Map<UsedId, Integer> readCountsById = new ConcurrentHashMap<>();
   private long lastCorrelationId;
+
+  /** The scope in which a shard detects a repeat, whatever the content of the request. */
+  private record UsedId(int firm, int instrumentId, String clientOrderId, int dayStamp) {
+    UsedId(OrderRequest request) {
+      this(
+          request.getFirm(),
+          request.getInstrumentId(),
+          request.getClientOrderId().toString(),
+          request.getDayStamp());
+    }
+  }
 
   /** Receives the arguments of {@code SessionListener.onResult}. */
   @FunctionalInterface
@@ -37,6 +52,14 @@ final class OrderSubmitter {
 
   boolean hasPendingAttempts() {
     return !callbacks.isEmpty();
+  }
+
+  /**
+   * Returns whether the ID of {@code request} is known to be used, and its first result is being
+   * read. Later reports wait for that result, so the order rate must not delay it. Thread-safe.
+   */
+  boolean isReadingFirstResult(OrderRequest request) {
+    return !readCountsById.isEmpty() && readCountsById.containsKey(new UsedId(request));
   }
 
   /** Makes one attempt. */
@@ -120,7 +143,7 @@ final class OrderSubmitter {
     }
     // This changes nothing and returns the first result, even if useDay is archived meanwhile.
     request.setTradingDay(Math.min(useDay, request.getTradingDay()), request.getDaySource());
-    repeatUntilFinal(request, callback);
+    readFirstResult(request, callback);
   }
 
   /** Submits {@code request} only to read a first result, because that counts against its rate. */
@@ -136,11 +159,23 @@ final class OrderSubmitter {
                 TRADING_DAY_REQUIRED ->
                 callback.onResult(reason, OrderIds.NONE, tradingDay);
             case TRADING_DAY_ARCHIVED ->
-                repeatUntilFinal(
+                readFirstResult(
                     request.setTradingDay(request.getTradingDay(), DaySource.CALLER), callback);
             // The ID is in use, so the request can no longer execute.
-            default -> repeatUntilFinal(request, callback);
+            default -> readFirstResult(request, callback);
           }
+        });
+  }
+
+  /** Call only if {@code request} cannot execute, because it is exempt from the order rate. */
+  private void readFirstResult(OrderRequest request, ResultCallback callback) {
+    UsedId id = new UsedId(request);
+    readCountsById.merge(id, 1, Integer::sum);
+    repeatUntilFinal(
+        request,
+        (reason, orderId, tradingDay) -> {
+          readCountsById.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+          callback.onResult(reason, orderId, tradingDay);
         });
   }
 

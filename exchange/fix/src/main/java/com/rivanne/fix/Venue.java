@@ -4,16 +4,19 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.SessionGroup;
 import com.rivanne.client.SessionListener;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * How the FIX sessions of one event loop reach their gateway.
  *
  * @param logonTimesNs by stream ID, the time at which the gateway dates each logon of a client
+ * @param rateExemptions by stream ID, the requests that the gateway admits beyond the order rate
  */
 public record Venue(
     EventLoop loop,
@@ -22,6 +25,7 @@ public record Venue(
     SharedLimits limits,
     DayStartSource dayStarts,
     ConcurrentMap<Long, Long> logonTimesNs,
+    ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions,
     String currency) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 

@@ -64,6 +64,7 @@ final class VenueSession implements StateStore.Listener {
     requests = venue.openSession(token, ClientOptions.DEFAULT, events);
     reports = venue.openSession(token, ClientOptions.DEFAULT, events);
     submitter = new OrderSubmitter(venue, requests);
+    venue.rateExemptions().put(requests.getStreamId(), submitter::isReadingFirstResult);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
     store = new StateStore(venue.loop(), requests, options.name(), this);
   }
@@ -151,6 +152,7 @@ final class VenueSession implements StateStore.Listener {
     requests.close();
     reports.close();
     venue.logonTimesNs().remove(requests.getStreamId());
+    venue.rateExemptions().remove(requests.getStreamId());
     if (relay != null) {
       relay.close();
     }

@@ -19,6 +19,7 @@ import com.rivanne.gateway.peer.Connectivity;
 import com.rivanne.gateway.peer.ConnectivityMonitor;
 import com.rivanne.gateway.peer.RateUsageExchange;
 import com.rivanne.gateway.session.SessionRegistry;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.EventLoop;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +54,8 @@ public final class Gateway {
   private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
   private final ConcurrentMap<Long, Long> logonTimesNs = new ConcurrentHashMap<>();
+  private final ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions =
+      new ConcurrentHashMap<>();
   private final Authenticator authenticator;
   private final Map<Integer, ShardListing> listingsByShard = new TreeMap<>();
   private Consumer<ShardListing> listingConsumer = _ -> {};
@@ -92,6 +96,7 @@ public final class Gateway {
               authenticator,
               gateway.epochs,
               gateway.logonTimesNs,
+              gateway.rateExemptions,
               new MessageEncoder(),
               new Activity(cluster.getShardCount()));
       gateway.listings[loopIndex] = context.listing();
@@ -164,6 +169,15 @@ public final class Gateway {
    */
   public ConcurrentMap<Long, Long> getLogonTimesNs() {
     return logonTimesNs;
+  }
+
+  /**
+   * Returns the modifiable map from the stream ID of a client in this process to the requests that
+   * are admitted beyond their firm's order rate. Each predicate must be thread-safe, and match only
+   * requests that cannot execute. Thread-safe.
+   */
+  public ConcurrentMap<Long, Predicate<OrderRequest>> getRateExemptions() {
+    return rateExemptions;
   }
 
   public Authenticator getAuthenticator() {

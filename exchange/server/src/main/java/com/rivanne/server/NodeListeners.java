@@ -26,6 +26,7 @@ final class NodeListeners {
                 context.getClientPort(),
                 Objects.requireNonNull(context.gateway())::findDayStartNs,
                 context.gateway().getLogonTimesNs(),
+                context.gateway().getRateExemptions(),
                 context.deployment().currency(),
                 context.node().eventLoopCount(),
                 context.certificate());

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
 class FixResendTest extends FixScenario {
@@ -43,9 +42,6 @@ class FixResendTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reading a first result counts against the order rate, and later reports wait for it",
-      withExceptions = AssertionError.class)
   void shouldReportCancelBehindRepeatsThatExceedOrderRate() {
     assertCancelIsReportedBehindRepeats(ORDER_COUNT);
   }

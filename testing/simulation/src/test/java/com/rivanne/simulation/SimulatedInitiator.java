@@ -159,6 +159,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         limits,
         gateway.getGateway()::findDayStartNs,
         gateway.getGateway().getLogonTimesNs(),
+        gateway.getGateway().getRateExemptions(),
         "USD");
   }
 

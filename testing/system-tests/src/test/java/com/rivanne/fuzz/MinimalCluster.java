@@ -105,6 +105,7 @@ final class MinimalCluster {
         new SharedLimits(16 << 20),
         gateway::findDayStartNs,
         gateway.getLogonTimesNs(),
+        gateway.getRateExemptions(),
         "USD");
   }
 
