@@ -14,14 +14,23 @@ import quickfix.field.MsgType;
  * that still await one or their acceptance. Owned by the event loop.
  */
 final class DirectAnswers {
-  /** A request about {@code order}, with the position of its answer among those of its shard. */
-  record OpenRequest(FixRequest request, OrderReference order, ShardQueues.Entry position) {
+  /**
+   * A request about {@code order}, with the position of its answer among those of its shard.
+   *
+   * @param usesId whether the shard has stored a rejection under the request's ClOrdID
+   */
+  record OpenRequest(
+      FixRequest request, OrderReference order, ShardQueues.Entry position, boolean usesId) {
     boolean isNewOrder() {
       return request.getType().equals(MsgType.ORDER_SINGLE);
     }
 
     OpenRequest withTradingDay(int day) {
-      return new OpenRequest(request, order.withTradingDay(day), position);
+      return new OpenRequest(request, order.withTradingDay(day), position, usesId);
+    }
+
+    OpenRequest withUsedId() {
+      return new OpenRequest(request, order, position, /* usesId= */ true);
     }
 
     RequestKey getOwnKey() {
@@ -71,7 +80,8 @@ final class DirectAnswers {
 
   OpenRequest openRequest(FixRequest request, OrderReference order) {
     addRequest(request, request.getWeight());
-    return new OpenRequest(request, order, sequencer.reserveAnswer(order.shard()));
+    return new OpenRequest(
+        request, order, sequencer.reserveAnswer(order.shard()), /* usesId= */ false);
   }
 
   void sendNow(FixRequest request, Message answer) {
@@ -106,7 +116,10 @@ final class DirectAnswers {
         removeRequest(open.request());
         sequencer.releaseAnswer(open.position());
       }
-      case REJECTED -> rejectRequest(open, reason, reason.getLabel());
+      case REJECTED -> {
+        boolean stored = !isProvisional(reason) && reason != Reason.DUPLICATE_CLIENT_ORDER_ID;
+        rejectRequest(stored ? open.withUsedId() : open, reason, reason.getLabel());
+      }
       default -> {
         noteFailure(open);
         refuseRequest(open, reason);
@@ -143,7 +156,8 @@ final class DirectAnswers {
 
   /**
    * Returns the action that rejects a request with an OrderID, or null if {@code result} has the
-   * order that it names, and that is not of a day before {@code minOrderDay}.
+   * order that it names, and that is not of a day before {@code minOrderDay}. Run it only after the
+   * ClOrdID is used up.
    */
   @Nullable Runnable findRejection(OpenRequest open, int minOrderDay, OrderLookup.Result result) {
     OrderLookup.FoundOrder found = result.found();
@@ -152,7 +166,7 @@ final class DirectAnswers {
       Reason reason =
           result.reason() == Reason.UNKNOWN_ORDER ? Reason.UNKNOWN_ORDER : Reason.ORDER_NOT_LIVE;
       String text = DayNotes.appendNote(reason.getLabel(), result.dayNote());
-      return () -> rejectRequest(open, reason, text);
+      return () -> rejectRequest(open.withUsedId(), reason, text);
     }
     InvalidFieldException mismatch = open.order().findMismatch(found.order());
     if (mismatch == null && found.tradingDay() < minOrderDay) {
@@ -165,7 +179,7 @@ final class DirectAnswers {
     InvalidFieldException problem = mismatch;
     return () -> {
       noteFailure(open);
-      sendRejection(open, problem.getReason(), problem.getText(), result);
+      sendRejection(open.withUsedId(), problem.getReason(), problem.getText(), result);
     };
   }
 
@@ -173,7 +187,7 @@ final class DirectAnswers {
   void sendRejection(OpenRequest open, Reason reason, String text, OrderLookup.Result result) {
     FixRequest request = open.request();
     if (!result.isAnswered()) {
-      sendRefusal(open, Answers.createBusinessRefusal(request, result.reason()));
+      sendRefusal(open, createStatusFailure(open, result.reason()));
     } else if (result.found() == null) {
       sequencer.sendInOrder(
           open.position(),
@@ -183,8 +197,18 @@ final class DirectAnswers {
           open.position(),
           result.found(),
           order -> sendNow(request, Answers.createRejection(request, reason, text, order)),
-          () -> refuseAsBusy(request));
+          () -> {
+            refusals.recordRefusal(request);
+            sendNow(request, createStatusFailure(open, Reason.GATEWAY_QUEUE_FULL));
+          });
     }
+  }
+
+  /** Replaces a rejection. A refusal with {@code cause} would claim that the ClOrdID is unused. */
+  private static Message createStatusFailure(OpenRequest open, Reason cause) {
+    return open.usesId()
+        ? Answers.createUnknownOutcome(open.request(), cause.getLabel())
+        : Answers.createBusinessRefusal(open.request(), cause);
   }
 
   void sendStatus(OpenRequest open, OrderLookup.Result result) {

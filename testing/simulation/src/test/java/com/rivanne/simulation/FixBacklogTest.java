@@ -58,6 +58,23 @@ class FixBacklogTest extends FixScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1500})
   void shouldNotStateOrderBeforeItsAcceptance(int queuedReportCount) {
+    assertAnswerBeforeAcceptance(
+        queuedReportCount, "35=F|11=c|41=r14" + BUY, "unknown: gateway_queue_full");
+
+    assertAnswers(buyer, "35=F|11=c|41=r14" + BUY, "35=9|11=c");
+    assertAnswers(buyer, "35=D|11=c" + TERMS, "150=8|103=6");
+  }
+
+  @Test
+  void shouldRefuseInvalidRequestAsBusyBeforeAcceptanceOfItsOrder() {
+    assertAnswerBeforeAcceptance(
+        0, "35=G|11=c|41=r14" + BUY + "|40=3|44=10|38=10", "busy: gateway_queue_full");
+
+    assertAnswers(buyer, "35=D|11=c" + TERMS, "150=0");
+  }
+
+  private void assertAnswerBeforeAcceptance(
+      int queuedReportCount, String request, String expectedText) {
     enterRestingSells(queuedReportCount);
     assertAnswers(buyer, "35=D|11=x" + TERMS, "150=0");
     for (int index = 0; index < 15; index++) {
@@ -69,7 +86,7 @@ class FixBacklogTest extends FixScenario {
     buyer.received.clear();
 
     // The lookup for this rejection follows the requests after it.
-    buyer.sendMessage("35=F|11=c|41=r14" + BUY);
+    buyer.sendMessage(request);
     buyer.sendMessage("35=F|11=d|41=x" + BUY);
 
     buyer.sendMessage("35=q|11=m|530=1|55=SIM0|54=2");
@@ -78,8 +95,7 @@ class FixBacklogTest extends FixScenario {
 
     assertThat(buyer.received).hasSize(queuedReportCount + 4);
     buyer.received.removeIf(message -> getField(message, 54).equals("2"));
-    assertMessages(
-        buyer.received, "35=j|58=busy: gateway_queue_full", "150=4|11=d", "150=0|11=late");
+    assertMessages(buyer.received, "35=j|58=" + expectedText, "150=4|11=d", "150=0|11=late");
   }
 
   @Test
