@@ -14,3 +14,16 @@ the selection causes one.
 **Cost.** Such a subscription starts at its snapshot, so a reader that lags gets no trades of that instrument until it has caught up.
 
 **Rejected.** The same rule for every added instrument. Nothing promises it, and lagging readers would start later than they do.
+
+## A shard's only instrument
+
+**Found.** By a later independent test of the Java client (a model), in 4 of 4 runs. The reader removed a shard's only instrument and added it again. A frame of the
+old subscription arrived, and then the connection closed. The next connection delivered the old subscription's trades.
+
+**Cause.** The new subscription reset the shard's position and forgot the removal. The old frame then set the position back.
+
+**Fix.** Only a snapshot ends the record of a removal.
+
+**Test.** `MarketDataTest.shouldNotResumeEndedSubscriptionAfterReconnect`, which got the trades from 127 on without the fix.
+
+**Unchanged.** An instrument that is added for the first time can still get trades from the shard's position before its snapshot.

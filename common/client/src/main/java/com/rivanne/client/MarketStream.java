@@ -48,7 +48,6 @@ final class MarketStream {
     for (int shard = 0; shard < selections.length; shard++) {
       if (instrumentIdsByShard[shard].isEmpty()) {
         reportSequences[shard] = Subscribe.FROM_NOW;
-        removedIdsByShard[shard].clear();
       }
       if (!selections[shard].equals(instrumentIdsByShard[shard])) {
         markRemovedInstruments(shard, selections[shard]);

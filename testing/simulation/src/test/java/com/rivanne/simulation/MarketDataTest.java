@@ -128,11 +128,7 @@ class MarketDataTest {
   void shouldNotGiveAnInstrumentThatIsAddedAgainTheTradesOfAnOutage() {
     ClusterConfig config = cluster.getConfig();
     String otherSymbol = "SIM" + config.getShardCount();
-    List<SimulatedHost> gateways =
-        cluster.getNodes().stream()
-            .filter(node -> node.getRole() == Role.GATEWAY)
-            .map(SimulatedNode::getHost)
-            .toList();
+    List<SimulatedHost> gateways = listGateways();
     subscribeTo(List.of(SYMBOL, otherSymbol));
     // The reader misses the trades, and has no gateway while it changes its instruments.
     readerHost.pauseProcess();
@@ -149,6 +145,33 @@ class MarketDataTest {
     run.simulator().runFor(Duration.ofSeconds(2));
 
     assertThat(tradeSequences).containsExactly(1001L);
+  }
+
+  @Test
+  void shouldNotResumeEndedSubscriptionAfterReconnect() {
+    awaitResult(reader.subscribeMarketData(List.of(SYMBOL), new MarketDataListener() {}));
+    run.simulator().runFor(Duration.ofSeconds(2));
+    readerHost.pauseProcess();
+    var _ = reader.subscribeMarketData(List.of(), new MarketDataListener() {});
+    var _ = reader.subscribeMarketData(List.of(SYMBOL), listener);
+    executeTrades(1000);
+    // The reader gets frames of the ended subscription, and none of the new one.
+    listGateways().forEach(SimulatedHost::pauseProcess);
+    readerHost.resumeProcess();
+    run.simulator().runFor(Duration.ofSeconds(10));
+    listGateways().forEach(SimulatedHost::resumeProcess);
+    run.simulator().runFor(Duration.ofSeconds(10));
+    executeTrades(1);
+
+    assertBookCurrent();
+    assertThat(tradeSequences).containsExactly(1001L);
+  }
+
+  private List<SimulatedHost> listGateways() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getRole() == Role.GATEWAY)
+        .map(SimulatedNode::getHost)
+        .toList();
   }
 
   /** A matching node's random settings could limit the book to a few orders. */
