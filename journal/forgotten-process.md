@@ -25,6 +25,29 @@ runs started 81 new boots in a running process, against 103 before.
 **Wrong guesses.** Dropping a reported boot once it is retired is unsafe: its successor may not have been admitted yet, and then
 nobody names either. Restarting all other processes in `RandomizedGroupRun` did not find the bug in 600 seeds.
 
+## Regression: a returning learner stopped a shard
+
+**Found by.** An independent test of this fix (a model), on real processes.
+
+**Symptom.** A learner was paused while the three voters restarted together, and one of them then died. When the learner resumed, the other
+two started new boots, and the shard had no leader. No process was duplicated.
+
+**Cause.** No admission waits for a learner, so it alone kept the earlier boots, and it named them as reported boots. Admitted voters also
+relayed a stale boot to a node that its holder could not reach.
+
+**Fix.** What a learner names starts no new boot. It keeps only the latest voter's report, so it brings no stale report into its promotion.
+An admitted voter records reports only from the voters of the membership that promoted it. It needs no others: retired boots are forgotten only in a
+restart of all voters, each of which then learns the later boot directly, and later starts and promotions inherit it.
+
+**Tests.** `StaleBootTest`: six cases failed before the fix, and the case with two learners failed with a first version of it, in which a promoted
+replica recorded every voter's reports. `DuplicateProcessTest` passes unchanged with 2,000 seeds. The script passes on real processes. The new message
+schedule moved the [known halt of two voters](second-format.md) from seed 694 to seed 169.
+
+**Cost.** The open case below now needs only the handshakes from the promotion on to be lost.
+
+**Limit.** A voter still names a stale boot that it knows directly, as in [the ledger's open case](forgotten-retirement.md). That includes a learner that is
+promoted before it reaches that node. A replica that starts or is promoted while those two stay disconnected relays the boot.
+
 ## Open: a move during which only handshakes are lost
 
 A membership change does not wait for those handshakes. If all of them between a new voter and its peers are lost while the

@@ -44,6 +44,8 @@ final class LocalState {
   private Trust trust;
   // Whether storage was that of a new group at the start, and the replica has not voted since.
   private boolean isBlank;
+  // The voters when this replica became one; empty if it has been one since the start.
+  private List<Integer> voterIdsAtPromotion = List.of();
   // The write of the current term and membership, or 0 once that is durable.
   private long stateWriteNumber;
   // The write that clears the damaged mark, while it is not durable; otherwise 0.
@@ -97,6 +99,9 @@ final class LocalState {
   }
 
   void setMembership(Membership newMembership) {
+    if (!isVoter()) {
+      voterIdsAtPromotion = newMembership.voterIds();
+    }
     membership = newMembership;
     peerIds = membership.getPeerIds(config.localId());
     stateWriteNumber = writeHardState();
@@ -193,7 +198,11 @@ final class LocalState {
   /** Takes an attestation of the known boot of {@code peerId}. */
   void mergeReportedBoots(int peerId, Attestation attestation) {
     getReportedBoots(peerId).setSupersededBoots(attestation.listSupersededBootIds(peerId));
-    if (membership.isVoter(peerId)) {
+    if (membership.isVoter(peerId) && needsReportsFrom(peerId)) {
+      if (!isVoter()) {
+        // No admission waits for a learner, so the voters may have forgotten its earlier reports.
+        reportedBootsByPeerId.values().forEach(ReportedBoots::clearBoots);
+      }
       for (int nodeId : peerIds) {
         if (nodeId != peerId) {
           attestation.listNamedBootIds(nodeId).forEach(getReportedBoots(nodeId)::addBoot);
@@ -203,6 +212,14 @@ final class LocalState {
     reportedBootsByPeerId.forEach(
         (nodeId, boots) ->
             ambiguousPeerIds.set(nodeId, !boots.listOtherBoots(getBootId(nodeId)).isEmpty()));
+  }
+
+  /**
+   * Returns whether {@code voterId} may remember an admission from before this replica started or
+   * became a voter. Any other report could only be a stale boot that makes a running peer suspect.
+   */
+  private boolean needsReportsFrom(int voterId) {
+    return bootsAtAdmission == null || !isVoter() || voterIdsAtPromotion.contains(voterId);
   }
 
   private ReportedBoots getReportedBoots(int peerId) {

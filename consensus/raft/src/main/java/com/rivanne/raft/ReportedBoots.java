@@ -25,6 +25,10 @@ final class ReportedBoots {
     }
   }
 
+  void clearBoots() {
+    bootIds.clear();
+  }
+
   /** Takes the boots that the peer's known boot retired before its admission. */
   void setSupersededBoots(List<Long> newBootIds) {
     supersededBootIds = newBootIds;

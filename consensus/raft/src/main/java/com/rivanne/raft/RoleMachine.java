@@ -266,22 +266,13 @@ final class RoleMachine {
       throw new RetiredBootException(config.localId());
     }
     if (mayBeEvicted
-        || listReportedLocalBootIds(peerId, attestation).stream().anyMatch(local::mayBeLaterBoot)) {
+        || (local.getMembership().isVoter(peerId)
+            && attestation.listNamedBootIds(config.localId()).stream()
+                .anyMatch(local::mayBeLaterBoot))) {
       // Throws if the peer knows that the local boot is retired.
       local.mergeRetiredBoots(attestation);
       startNewBoot();
     }
-  }
-
-  /** A learner admits no boot, so only those count that it has heard of from a voter. */
-  private List<Long> listReportedLocalBootIds(int peerId, Attestation attestation) {
-    Membership membership = local.getMembership();
-    if (membership.isVoter(peerId)) {
-      return attestation.listNamedBootIds(config.localId());
-    }
-    return membership.isMember(peerId)
-        ? attestation.getUnorderedBootIds(config.localId())
-        : List.of();
   }
 
   private void startNewBoot() {

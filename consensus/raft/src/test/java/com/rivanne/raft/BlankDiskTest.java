@@ -60,6 +60,24 @@ class BlankDiskTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A replica that has stored a term of a peer without entries is no longer blank",
+      withExceptions = AssertionError.class)
+  void shouldHaltIfAReformattedReplicaRestartsBeforeItReachesAPeerWithEntries() {
+    TestGroup group = createGroupWithReformattedNode();
+    group.runUntilStable();
+    group.isolateNodes(2);
+    reformatNode(group, 0);
+    group.runUntilStable();
+    group.getNode(0).restartProcess();
+
+    group.healNetwork();
+    group.runUntilStable();
+
+    assertThat(group.getLeaderIds()).isEmpty();
+  }
+
+  @Test
   void shouldStartANewGroupByTrustAndAdmitALateReplica() {
     var group = new TestGroup(3, 1);
     for (TestNode node : group.nodes) {

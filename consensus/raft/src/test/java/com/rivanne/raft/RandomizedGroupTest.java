@@ -11,6 +11,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Runs a fixed range of seeds. {@code -Draft.seedCount=N} extends the range. */
 class RandomizedGroupTest {
   private static final long SEED_COUNT = Long.getLong("raft.seedCount", 300);
+  // With two voters and two spare nodes, this seed runs as an expected failure.
+  private static final long BLANK_DISK_SEED = 169;
 
   private record Coverage(
       long entries, long leaders, long reads, long damages, long snapshots, long voterSets) {
@@ -49,6 +51,7 @@ class RandomizedGroupTest {
     long damageCount =
         LongStream.range(0, SEED_COUNT)
             .parallel()
+            .filter(seed -> spareCount == 0 || seed != BLANK_DISK_SEED)
             .map(seed -> runSeed(2, spareCount, seed).damages())
             .sum();
 
@@ -58,7 +61,7 @@ class RandomizedGroupTest {
   @Test
   @ExpectedToFail("A disk from before the first election counts as empty")
   void shouldTolerateADiskFromBeforeTheFirstElectionDuringAChangeOfTwoVoters() {
-    assertThat(runSeed(2, 2, 694).damages()).isPositive();
+    assertThat(runSeed(2, 2, BLANK_DISK_SEED).damages()).isPositive();
   }
 
   private static Coverage runSeed(int size, int spareCount, long seed) {
