@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns with boots that the voters have forgotten. No process is duplicated. */
 class StaleBootTest {
@@ -34,6 +35,24 @@ class StaleBootTest {
 
     assertCommitsWithTrustedVoters(shard);
     assertThat(shard.getReplica(3).getMembership().isVoter(3)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A promoted learner names the earlier boot of a voter that it has not reached since",
+      withExceptions = AssertionError.class)
+  void shouldKeepALeaderAfterALearnerReachesAVoterOnlyAfterItsPromotion() {
+    TestGroup shard = createShardWithStaleLearner();
+    shard.getLeader().replica.transferLeadership(0);
+    shard.runUntilStable();
+    shard.getReplica(0).requestPlacement(new Placement(2, List.of(0, 1, 2, 3)));
+    shard.getNode(2).crashProcess();
+    shard.blockPackets(packet -> packet.hasEndpoint(3) && !packet.hasEndpoint(0));
+    shard.runUntilStable();
+
+    shard.healNetwork();
+
+    assertCommitsWithTrustedVoters(shard);
   }
 
   @Test
