@@ -315,7 +315,7 @@ Start with the [baseline](baseline.md).
 - [`recover` timed out on a survivor that saved space](dry-run-behind-a-postponed-download.md)
 - [A FIX engine that asked for a jump in chunks got no reports](fix-chunked-resend.md)
 - [FIX requests that a disconnect discarded](fix-held-input-at-disconnect.md)
-- [An outdated FIX connection can restore its grace period](fix-internal-reconnect-restores-period.md)
+- [An outdated FIX connection restored its grace period](fix-internal-reconnect-restores-period.md)
 - [A FIX request from during the Logon got yesterday's result](fix-request-stored-during-logon.md)
 - [FIX repeats that traded twice after a clock step that nothing showed](fix-unobserved-clock-step.md)
 - [Peers that restarted together forgot a retired process](forgotten-retirement.md)
@@ -337,6 +337,23 @@ Start with the [baseline](baseline.md).
 - [A flagged FIX repeat that executed after a sequence gap](fix-flagged-repeat-after-gap.md)
 - [FIX orders of an opening burst that got `unknown`](fix-opening-burst.md)
 - [A sole voter waited for a dead node that never held its shard](sole-voter-awaits-an-unrelated-node.md)
+- [`day archive` accepted the incomplete archive of a restored cluster](archive-of-a-restored-cluster.md)
+- [Empty books kept their memory until a restart](books-never-shrank.md)
+- [`status` did not name the disk space that a download lacked](download-space-in-status.md)
+- [A FIX refusal in place of a stored rejection](fix-busy-after-stored-rejection.md)
+- [A FIX rejection that stated a cancelled order as live](fix-rejection-before-repeated-cancel.md)
+- [FIX reports that wait behind rate-limited repeats](fix-reports-behind-rate-limited-repeats.md)
+- [A resent FIX order that was rejected as a duplicate although it had executed](fix-resend-after-id-reuse.md)
+- [A forgotten process voted with peers that knew no boot of its node](forgotten-process.md)
+- [An instrument that was added again got the trades of an outage](market-data-added-again.md)
+- [A learner was promoted while its disk still said damaged](promotion-before-a-durable-repair.md)
+- [A rejection of release 0.1.0 becomes `unknown` after the upgrade](rejections-of-release-0.1.0.md)
+- [A voter's return stopped settlement beside a follower without space](returning-voter-beside-a-full-follower.md)
+- [A second clock jump within a minute of a correction gives a false time](second-clock-jump.md)
+- [A second `format` made a lost disk look like an old one](second-format.md)
+- [A spare log segment took the space that was freed](spare-segment-on-a-full-disk.md)
+- [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)
+- [`up NODE` timed out for a shard's only replica](up-of-a-sole-replica.md)
 
 ## Past runs
 
