@@ -24,6 +24,10 @@ final class ListMachine implements StateMachine {
   int connectivity;
   // Zeros that are appended to the state of each snapshot.
   int statePaddingBytes;
+  // The reported heap usage, and the part of it that the next compaction releases.
+  long heapBytes;
+  long spareHeapBytes;
+  int snapshotCount;
   private final Directory files;
   private final StorageFile file;
   private final List<RetainedFile> extraFiles = new ArrayList<>();
@@ -99,7 +103,20 @@ final class ListMachine implements StateMachine {
   }
 
   @Override
+  public HeapUsage estimateHeapUsage() {
+    return new HeapUsage(0, 0, heapBytes, 0);
+  }
+
+  @Override
+  public int compactState() {
+    heapBytes -= spareHeapBytes;
+    spareHeapBytes = 0;
+    return 0;
+  }
+
+  @Override
   public CapturedSnapshot captureSnapshot() {
+    snapshotCount++;
     int valueCount = values.size();
     List<RetainedFile> retained = new ArrayList<>(extraFiles);
     retained.add(new RetainedFile(FILE_NAME, (long) valueCount * RECORD_BYTES));

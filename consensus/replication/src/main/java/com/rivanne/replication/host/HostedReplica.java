@@ -261,7 +261,14 @@ final class HostedReplica implements ApplyScheduler.Applier {
   /** Returns the number of records that the state machine has moved. */
   int compactState() {
     StateMachineDriver driver = lifecycle.getDriver();
-    return driver == null ? 0 : driver.getMachine().compactState();
+    if (driver == null) {
+      return 0;
+    }
+    long previousBytes = driver.getMachine().estimateHeapUsage().stateBytes();
+    int movedCount = driver.getMachine().compactState();
+    snapshotRequests.onCompaction(
+        previousBytes - driver.getMachine().estimateHeapUsage().stateBytes());
+    return movedCount;
   }
 
   void requestLeader(int nodeId) {

@@ -10,6 +10,8 @@ public final class SnapshotRequests {
   private static final int REFRESH_TIMEOUT_IN_ELECTION_TIMEOUTS = 4;
   // A snapshot is stale after this fraction of ReplicationConfig.snapshotLogBytes.
   private static final int STALE_LOG_DIVISOR = 256;
+  // A compaction that releases more than this fraction of the maximum heap needs a snapshot.
+  private static final int RELEASED_HEAP_DIVISOR = 1024;
 
   private record Waiter(long minIndex, long deadlineNs, Runnable callback) {}
 
@@ -44,6 +46,15 @@ public final class SnapshotRequests {
         context.loop().getTimeNs()
             + REFRESH_TIMEOUT_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs();
     waiters.add(new Waiter(lifecycle.getAppliedIndex(), deadlineNs, callback));
+  }
+
+  /**
+   * Requests a snapshot if {@code releasedBytes} is large. The heap limit no longer counts them,
+   * but a restart would allocate them again for the stored snapshot and the log that follows it.
+   */
+  public void onCompaction(long releasedBytes) {
+    requested |=
+        releasedBytes > binding.getContext().host().getMaxHeapBytes() / RELEASED_HEAP_DIVISOR;
   }
 
   public void pollStateMachine() {
