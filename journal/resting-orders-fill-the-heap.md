@@ -48,3 +48,5 @@ with text IDs in 64 shards, refusals start at about 470,000 orders with 512 MiB,
   and still exhaust the heap. A fix must also refuse the swaps that grow a table, outside the log.
 - The snapshots that a backup pins are not counted, and must fit the reserve. In one run, they did so on a heap of 1 GiB with 1,872,000 orders in 64 shards.
   Counting them once they exist would come too late.
+- The tables of price levels, of 5 to 36 KiB for each instrument, are not counted, and never shrink. An independent test (a model) saw this in the code;
+  no real node has been shown to exit for it. `HeapLimitTest` has an expected failure.

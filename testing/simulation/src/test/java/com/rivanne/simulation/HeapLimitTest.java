@@ -48,11 +48,7 @@ class HeapLimitTest {
   void addFirmsAndLimitHeaps() {
     scenario.stopWorkload();
     int id = scenario.cluster.getConfig().instruments().size();
-    var listing =
-        new Listing(
-            firstFirm + ADDED_FIRM_COUNT - 1, List.of(new InstrumentConfig(id, SYMBOL, 100, 0)));
-    scenario.awaitResult(
-        new VenueControls(scenario.operator, Duration.ofSeconds(10)).extendListing(_ -> listing));
+    addInstruments(List.of(new InstrumentConfig(id, SYMBOL, 100, 0)));
     client =
         scenario.awaitResult(
             RivanneClient.connect(
@@ -161,6 +157,29 @@ class HeapLimitTest {
     assertThat(answers.stream().filter(answer -> answer.version() == 1).count())
         .as("stored checkpoints")
         .isLessThan(swapCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The heap limit does not count the tables of each instrument's price levels",
+      withExceptions = AssertionError.class)
+  void shouldRefuseOrdersIfEmptyPriceLevelsExceedTheHeap() {
+    // An empty book takes over 5 KiB.
+    int instrumentCount = (int) (MAX_HEAP_BYTES / (5 << 10));
+    int firstId = scenario.cluster.getConfig().instruments().size();
+    addInstruments(
+        IntStream.range(firstId, firstId + instrumentCount)
+            .mapToObj(id -> new InstrumentConfig(id, id == firstId ? SYMBOL : SYMBOL + id, 100, 0))
+            .toList());
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
+  }
+
+  private void addInstruments(List<InstrumentConfig> instruments) {
+    var listing = new Listing(firstFirm + ADDED_FIRM_COUNT - 1, instruments);
+    scenario.awaitResult(
+        new VenueControls(scenario.operator, Duration.ofSeconds(10)).extendListing(_ -> listing));
   }
 
   private SimulatedNode getLeader() {
