@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
 class FixResendTest extends FixScenario {
@@ -58,6 +59,25 @@ class FixResendTest extends FixScenario {
     runFor(10);
 
     assertMessages(buyer.received, "150=0", "35=j|58=unknown: unknown_instrument", "150=4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a session-level Reject uses up the request's MsgSeqNum without a confirmation",
+      withExceptions = AssertionError.class)
+  void shouldAnswerOrderWhoseSessionRejectWasLost() {
+    runFor(2);
+    buyer.dropInput();
+    buyer.clockError = Duration.ofSeconds(600);
+    buyer.sendMessage("35=D|55=SIM0|11=a" + TERMS);
+    buyer.clockError = null;
+    runFor(3);
+
+    buyer.dropConnection(true);
+    waitUntil(buyer.session::isLoggedOn);
+    runFor(5);
+
+    assertThat(buyer.received).as("answers to the order").isNotEmpty();
   }
 
   private void assertCancelIsReportedBehindRepeats(int repeatCount) {
