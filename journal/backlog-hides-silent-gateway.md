@@ -24,6 +24,9 @@ That time now also applies after a tick that followed input and took over 250 ms
 The cost: a real timeout comes 200 ms later after a delay, and one heartbeat interval plus the listener's lag later while the delays last.
 `shouldTimeOutARequestOnlyIfNoAnswerWaitsInTheSocket` shows it.
 
+A later test (a model) got `unknown` on another session of the slow listener's group, because only input of the session's own connection counted. Input of any connection
+of the group counts now, so that cost applies to all of its sessions. `shouldNotTimeOutARequestDuringTheSlowReadOfAnotherSession` shows it.
+
 **Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
 `shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
 was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.

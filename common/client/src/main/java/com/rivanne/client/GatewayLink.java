@@ -397,8 +397,8 @@ final class GatewayLink {
   }
 
   private void updateCatchUpTicks(long nowNs) {
-    boolean hasReadSlowly =
-        frameCount > checkedFrameCount && nowNs - tickTimeNs > MAX_TICK_INTERVAL_NS;
+    // The slow read of any link of the loop delays the read of this link's socket.
+    boolean hasReadSlowly = resources.hasReceivedFrame && nowNs - tickTimeNs > MAX_TICK_INTERVAL_NS;
     tickTimeNs = nowNs;
     remainingCatchUpTicks =
         loggedOn && (hasReadSlowly || !backlog.isEmpty())
@@ -520,6 +520,7 @@ final class GatewayLink {
       }
       awaitingFrame = false;
       activity.receivedFrame = true;
+      resources.hasReceivedFrame = true;
       frameCount++;
       receiveFrame(frame);
     }

@@ -48,6 +48,7 @@ class SlowListenerTest {
   private final List<RivanneClient> clients = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final List<ConnectionHandler> handlers = new ArrayList<>();
+  private final SessionGroup group = new SessionGroup(createLoopProxy());
 
   @Test
   void shouldSendHeartbeatsWhileOneIterationDeliversABacklog() {
@@ -196,7 +197,6 @@ class SlowListenerTest {
             recordSlowCallback(report.getFillSequence());
           }
         };
-    var group = new SessionGroup(createLoopProxy());
     var gateways = fixture.venue.getGateways();
     loop.execute(() -> group.openSession(gateways, FakeVenue.TOKEN, MONITORED, listener));
     fixture.runForMs(100);
@@ -257,6 +257,28 @@ class SlowListenerTest {
     listenerTimeMs += 20_000;
     fixture.runForMs(100);
     fixture.venue.getCurrentGateway().resumeProcess();
+
+    assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, TIMEOUT"})
+  void shouldNotTimeOutARequestDuringTheSlowReadOfAnotherSession(
+      boolean dropResults, Reason expectedReason) {
+    options = ClientOptions.DEFAULT;
+    RivanneClient trader = connectClient();
+    var traderGateway = fixture.venue.getCurrentGateway();
+    ByteWriter frame = subscribeToReportBacklog();
+    fixture.venue.resultsDropped = dropResults;
+    traderGateway.pauseProcess();
+    fixture.runForMs(100);
+    var result = trader.submitRequest(ClientFixture.createOrder("A", "AAA"));
+    fixture.runForMs(1);
+
+    deliverFrame(frame);
+    listenerTimeMs += 20_000;
+    fixture.runForMs(100);
+    traderGateway.resumeProcess();
 
     assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
   }
@@ -341,8 +363,7 @@ class SlowListenerTest {
   private RivanneClient connectClient() {
     clients.add(
         fixture.awaitValue(
-            RivanneClient.connect(
-                createLoopProxy(), fixture.venue.getGateways(), FakeVenue.TOKEN, options)));
+            RivanneClient.connect(group, fixture.venue.getGateways(), FakeVenue.TOKEN, options)));
     return clients.getLast();
   }
 
