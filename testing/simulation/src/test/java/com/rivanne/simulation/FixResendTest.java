@@ -68,7 +68,7 @@ class FixResendTest extends FixScenario {
   void shouldAnswerOrderWhoseSessionRejectWasLost() {
     runFor(2);
     buyer.dropInput();
-    buyer.clockError = Duration.ofSeconds(600);
+    buyer.clockError = Duration.ofMinutes(10);
     buyer.sendMessage("35=D|55=SIM0|11=a" + TERMS);
     buyer.clockError = null;
     runFor(3);
