@@ -354,6 +354,8 @@ Start with the [baseline](baseline.md).
 - [A spare log segment took the space that was freed](spare-segment-on-a-full-disk.md)
 - [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)
 - [`up NODE` timed out for a shard's only replica](up-of-a-sole-replica.md)
+- [A FIX order whose session-level Reject was lost stays unanswered](fix-lost-session-reject.md)
+- [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)
 
 ## Past runs
 
