@@ -25,7 +25,7 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `StoredClusterTest` | Expects `unknown` for an archived day, and raises a stored value limit | Follows the fixes. A new case enforces that limit. |
 | `RivanneClientTest` | Awaits all queued calls, not the last | As strict about the queue's limit. |
 | `FloodIsolationTest` | The expected failure on one burst moved to `ControlScenarioTest` | As strict, on connected gateways. Partitions have a new test of the average rate. |
-| `ControlsTest` | One of two expected failures on later additions was removed | That bug is [still open](rejections-that-executed.md) for instruments too. Only the firm's case shows it. |
+| `ControlsTest` | One of two expected failures on later additions was removed | That bug is [still open](rejections-that-executed.md) for instruments too, so the case is back. |
 | Other removed cases | Moved to `FullDiskTest`, `SubscriptionStartTest`, `MarketDataTest`, `IdleRecoveryTest`, `BlockedStandardErrorTest` and the FIX tests | As strict. |
 | Expected results of matching, HTTP, FIX and the CLI | `unknown` for `rejected`, and similar | Follow the fixes, and stay exact. |
 | `SuccessorTest` | Two tests on real processes replace the expected failure on a copied directory | Weaker in one respect: a copy without peers still starts, which [can lose an entry](forgotten-process.md) during a move. Stricter since: the copy must exit, and the successor must serve. |
@@ -58,15 +58,15 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `FixNewDayLogonTest` | Requires the execution of a pipelined burst, but lost its check for `unknown` | Was too loose. The check is back. |
 | `RandomizedGroupTest` | Seed 169 of two voters with spare nodes became an expected failure | **Too loose.** It fails with [the known halt](second-format.md), but would also accept a violation of `SafetyChecker`. No test requires `MAJORITY_DAMAGED` of that seed. |
 | `DuplicateProcessTest` | The former expected failure allows fewer than two leaders, where it required node 0 | As strict on safety, **too loose** on progress. The ledger has no leader before the partition, so nothing is proposed. That hides [a wait](#narrowed-promises). |
-| `ControlScenarioTest` | The delayed attempt's call gets `unknown_firm`, not `timeout` | Follows [the fix](delayed-attempt-after-an-addition.md), but **looser**: only the `timeout` showed that an attempt was delayed. |
+| `ControlScenarioTest` | The delayed attempt's call gets `unknown_firm`, not `timeout` | Follows [the fix](delayed-attempt-after-an-addition.md), but **looser**: only the `timeout` showed that an attempt was delayed. It now requires that the call has no result while its gateway is blocked. |
 | `HeapLimitTest` | One case replaces those on a fifth and a half of the peak | Follows [the fix](books-never-shrank.md). It requires a third of the peak and three quarters of the count before it, with numeric IDs only. |
 | `HeapBudgetTest` | Lost the case in which empty states never exceed the limit | Follows that fix, which releases them. `HeapLimitTest` still requires trading after the cancels. |
 | `FixBacklogTest` | Expects `unknown` for `busy` | Follows [the fix](fix-busy-after-stored-rejection.md). Stricter: it checks the repeat, and a new case keeps `busy`. |
 | `HeapBudgetTest`, `HeapLimitTest`, `FixDisconnectTest`, `FixNewDayLogonTest` | Expected failures became tests | Stricter. The mass cancel behind a first Logon remains one. |
 | `LayoutGuardTest` | An expected failure names its exception | Stricter. |
 | `SlowListenerTest`, `ClusterIdentityTest`, `DrainTargetTest`, `TopologyPublicationTest`, `SimulatedInitiator`, `ScriptedInitiator` | Shared set-up, and options that are off by default | As strict. |
-| New expected failures of `BlankDiskTest`, `DuplicateProcessTest`, `StaleBootTest`, `TradingDaysTest`, `IdleRecoveryTest`, `HeapLimitTest`, `WallClockScenarioTest`, and the tests of FIX and grace periods | Added | Each was run, and fails for its stated bug. `shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry` accepts any exception. `shouldRefuseCheckpointsThatExceedTheHeap` would pass with 767 of 768 checkpoints stored, which is four heaps. |
-| `MachineTest` | A new expected failure requires over 300 MiB for 64 shards | Weak. `recovery.md` requires 512 MiB, and [the intended fix](resting-orders-fill-the-heap.md), smaller caches, would not make it pass. |
+| New expected failures of `BlankDiskTest`, `DuplicateProcessTest`, `StaleBootTest`, `TradingDaysTest`, `IdleRecoveryTest`, `HeapLimitTest`, `WallClockScenarioTest`, and the tests of FIX and grace periods | Added | Each was run, and fails for its stated bug. `shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry` accepts any exception. `shouldRefuseCheckpointsThatExceedTheHeap` would pass with 767 of 768 checkpoints stored, which is four heaps; it now allows one heap. |
+| `MachineTest` | A new expected failure requires over 300 MiB for 64 shards | Weak. `recovery.md` requires 512 MiB, and [the intended fix](resting-orders-fill-the-heap.md), smaller caches, would not make it pass. It now requires 512 MiB. |
 
 ## Narrowed promises
 
@@ -83,11 +83,11 @@ The other pages were compared with those of `ddc2b944`, and then with those of `
 | An order file may have any line ending | Its last row needs one if it could have been cut | Narrowed, as [the cost](truncated-rows.md) of executing no cut row. |
 | Restores share no ID within 11 months | 54 days if the earlier one was from the backup of a restored cluster | States [an open bug](restores-of-two-backups.md). |
 | A shard holds 4,000,000 resting orders | Fewer on a small heap, and a dominant firm gets `disk_full` first, also for a follower's heap. 64 shards need 512 MiB. | Narrowed, as [the cost](resting-orders-fill-the-heap.md) of not exhausting the heap. |
-| A group makes progress while a majority is connected and has caught up | With two processes of one ledger node, one more restart can make all five suspect, until they reach the surviving process | **Narrowed**, as [the cost](forgotten-process.md) of losing no entry. Shown in the Raft core. The README has no entry. |
+| A group makes progress while a majority is connected and has caught up | With two processes of one ledger node, one more restart can make all five suspect, until they reach the surviving process | **Narrowed**, as [the cost](forgotten-process.md) of losing no entry. Shown in the Raft core. The README says so. |
 | The same | A shard with one voter down can wait after a stale learner's promotion | States [an open bug](forgotten-process.md), in `consensus.md` and the README. `StaleBootTest` shows it. |
 | A minority with an old disk heals by itself | One from before the first election halts two voters during a change | **Narrowed**, as [the cost](second-format.md) of detecting a second format. The README says so. |
-| No earlier attempt of a stream executes after `unknown_firm` | Not always below cluster version 4, where the client now reports that rejection after an unanswered attempt | **Narrowed** during an upgrade. Only [the journal](delayed-attempt-after-an-addition.md) says so. |
-| Settlement continues beside a follower that saves disk space | It can wait if that disk fills while the other follower catches up | **Open bug.** Only [the journal](returning-voter-beside-a-full-follower.md) says so. |
+| No earlier attempt of a stream executes after `unknown_firm` | Not always below cluster version 4, where the client now reports that rejection after an unanswered attempt | **Narrowed** for a new client on a cluster of 0.2.0, as [the journal](delayed-attempt-after-an-addition.md) and the README say. |
+| Settlement continues beside a follower that saves disk space | It can wait if that disk fills while the other follower catches up | **Open bug.** [The journal](returning-voter-beside-a-full-follower.md) and the README say so. |
 | A repeated FIX request gets its first rejection | `unknown` first if the order's status cannot be stated; another rejection after an archiving or a reuse of `OrigClOrdID` | The first follows [a fix](fix-busy-after-stored-rejection.md). The others are [open bugs](fix-repeated-order-id-rejection.md) in the README. |
 | A FIX mass cancel leaves no earlier order live | After a reset, the earlier connection's requests can execute behind it for 5 s | States [existing behavior](fix-held-input-at-disconnect.md). No order across connections was promised. |
 | Beyond the order rate, orders are `busy` | A FIX repeat gets its first outcome | Follows [a fix](fix-reports-behind-rate-limited-repeats.md). Nothing executes. |

@@ -19,3 +19,7 @@ result cannot replace the submission, because only the shard compares a repeat's
 **Cost.** A map lookup for each request beyond the rate. A repeat beyond the rate costs its shard a query and a log record, as a stale order already did. The credential's limits bound both.
 
 **Wrong guess.** The first build looked the exemption up under the stream ID that shards see, which the gateway derives from the client's and the credential.
+
+**A further cost.** An independent test of this fix (a model) sent 6,000 repeats from a firm with a limit of 1 order/s. Another firm of that gateway waited up to
+8.4 s, against 1.5 s before, on a saturated machine. That is [the delay by retries](retries-delay-a-link.md), which a firm without a limit caused before too (6.8 s).
+The fix stays: without it, a firm does not learn of its fills while it is over its rate.

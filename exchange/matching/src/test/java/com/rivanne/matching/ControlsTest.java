@@ -331,6 +331,13 @@ class ControlsTest {
   }
 
   @Test
+  @ExpectedToFail("An unknown_instrument rejection does not record the client order ID")
+  void shouldNotExecuteARejectedRequestAfterItsInstrumentIsAdded() {
+    assertRejectionSurvivesListingExtension(
+        createBuy("order", 1, 100).setInstrumentId(3), Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @Test
   void shouldApplyCommandsWithExtremeValues() {
     FirmSet allFirms = FirmSet.ofRange(1, ClusterConfig.MAX_FIRM_COUNT);
     shard.submitRequests(List.of(createSell("ask", 5, Limits.MAX_PRICE), createBuy("bid", 5, 1)));

@@ -315,9 +315,12 @@ class ControlScenarioTest {
         .isEqualTo(Reason.UNKNOWN_FIRM);
     network.blockTraffic(clientHostId, gateways.getFirst().getId());
 
+    var result = client.submitRequest(order);
+    scenario.runFor(Duration.ofMillis(250));
+    assertThat(result).as("the attempt through the blocked gateway").isNotDone();
+
     // The client fails over, and the shard's rejection also decides the first attempt.
-    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
-        .isEqualTo(Reason.UNKNOWN_FIRM);
+    assertThat(scenario.awaitResult(result).reason()).isEqualTo(Reason.UNKNOWN_FIRM);
     scenario.awaitResult(
         venue.extendListing(listing -> new Listing(firm + 1, listing.instruments())));
     network.healPartitions();

@@ -156,7 +156,7 @@ class HeapLimitTest {
 
     assertThat(answers.stream().filter(answer -> answer.version() == 1).count())
         .as("stored checkpoints")
-        .isLessThan(swapCount);
+        .isLessThan(swapCount / 4);
   }
 
   @Test

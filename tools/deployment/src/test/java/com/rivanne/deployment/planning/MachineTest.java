@@ -36,7 +36,7 @@ class MachineTest {
       value = "The minimum heap of a matching node does not depend on its shard count",
       withExceptions = AssertionError.class)
   void shouldGiveAMatchingNodeOnASmallMachineTheHeapThatItsShardsNeed() {
-    assertThat(readSizeMib(new Machine(2, 2L << 30), "-Xmx", 64)).isGreaterThan(300);
+    assertThat(readSizeMib(new Machine(2, 2L << 30), "-Xmx", 64)).isGreaterThanOrEqualTo(512);
   }
 
   private int readSizeMib(String prefix, int shardCount) {
