@@ -45,3 +45,18 @@ that ID at first, the repeat also got `cancelled_before_arrival` instead of `unk
 
 **Still open.** If `OrigClOrdID` first named a rejected request, a repeat without `OrderID` still states the later order, and one with it can get `unknown_order` instead of `order_not_live`. Nothing executes.
 The query for an ID's earlier use returns only orders. `shouldRepeatRejectionAfterReuseOfIdOfRejectedOrder` is expected to fail.
+
+## An earlier day's order in the rejection of a new request
+
+**Found by** an independent test of FIX (a model), as a regression of the previous fix. Day 1 had used up a `ClOrdID`. On day 2, a cancel or replace with that ID and `PossResend` got an
+OrderCancelReject that stated day 1's expired order, while the order that it named was live.
+
+**Cause.** The day of `cancelled_before_arrival`, like that of a duplicate, can be that of another request. The previous fix's cost had the same effect: a flagged request without `OrderID` that
+equals an earlier day's rejected one can mean either order.
+
+**Fix.** In neither case does the result's day limit the lookup. Stating a live order as ended is worse than stating a later order.
+
+**Tests.** `FixRepeatTest.shouldStateLiveOrderIfClosedDayUsedUpTheId` and `shouldStateLiveOrderIfClosedDayRejectedEqualRequest`.
+
+**Still open.** A repeat with `PossResend`, or an unsolicited `PossDupFlag`, and without `OrderID` again states the later day's order. Nothing executes. Its `TransactTime` may be new, so it can equal a request
+for that order. `shouldStateFirstDaysOrderInFlaggedRepeatWithoutOrderId` is expected to fail.

@@ -444,10 +444,7 @@ final class OrderEntry implements ReportRelay.Gate {
     OrderSubmitter.ResultCallback callback =
         tracked.resultMask.apply(
             (reason, orderId, resultDay) -> {
-              // The resultDay of a duplicate is that of another request.
-              if (reason.getStatus() == ResultStatus.REJECTED
-                  && reason != Reason.DUPLICATE_CLIENT_ORDER_ID
-                  && resultDay > 0) {
+              if (resultDay > 0 && isRejectionOfNamedOrder(tracked.open, reason)) {
                 limitLookupDay(tracked, resultDay);
               }
               if (hasUncheckedOrderId && reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
@@ -463,6 +460,16 @@ final class OrderEntry implements ReportRelay.Gate {
     } else {
       submitter.executeRequest(order, callback);
     }
+  }
+
+  /** Returns whether {@code reason} rejects {@code open} for the order of its result's day. */
+  private static boolean isRejectionOfNamedOrder(OpenRequest open, Reason reason) {
+    return reason.getStatus() == ResultStatus.REJECTED
+        // The day of these two results can be that of another request.
+        && reason != Reason.DUPLICATE_CLIENT_ORDER_ID
+        && reason != Reason.CANCELLED_BEFORE_ARRIVAL
+        // Without OrderID, an undated resend can mean the open day's order, which may be live.
+        && (open.order().orderId() != OrderIds.NONE || !open.request().isUndatedResend());
   }
 
   /** A shard does not store the cause of {@link #rejectFinally}, so this repeats the check. */

@@ -96,8 +96,57 @@ class FixRepeatTest extends FixScenario {
     enterOrder();
     assertAnswers(buyer, "35=D|11=x" + TERMS, "150=0");
 
-    assertAnswers(buyer, request + "|97=Y", rejection);
+    // shouldStateFirstDaysOrderInFlaggedRepeatWithoutOrderId covers the other case.
+    if (hasOrderId) {
+      assertAnswers(buyer, request + "|97=Y", rejection);
+    }
     assertAnswers(buyer, request + OLD_TIME, rejection);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a repeat with PossResend and without OrderID equals a request for the later order",
+      withExceptions = AssertionError.class)
+  void shouldStateFirstDaysOrderInFlaggedRepeatWithoutOrderId() {
+    String rejection = "35=9|11=c|39=4|102=0|58=order_not_live|37=" + enterOrder();
+    assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
+    String request = "35=F|11=c|41=a" + BUY;
+    assertAnswers(buyer, request, rejection);
+    closeFirstDay(false);
+    enterOrder();
+
+    assertAnswers(buyer, request + "|97=Y", rejection);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "35=F" + BUY + ", 35=D|97=Y|11=c" + TERMS + ", 150=8",
+    "35=G" + TERMS + ", 35=D|97=Y|11=c" + TERMS + ", 150=8",
+    "35=F" + BUY + ", 35=F|11=b|41=c" + BUY + ", 35=9",
+    "35=G" + TERMS + ", 35=F|11=b|41=c" + BUY + ", 35=9"
+  })
+  void shouldStateLiveOrderIfClosedDayUsedUpTheId(
+      String fields, String earlierRequest, String earlierAnswer) {
+    enterOrder();
+    assertAnswers(buyer, earlierRequest, earlierAnswer);
+    closeFirstDay(false);
+    String rejection = "35=9|58=cancelled_before_arrival|39=0|37=" + enterOrder();
+
+    assertAnswers(buyer, fields + "|97=Y|11=c|41=a", rejection);
+    assertAnswers(buyer, fields + "|11=c|41=a" + OLD_TIME, rejection);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"35=G" + TERMS, "35=F" + BUY})
+  void shouldStateLiveOrderIfClosedDayRejectedEqualRequest(String fields) {
+    enterOrder();
+    assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
+    String request = fields + "|11=c|41=a";
+    assertAnswers(buyer, request, "35=9|39=4");
+    closeFirstDay(false);
+    String laterOrderId = enterOrder();
+
+    assertAnswers(buyer, request + "|97=Y", "35=9|39=0|37=" + laterOrderId);
   }
 
   @Test
