@@ -27,6 +27,10 @@ The cost: a real timeout comes 200 ms later after a delay, and one heartbeat int
 A later test (a model) got `unknown` on another session of the slow listener's group, because only input of the session's own connection counted. Input of any connection
 of the group counts now, so that cost applies to all of its sessions. `shouldNotTimeOutARequestDuringTheSlowReadOfAnotherSession` shows it.
 
+That fix suspended the timeouts of a silent connection while another session's callbacks took over 250 ms: a further test (a model) waited 67 s instead of 16 s. Four ticks
+without a frame now show that a link's socket was empty before them, so such a timeout is at most eight slow ticks late.
+`shouldTimeOutARequestOfASilentConnectionDuringTheSlowReadsOfAnotherSession` failed without that.
+
 **Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
 `shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
 was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.

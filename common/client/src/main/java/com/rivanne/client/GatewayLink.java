@@ -95,6 +95,9 @@ final class GatewayLink {
   private long inputDeliveredThroughNs;
   private long tickTimeNs;
   private int remainingCatchUpTicks;
+  // The ticks since quietSinceNs, all of which found this link reading and without a new frame.
+  private int quietTickCount;
+  private long quietSinceNs;
   // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
   private long idleSinceNs;
   private long frameCount;
@@ -245,6 +248,7 @@ final class GatewayLink {
         mayLeaveEarly && hadPendingMessages && hasPendingMessages && isGatewaySilent());
     hadPendingMessages = hasPendingMessages;
     updateCatchUpTicks(nowNs);
+    updateQuietTicks(nowNs);
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
@@ -404,6 +408,19 @@ final class GatewayLink {
         loggedOn && (hasReadSlowly || !backlog.isEmpty())
             ? CATCH_UP_TICKS
             : Math.max(0, remainingCatchUpTicks - 1);
+  }
+
+  /** A silent gateway answers no heartbeat, so only its empty socket can advance the input time. */
+  private void updateQuietTicks(long nowNs) {
+    boolean isQuiet = loggedOn && isReading() && frameCount == checkedFrameCount;
+    if (isQuiet && ++quietTickCount < CATCH_UP_TICKS) {
+      return;
+    }
+    if (isQuiet) {
+      inputDeliveredThroughNs = quietSinceNs;
+    }
+    quietTickCount = 0;
+    quietSinceNs = nowNs;
   }
 
   private void updateReading() {

@@ -20,6 +20,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -281,6 +282,28 @@ class SlowListenerTest {
     traderGateway.resumeProcess();
 
     assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
+  }
+
+  @Test
+  void shouldTimeOutARequestOfASilentConnectionDuringTheSlowReadsOfAnotherSession() {
+    options = ClientOptions.DEFAULT.withHeartbeatTimeout(Duration.ofMinutes(1));
+    var gateways = fixture.venue.getGateways().subList(0, 1);
+    RivanneClient trader =
+        fixture.awaitValue(RivanneClient.connect(group, gateways, FakeVenue.TOKEN, options));
+    var traderGateway = fixture.venue.getCurrentGateway();
+    subscribeToTrades();
+    traderGateway.pauseProcess();
+    var result = trader.submitRequest(ClientFixture.createOrder("A", "AAA"));
+
+    // The default timeouts of a request add up to 16 s, and a tick takes about 0.8 s.
+    for (int sequence = 1; listenerTimeMs < 30_000; sequence++) {
+      deliverFrame(encodeTrades(sequence, sequence));
+      listenerTimeMs += 300;
+      fixture.runForMs(20);
+    }
+
+    assertThat(result).isDone();
+    assertThat(result.join().reason()).isEqualTo(Reason.TIMEOUT);
   }
 
   private void subscribeToTrades() {
