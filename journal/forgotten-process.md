@@ -48,6 +48,33 @@ schedule moved the [known halt of two voters](second-format.md) from seed 694 to
 **Limit.** A voter still names a stale boot that it knows directly, as in [the ledger's open case](forgotten-retirement.md). That includes a learner that is
 promoted before it reaches that node. A replica that starts or is promoted while those two stay disconnected relays the boot.
 
+## Regression: a returning voter named the boot of a removed node
+
+**Found by.** An independent test of the two fixes above (a model), on real processes.
+
+**Symptom.** A dead voter was replaced, and two voters restarted one at a time. The removed node rejoined while the third voter was paused, and
+another voter died. When the paused voter resumed, the rejoined one started a new boot, and the shard had no leader. If the paused voter had
+reached the dead boot itself, the shard stopped in builds without reported boots too.
+
+**Cause.** A replica names the boots of removed nodes for as long as it runs, but recorded reports only for members. So a rolling restart erased
+the dead boot from two voters, and their admission of the rejoining node did not reveal it.
+
+**Fix.** A replica records reports for every node that a voter names. Restarted and new voters inherit the boot, and the rejoining node retires it
+before its admission. That covers both variants.
+
+**Tests.** Both cases of `StaleBootTest.shouldKeepALeaderAfterAVoterReturnsWithTheBootOfARemovedNode` failed before the fix.
+
+**Cost.** Handshakes and votes carry up to 8 boot IDs for each removed node until all voters restart together. The format is unchanged.
+
+**Not built.** Dropping the reported boots of a node at its removal. That leaves the boot that a voter reached itself, and by reading it could drop
+the only report that exposes a forgotten process after the node has rejoined.
+
+## Open: no leader while peers reach different processes
+
+After two restarted ledger nodes have reached a forgotten process, and two others its copy, the ledger has no leader. It elects one once all
+reach the same process. An independent review (a model) found that the safety test of this case passed with no leader at all, so that test now requires
+one after the repair. `shouldKeepALeaderAfterRestartedPeersReachAForgottenProcess` is expected to fail.
+
 ## Open: a move during which only handshakes are lost
 
 A membership change does not wait for those handshakes. If all of them between a new voter and its peers are lost while the

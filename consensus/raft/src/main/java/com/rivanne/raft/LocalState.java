@@ -203,8 +203,9 @@ final class LocalState {
         // No admission waits for a learner, so the voters may have forgotten its earlier reports.
         reportedBootsByPeerId.values().forEach(ReportedBoots::clearBoots);
       }
-      for (int nodeId : peerIds) {
-        if (nodeId != peerId) {
+      // Includes removed nodes: if one rejoins, its admission must reveal what any voter names.
+      for (int nodeId : attestation.listNamedNodeIds()) {
+        if (nodeId != peerId && nodeId != config.localId()) {
           attestation.listNamedBootIds(nodeId).forEach(getReportedBoots(nodeId)::addBoot);
         }
       }

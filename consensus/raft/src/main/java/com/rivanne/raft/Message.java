@@ -148,6 +148,13 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
       return unorderedBootIds.getOrDefault(nodeId, List.of());
     }
 
+    /** Returns the nodes of which the sender names a boot, whether or not they are members. */
+    List<Integer> listNamedNodeIds() {
+      return Stream.concat(bootIds.keySet().stream(), unorderedBootIds.keySet().stream())
+          .distinct()
+          .toList();
+    }
+
     /** Returns the boots of {@code nodeId} that may be its latest, according to the sender. */
     List<Long> listNamedBootIds(int nodeId) {
       return Stream.concat(

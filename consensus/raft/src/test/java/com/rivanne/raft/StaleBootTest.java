@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -94,6 +95,28 @@ class StaleBootTest {
     assertThat(shard.getReplica(2).getMembership().isVoter(2)).isTrue();
   }
 
+  /** Node 1 has reached the first boot of node 2. Node 3 knows it only from reports. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "1, 3"})
+  void shouldKeepALeaderAfterAVoterReturnsWithTheBootOfARemovedNode(int isolatedId, int crashedId) {
+    TestGroup shard = TestGroup.startGroup(3, 1);
+    shard.getNode(2).crashProcess();
+    shard.getNode(3).restartProcess();
+    moveShard(shard, new Placement(1, List.of(0, 1, 3)));
+    for (int id : List.of(0, crashedId)) {
+      shard.getNode(id).restartProcess();
+      shard.runUntilStable();
+    }
+    shard.isolateNodes(isolatedId);
+    shard.getNode(2).restartProcess();
+    moveShard(shard, new Placement(2, List.of(1, 2, 3)));
+    shard.getNode(crashedId).crashProcess();
+
+    shard.healNetwork();
+
+    assertCommitsWithTrustedVoters(shard);
+  }
+
   @Test
   void shouldKeepALeaderAfterAVoterNamesAnEarlierBootToAThirdNode() {
     TestGroup ledger = TestGroup.startGroup(5);
@@ -122,6 +145,13 @@ class StaleBootTest {
     IntStream.range(0, 3).forEach(id -> shard.getNode(id).restartProcess());
     shard.runUntilStable();
     return shard;
+  }
+
+  private static void moveShard(TestGroup shard, Placement placement) {
+    shard.getLiveNodes().forEach(node -> node.replica.requestPlacement(placement));
+    shard.runUntilStable();
+    assertThat(shard.getReplica(placement.nodeIds().get(1)).getMembership().voterIds())
+        .containsExactlyInAnyOrderElementsOf(placement.nodeIds());
   }
 
   private static void assertCommitsWithTrustedVoters(TestGroup group) {
