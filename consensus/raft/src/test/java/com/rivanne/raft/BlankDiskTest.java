@@ -29,7 +29,9 @@ class BlankDiskTest {
   }
 
   @Test
-  @ExpectedToFail("No reachable peer has an entry that shows the second format")
+  @ExpectedToFail(
+      value = "No reachable peer has an entry that shows the second format",
+      withExceptions = AssertionError.class)
   void shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry() {
     var group = new TestGroup(3, 1);
     group.nodes.forEach(TestNode::start);

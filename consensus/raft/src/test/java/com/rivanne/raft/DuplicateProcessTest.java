@@ -72,6 +72,21 @@ class DuplicateProcessTest {
     assertThat(ledger.getLiveNodes())
         .filteredOn(node -> node.id == 4 && node.replica.getTrust() == Trust.TRUSTED)
         .hasSizeLessThan(2);
+
+    ledger.duplicatePeerIds.clear();
+    ledger.healNetwork();
+    ledger.runUntilStable();
+    assertThat(ledger.getLeaderIds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The group has no leader while its replicas reach different processes of one node",
+      withExceptions = AssertionError.class)
+  void shouldKeepALeaderAfterRestartedPeersReachAForgottenProcess() {
+    TestGroup ledger = createLedgerWithForgottenProcess();
+
+    assertThat(ledger.getLeaderIds()).hasSize(1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.rivanne.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -59,9 +60,19 @@ class RandomizedGroupTest {
   }
 
   @Test
-  @ExpectedToFail("A disk from before the first election counts as empty")
+  @ExpectedToFail(
+      value = "A disk from before the first election counts as empty",
+      withExceptions = AssertionError.class)
   void shouldTolerateADiskFromBeforeTheFirstElectionDuringAChangeOfTwoVoters() {
     assertThat(runSeed(2, 2, BLANK_DISK_SEED).damages()).isPositive();
+  }
+
+  /** The expected failure of {@code BLANK_DISK_SEED} would also accept a safety violation. */
+  @Test
+  void shouldHaltWithoutASafetyViolationOnADiskFromBeforeTheFirstElection() {
+    assertThatThrownBy(() -> runSeed(2, 2, BLANK_DISK_SEED))
+        .hasMessageContaining("leaders of")
+        .hasMessageContaining("MAJORITY_DAMAGED");
   }
 
   private static Coverage runSeed(int size, int spareCount, long seed) {
