@@ -62,7 +62,9 @@ the dead boot from two voters, and their admission of the rejoining node did not
 **Fix.** A replica records reports for every node that a voter names. Restarted and new voters inherit the boot, and the rejoining node retires it
 before its admission. That covers both variants.
 
-**Tests.** Both cases of `StaleBootTest.shouldKeepALeaderAfterAVoterReturnsWithTheBootOfARemovedNode` failed before the fix.
+**Tests.** Both cases of `StaleBootTest.shouldKeepALeaderAfterAVoterReturnsWithTheBootOfARemovedNode` failed before the fix. The script
+passes on real processes in both variants, and `DuplicateProcessTest` with 2,000 seeds. The new message schedule adds seed 1556 to the
+[known halts of two voters](second-format.md). That seed passes with the rule for blank replicas disabled.
 
 **Cost.** Handshakes and votes carry up to 8 boot IDs for each removed node until all voters restart together. The format is unchanged.
 

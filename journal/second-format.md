@@ -16,7 +16,7 @@ voted and has no entry has lost its data if a peer has one. It stores the damage
 **Cost.** One byte in a handshake. If a new cluster was started by `trust` or `trust_restarted_disk`, a node that missed the first election counts
 as empty until it has caught up.
 A disk that is rolled back to before the first election is now empty too, so it halts two voters during a change.
-`RandomizedGroupTest` still expects progress there: 5 of the first 2,000 seeds for two voters halt with `MAJORITY_DAMAGED`. Which ones depends on the message schedule.
+`RandomizedGroupTest` still expects progress there: 6 of the first 2,000 seeds for two voters halt with `MAJORITY_DAMAGED`. Which ones depends on the message schedule.
 Seed 169, the only one among the default 300, runs as an expected failure. The fix stays, because the two disks have the same bytes, and a halt is better than a lost entry.
 
 **Limit.** Some peer that the replica reaches must have an entry, before the replica restarts with a term from a peer that has none. A shard's only
