@@ -15,3 +15,20 @@ the day. Every release has stored that digest. A day's last block ends at its cl
 
 **Cost.** A repeated `day archive` reads the day's events once more on one replica of each shard. A cluster that was itself restored from such
 a backup refuses the original's archive, and needs another directory.
+
+## Regression: the repeat of an interrupted command failed
+
+**Found by** an independent test of this fix (a model), on real processes.
+
+**Symptom.** `day archive` was interrupted while its release of the day waited for settlement. The repeat exited with 1 and "the epochs through
+N are only in the archives", although the day was archived. No data was lost.
+
+**Cause.** The repeat read a calendar in which the day was still closed. Settlement resumed, and the shards deleted the day before the comparison of digests.
+
+**Fix.** If a shard answers that the day is archived, the directory has a complete copy and the ledger's calendar confirms the release, the command
+prints "Day N was already archived." and continues, like a run that starts later. It releases nothing and does not call the copy verified, because
+another process may have released the day with another directory. A command whose own copy is incomplete still fails.
+
+**Test.** `RepeatedArchiveTest`.
+
+**Cost.** One more read of the calendar in that case.

@@ -9,6 +9,7 @@ import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
+import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.orchestration.OperatorConnection;
@@ -20,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import picocli.CommandLine.Command;
@@ -60,7 +62,7 @@ final class ArchiveDaysCommand extends ClusterCommand {
             "day " + lastDay + " is not closed; the open day is " + calendar.getOpenDay());
       }
       if (lastDay <= calendar.schedule().archivedDay()) {
-        getErr().println("Day " + lastDay + " was already archived.");
+        printAlreadyArchived(lastDay);
       } else {
         archiveDays(cluster, calendar, SpaceRetry.applyTimeout(timeoutOption.getTimeout(), pool));
       }
@@ -92,13 +94,29 @@ final class ArchiveDaysCommand extends ClusterCommand {
                     + " in "
                     + root.resolve(DayArchive.getDirectoryName(day))
                     + ".");
-        AuditReport report = archiver.archiveNextDay(calendar, directory).join();
-        getErr()
-            .printf(
-                "Verified %d fills. The nodes now delete day %d.%n",
-                report.settledFillCount(), day);
+        try {
+          AuditReport report = archiver.archiveNextDay(calendar, directory).join();
+          getErr()
+              .printf(
+                  "Verified %d fills. The nodes now delete day %d.%n",
+                  report.settledFillCount(), day);
+        } catch (CompletionException exception) {
+          // The release by an interrupted command can take effect after the calendar was read.
+          if (!(exception.getCause() instanceof ArchivedException)
+              || !DayArchive.isComplete(
+                  directory.openSubdirectory(DayArchive.getDirectoryName(day)))
+              || cluster.getLedger().readCalendar().join().calendar().schedule().archivedDay()
+                  < day) {
+            throw exception;
+          }
+          printAlreadyArchived(day);
+        }
         calendar = cluster.getLedger().readCalendar().join().calendar();
       }
     }
+  }
+
+  private void printAlreadyArchived(int day) {
+    getErr().println("Day " + day + " was already archived.");
   }
 }
