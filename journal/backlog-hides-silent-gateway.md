@@ -31,6 +31,9 @@ That fix suspended the timeouts of a silent connection while another session's c
 without a frame now show that a link's socket was empty before them, so such a timeout is at most eight slow ticks late.
 `shouldTimeOutARequestOfASilentConnectionDuringTheSlowReadsOfAnotherSession` failed without that.
 
+**Open.** A connection that still receives frames while its requests and heartbeats are held is never quiet. Beside a slow session, the next test (a model) got its
+timeout after 15 s instead of 3 s. No fix was tried. The earlier fixes stay, because a late `unknown` is better than one for an accepted order. `SlowListenerTest` has an expected failure.
+
 **Tests.** `SlowListenerTest.shouldLeaveASilentGatewayDuringAFrameOfReports`, `shouldKeepTheSessionOnAnotherGatewayUntilTheBacklogHasEnded` and
 `shouldReconnectDuringTheBacklogOfAnotherSession`. On real processes, orders stayed live with listeners of 20 and 400 ms, and no report
 was lost or repeated. `shouldReconnectWithinTheGracePeriodDuringAFrameOfTrades` now waits for the last trade, which comes in a later slice.

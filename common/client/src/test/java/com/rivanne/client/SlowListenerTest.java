@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowListenerTest {
   private static final int EVENT_COUNT = 400;
@@ -286,18 +287,36 @@ class SlowListenerTest {
 
   @Test
   void shouldTimeOutARequestOfASilentConnectionDuringTheSlowReadsOfAnotherSession() {
+    assertTimeoutDuringSlowReads(/* traderReceivesFrames= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only an empty socket or an answered heartbeat advances a link's input time",
+      withExceptions = AssertionError.class)
+  void shouldTimeOutARequestOfAOneWayConnectionDuringTheSlowReadsOfAnotherSession() {
+    assertTimeoutDuringSlowReads(/* traderReceivesFrames= */ true);
+  }
+
+  private void assertTimeoutDuringSlowReads(boolean traderReceivesFrames) {
     options = ClientOptions.DEFAULT.withHeartbeatTimeout(Duration.ofMinutes(1));
     var gateways = fixture.venue.getGateways().subList(0, 1);
     RivanneClient trader =
         fixture.awaitValue(RivanneClient.connect(group, gateways, FakeVenue.TOKEN, options));
     var traderGateway = fixture.venue.getCurrentGateway();
+    fixture.awaitValue(trader.subscribeMarketData(List.of("AAA"), new MarketDataListener() {}));
     subscribeToTrades();
     traderGateway.pauseProcess();
     var result = trader.submitRequest(ClientFixture.createOrder("A", "AAA"));
 
     // The default timeouts of a request add up to 16 s, and a tick takes about 0.8 s.
     for (int sequence = 1; listenerTimeMs < 30_000; sequence++) {
-      deliverFrame(encodeTrades(sequence, sequence));
+      ByteWriter frame = encodeTrades(sequence, sequence);
+      if (traderReceivesFrames) {
+        var reader = new ByteReader(frame.toByteArray());
+        loop.execute(() -> handlers.getFirst().onFrame(connections.getFirst(), reader));
+      }
+      deliverFrame(frame);
       listenerTimeMs += 300;
       fixture.runForMs(20);
     }
