@@ -356,6 +356,7 @@ Start with the [baseline](baseline.md).
 - [`up NODE` timed out for a shard's only replica](up-of-a-sole-replica.md)
 - [A FIX order whose session-level Reject was lost stays unanswered](fix-lost-session-reject.md)
 - [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)
+- [The release check of 0.3.0](release-check.md)
 
 ## Past runs
 
