@@ -1,7 +1,7 @@
 # Changed tests and checkers
 
 Every line of an existing test, fixture, checker, model, mutant or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
-`9ab4572c` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
+`fd390942` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
 One seed became an expected failure. No other was removed or changed, and no limit of `fault-test`.
 
 | Check | Change | Verdict |
@@ -56,8 +56,8 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `write-stored-cluster` | Ignores an exit code if any row is `unknown` | Too loose. It now accepts only `trading_day_archived`. The stored answers have no other reason. |
 | The testers' [three changed scripts](changed-reproductions.md) | Follow the fixes in their set-up | Two are as strict, and that of the clock jump is stricter. |
 | `FixNewDayLogonTest` | Requires the execution of a pipelined burst, but lost its check for `unknown` | Was too loose. The check is back. |
-| `RandomizedGroupTest` | Seed 169 of two voters with spare nodes became an expected failure | **Too loose.** It fails with [the known halt](second-format.md), but would also accept a violation of `SafetyChecker`. No test requires `MAJORITY_DAMAGED` of that seed. |
-| `DuplicateProcessTest` | The former expected failure allows fewer than two leaders, where it required node 0 | As strict on safety, **too loose** on progress. The ledger has no leader before the partition, so nothing is proposed. That hides [a wait](#narrowed-promises). |
+| `RandomizedGroupTest` | Seed 169 of two voters with spare nodes became an expected failure | Was too loose: it fails with [the known halt](second-format.md), but also accepted a violation of `SafetyChecker`. A test now requires `MAJORITY_DAMAGED` of that seed. |
+| `DuplicateProcessTest` | The former expected failure allows fewer than two leaders, where it required node 0 | As strict on safety, **too loose** on progress. The ledger has no leader before the partition, so nothing is proposed. That hid [a wait](#narrowed-promises), which now has an expected failure. Partly repaired: it requires a leader after healing, but no commit. |
 | `ControlScenarioTest` | The delayed attempt's call gets `unknown_firm`, not `timeout` | Follows [the fix](delayed-attempt-after-an-addition.md), but **looser**: only the `timeout` showed that an attempt was delayed. It now requires that the call has no result while its gateway is blocked. |
 | `HeapLimitTest` | One case replaces those on a fifth and a half of the peak | Follows [the fix](books-never-shrank.md). It requires a third of the peak and three quarters of the count before it, with numeric IDs only. |
 | `HeapBudgetTest` | Lost the case in which empty states never exceed the limit | Follows that fix, which releases them. `HeapLimitTest` still requires trading after the cancels. |
@@ -65,7 +65,8 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `HeapBudgetTest`, `HeapLimitTest`, `FixDisconnectTest`, `FixNewDayLogonTest` | Expected failures became tests | Stricter. The mass cancel behind a first Logon remains one. |
 | `LayoutGuardTest` | An expected failure names its exception | Stricter. |
 | `SlowListenerTest`, `ClusterIdentityTest`, `DrainTargetTest`, `TopologyPublicationTest`, `SimulatedInitiator`, `ScriptedInitiator` | Shared set-up, and options that are off by default | As strict. |
-| New expected failures of `BlankDiskTest`, `DuplicateProcessTest`, `StaleBootTest`, `TradingDaysTest`, `IdleRecoveryTest`, `HeapLimitTest`, `WallClockScenarioTest`, and the tests of FIX and grace periods | Added | Each was run, and fails for its stated bug. `shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry` accepts any exception. `shouldRefuseCheckpointsThatExceedTheHeap` would pass with 767 of 768 checkpoints stored, which is four heaps; it now allows one heap. |
+| New expected failures of `BlankDiskTest`, `DuplicateProcessTest`, `StaleBootTest`, `TradingDaysTest`, `IdleRecoveryTest`, `HeapLimitTest`, `WallClockScenarioTest`, and the tests of FIX and grace periods | Added | Each was run, and fails for its stated bug. `shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry` accepted any exception, and now names one. `shouldRefuseCheckpointsThatExceedTheHeap` would pass with 767 of 768 checkpoints stored, which is four heaps; it now allows one heap. |
+| `FixRepeatTest` | Two rows lost the repeat with `PossResend` and without `OrderID` | **Looser**, because that part of a fix was undone; the README lists the bug. Its expected failure and `shouldStateLiveOrderIfClosedDayRejectedEqualRequest` send the same requests, so both can never pass. |
 | `MachineTest` | A new expected failure requires over 300 MiB for 64 shards | Weak. `recovery.md` requires 512 MiB, and [the intended fix](resting-orders-fill-the-heap.md), smaller caches, would not make it pass. It now requires 512 MiB. |
 
 ## Narrowed promises
