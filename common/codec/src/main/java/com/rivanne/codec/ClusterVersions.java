@@ -17,11 +17,14 @@ public final class ClusterVersions {
   /** The rules and formats of release 0.3.0. docs/upgrade.md lists them. */
   public static final int V4 = 4;
 
+  /** The rules and formats of release 0.4.0. docs/upgrade.md lists them. */
+  public static final int V5 = 5;
+
   /** The lowest version under which this build leads a group. It only replays earlier ones. */
-  public static final int MIN_WRITABLE = V4;
+  public static final int MIN_WRITABLE = V5;
 
   /** The highest version that this build can run. */
-  public static final int LATEST = V4;
+  public static final int LATEST = V5;
 
   private ClusterVersions() {}
 }

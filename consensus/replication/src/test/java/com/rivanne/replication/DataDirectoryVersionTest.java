@@ -15,7 +15,7 @@ class DataDirectoryVersionTest {
   private final ListCluster cluster = new ListCluster();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void shouldMakeADirectoryOfAnEarlierVersionUnreadableForItsRelease(int version) {
     cluster.commitValues(3);
     rewriteIdentity(version);
@@ -25,22 +25,22 @@ class DataDirectoryVersionTest {
     cluster.assertReplicasConverge();
     assertThatThrownBy(
             () -> new FileFormat("RVID", version).readFile(cluster.disks[2].getRoot(), FILE_NAME))
-        .hasMessageContaining("format version 5");
+        .hasMessageContaining("format version 6");
   }
 
   @Test
   void shouldRefuseADirectoryOfALaterRelease() {
-    rewriteIdentity(6);
+    rewriteIdentity(7);
 
     assertThatThrownBy(() -> cluster.startNode(2))
-        .hasMessage("file identity has format version 6, but this release supports version 5");
+        .hasMessage("file identity has format version 7, but this release supports version 6");
   }
 
   private void rewriteIdentity(int version) {
     cluster.cutPower(2);
     Directory root = cluster.disks[2].getRoot();
     ByteWriter content = new ByteWriter();
-    content.writeString(new FileFormat("RVID", 5).readFile(root, FILE_NAME).readString());
+    content.writeString(new FileFormat("RVID", 6).readFile(root, FILE_NAME).readString());
     new FileFormat("RVID", version).writeFile(root, FILE_NAME, content);
   }
 }

@@ -25,9 +25,9 @@ record Preamble(
     long sourceIncarnation,
     long targetIncarnation,
     long restoreId) {
-  // Release 0.1.0 has 2, 0.2.0 has 4, and earlier builds of 0.3.0 have 5 to 7. Raise it only for a
-  // release that cannot run beside its predecessor.
-  static final int VERSION = 8;
+  // Release 0.1.0 has 2, 0.2.0 has 4, and 0.3.0 has 8. Raise it only for a release that cannot run
+  // beside its predecessor.
+  static final int VERSION = 9;
   static final int BYTES = 5 * Integer.BYTES + 3 * Long.BYTES;
 
   /** The loop index in {@code target} that asks for a {@link SharedLink}. */

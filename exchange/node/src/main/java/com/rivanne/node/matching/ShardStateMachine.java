@@ -181,7 +181,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
     RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
     List<byte[]> entries = new ArrayList<>();
-    entries.add(createVersionEntry(ClusterVersions.V4));
+    entries.add(createVersionEntry(ClusterVersions.MIN_WRITABLE));
     entries.add(ShardEntries.encodeSkipSequences(RestoreRounds.markAsRecovery(recoveryRound)));
     // The kept log can end any number of days before the settled epoch.
     for (ClosedDay day : target.calendar().closedDays()) {
