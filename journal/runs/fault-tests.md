@@ -27,7 +27,7 @@ matching nodes, on a virtual machine with 8 cores, 32 GiB of memory and a 32 GiB
 
 Times count from healing, and vary between machines. "Trading resumed" waits for the very orders that
 were sent at the healing; the 30 s limit accepts any later order too. The highest rate saturates such a
-machine. Ten of its runs repeat [seeds that failed](../fault-testing.md#every-interface-on-the-final-code)
+machine. Ten of its runs repeat [seeds that failed](../decisions/testing/fault-testing.md#every-interface-on-the-final-code)
 without [flow control](../../docs/architecture.md#snapshots-and-catch-up). All other seeds were new.
 
 ### Peak rates on 32 cores

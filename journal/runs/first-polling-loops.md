@@ -1,6 +1,6 @@
 # The burst with the first polling loops
 
-These runs preceded the [removal of stalls](../stalls.md). [Performance](../../docs/performance.md) has the current figures.
+These runs preceded the [removal of stalls](../decisions/performance/stalls.md). [Performance](../../docs/performance.md) has the current figures.
 
 On one 32-vCPU machine, Rivanne carried the burst of 3,000,000 requests/s for 90 s with nothing refused in three runs of four,
 but not within the limits of an acknowledgement p99 of 10 ms, a p99.9 of 50 ms and a settlement p99 of 250 ms. The one burst that
@@ -52,4 +52,4 @@ Other flows ran once each for 12 s, after 14 s at a tenth, on a machine of 62 Gi
 | Old retries and retry storms | 1.5M/s | 5 s | All | 0 | 4.9 | 231 | 367 |
 
 On 11 machines with default settings and a round trip of 2 ms, `normal` had a p50 of 34, 42 and 44 ms and a p99 of 82, 125 and
-130 ms, with nothing refused. The [journal](../packet-limits.md) has those runs.
+130 ms, with nothing refused. The [journal](../decisions/performance/packet-limits.md) has those runs.

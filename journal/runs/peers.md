@@ -43,7 +43,7 @@ running. Times are in milliseconds, and steal is summed over the vCPUs and the w
 | `aeron-1`, second VM | 10M | | 5 | 9,997,393 | | 1.5 | 21 | 41 | |
 
 The second run printed its report, but had not exited at its timeout of 90 s. The second VM also ran
-[`open` at 3M/s six times](../feature-costs.md#price-bands).
+[`open` at 3M/s six times](feature-costs.md#price-bands).
 
 - The rates were meant to follow a binary search. A syntax error in its pass condition counted every run as a failure, so
   each search only descended. With that and the steal, the highest passing rates are lower bounds and give no exact ratio.

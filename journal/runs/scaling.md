@@ -73,7 +73,7 @@ bundles, and give the script the directory that `deploy` wrote.
 
 At `b816ea7` with a fetch window of 6M fills, five ledger nodes of 4 cores settled 9.5M to 10.4M mock fills/s in three runs, or about 60 MB/s of rows. Mock fills
 net less than real ones: 10M requests/s of moderate skew make 35 MB/s. The leader's netting thread and its traffic
-to four followers bind together. [Committing only digests](../ledger-scaling.md) gains 11%.
+to four followers bind together. [Committing only digests](../decisions/settlement/ledger-scaling.md) gains 11%.
 
 ## Faults at the peak
 
@@ -117,7 +117,7 @@ socket writes here, which nearly saturate the loops of the gateways and of the l
 
 | Layout | Load | Result |
 |---|---|---|
-| Each of the 197 replicas on a 1-core machine, `--max-write-rate 1500` | 300,000/s for 30 s | Up in 25 s. Ack p50 32 ms. Verified and audited. Settlement stalled three times in this run of `88ac89b`, by a [defect since fixed](../ledger-scaling.md); only its ledger was run again. |
+| Each of the 197 replicas on a 1-core machine, `--max-write-rate 1500` | 300,000/s for 30 s | Up in 25 s. Ack p50 32 ms. Verified and audited. Settlement stalled three times in this run of `88ac89b`, by a [defect since fixed](../decisions/settlement/ledger-scaling.md); only its ledger was run again. |
 | `up --matching-nodes 192` on 24 cores of one shared machine* | 50,000/s for 15 s | Up in 105 s, with 41 GiB of memory and 11 GB of disk. Ack p50 477 ms. Verified and audited. |
 
 \* Before commit `cc4f3c1`. With 24 or more local matching nodes and no core to spare, `up` starts them

@@ -1,5 +1,5 @@
 /*
- * REJECTED; see journal/unattended-recovery.md.
+ * REJECTED; see journal/decisions/consensus/unattended-recovery.md.
  *
  * Of three replicas, one that has lost contact with a peer promises the third, the holder, to form
  * no quorum with that peer. The holder then takes part in all that the promising boot decides, so

@@ -1,5 +1,5 @@
 /*
- * REJECTED; see journal/unattended-recovery.md.
+ * REJECTED; see journal/decisions/consensus/unattended-recovery.md.
  *
  * Of three replicas, one is unreachable and another has restarted. The gateways and the ledger
  * know every entry that was revealed to them, so the restarted replica trusts its disk if that has

@@ -10,7 +10,8 @@ import java.util.Arrays;
  * the size and both ends of a list that is linked through flat arrays.
  *
  * <p>A final result needs only the 16 bytes of its link, which stay in the CPU cache. The terms are
- * written in slot order, and read only after a failure. See journal/client-sessions.md.
+ * written in slot order, and read only after a failure. See
+ * journal/decisions/client/client-sessions.md.
  */
 final class InFlightRequests {
   static final long EMPTY_QUEUE = 0;

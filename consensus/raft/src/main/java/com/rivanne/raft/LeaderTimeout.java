@@ -4,7 +4,7 @@ package com.rivanne.raft;
  * How long a follower waits for its leader's next message. The election timeout must cover the
  * interval between heartbeats and the leader's pauses. A busy leader without pauses needs neither
  * margin, so the timeout shrinks with the longest recent gap between messages. See
- * journal/failover-at-peak.md.
+ * journal/decisions/consensus/failover-at-peak.md.
  */
 final class LeaderTimeout {
   private static final int MIN_TIMEOUT_TICKS = 25;

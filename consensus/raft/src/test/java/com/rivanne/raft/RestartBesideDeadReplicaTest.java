@@ -9,7 +9,8 @@ class RestartBesideDeadReplicaTest {
   private final TestGroup group = TestGroup.startGroup(3);
 
   @Test
-  @ExpectedToFail("A restarted replica may have an old disk; see journal/unattended-recovery.md")
+  @ExpectedToFail(
+      "A restarted replica may have an old disk; see journal/decisions/consensus/unattended-recovery.md")
   void shouldElectALeaderWithOneReplicaDownAndAnotherRestarted() {
     group.getNode(2).crashProcess();
     group.getNode(1).restartProcess();

@@ -13,7 +13,7 @@ import com.rivanne.storage.wal.WalConfig;
  * @param trustRestartedDisk whether to assume at every start that an intact disk is current. With
  *     it, a group recovers when one replica is dead and another restarts. It is off by default,
  *     because a disk restored from a backup could then lose acknowledged entries. Turn it on only
- *     where disks are never rolled back; see journal/replica-hosting.md.
+ *     where disks are never rolled back; see journal/decisions/consensus/replica-hosting.md.
  * @param maxClusterVersion the highest cluster version that the node runs. Only tests that stand in
  *     for another release change it.
  */

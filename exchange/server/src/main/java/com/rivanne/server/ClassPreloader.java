@@ -11,7 +11,7 @@ import java.util.zip.ZipFile;
 /**
  * Initializes the classes of the order path before they are needed. The compiler cannot compile a
  * branch that uses a missing class, so the first lookup or failover would discard compiled code,
- * and read jars on an event loop; see journal/deoptimization.md.
+ * and read jars on an event loop; see journal/decisions/performance/deoptimization.md.
  */
 final class ClassPreloader {
   private static final String CLASS_SUFFIX = ".class";

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives each event loop a CPU of its own, and keeps the other threads of the process off the CPUs
  * of all loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes
- * a woken thread share one with a loop; see journal/polling.md. A loop for which no CPU is left
- * counts as one of the other threads.
+ * a woken thread share one with a loop; see journal/decisions/performance/polling.md. A loop for
+ * which no CPU is left counts as one of the other threads.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.
@@ -54,7 +54,8 @@ public final class LoopPinning {
   public static synchronized void pinLoops(List<EventLoop> loops) {
     BitSet allowedCpus = CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID);
     // The processor count, unlike the affinity, reflects a container's CPU quota. Without a quota,
-    // 5 polling loops on 8 CPUs also raised the latency; see journal/shared-links.md.
+    // 5 polling loops on 8 CPUs also raised the latency; see
+    // journal/decisions/performance/shared-links.md.
     if (started
         || allowedCpus.cardinality() < MIN_CPU_COUNT
         || Runtime.getRuntime().availableProcessors() < 2 * loops.size()) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link WarmUp} beside a node that already serves, so that it prolongs no outage. It ends
- * as soon as the venue trades. See journal/deoptimization.md.
+ * as soon as the venue trades. See journal/decisions/performance/deoptimization.md.
  */
 final class WarmUpSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpSupervisor.class);

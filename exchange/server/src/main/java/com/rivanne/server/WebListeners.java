@@ -22,7 +22,7 @@ final class WebListeners {
   private static final Logger LOGGER = LoggerFactory.getLogger(WebListeners.class);
 
   // An HTTP request costs far more than a binary one, mostly in the kernel; see
-  // journal/http-api.md.
+  // journal/decisions/http/http-api.md.
   private static final int HTTP_THREADS_PER_EVENT_LOOP = 4;
 
   private WebListeners() {}

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Compares a history that stores fills with one that keeps only requests and matches them again for
- * each reader; see journal/fill-storage.md. Arguments: a {@link Traffic} and a request count.
+ * each reader; see journal/decisions/history/fill-storage.md. Arguments: a {@link Traffic} and a
+ * request count.
  */
 public final class FillStorageComparison {
   private FillStorageComparison() {}

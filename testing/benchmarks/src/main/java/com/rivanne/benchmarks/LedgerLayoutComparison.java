@@ -16,7 +16,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
- * Compares layouts of the ledger's files on the same fills; see journal/ledger-layout.md.
+ * Compares layouts of the ledger's files on the same fills; see
+ * journal/decisions/settlement/ledger-layout.md.
  *
  * <p>Arguments: fills per epoch, epoch count, and one or more {@link Variant}s.
  */

@@ -35,7 +35,8 @@ public record Deployment(
 
   /**
    * Returns whether the event loops of two nodes share the order path's sockets. On one host,
-   * packets are cheaper than the handoff between threads; see journal/shared-links.md.
+   * packets are cheaper than the handoff between threads; see
+   * journal/decisions/performance/shared-links.md.
    */
   public boolean usesSharedLinks() {
     return config.nodes().stream()

@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces BBR on a native socket. BBR sizes its window from the shortest round trip, so it starves
- * a busy connection on a path whose round trip varies; see journal/shared-links.md.
+ * a busy connection on a path whose round trip varies; see
+ * journal/decisions/performance/shared-links.md.
  */
 final class CongestionControl {
   // From netinet/in.h and netinet/tcp.h.

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A write and its read take about 15 µs. Writing every connection between clients and gateways
  * would make an iteration last milliseconds, and a loop with spare time would saturate its peer
  * with tiny writes. These connections therefore take turns, at the rate of a token bucket. See
- * journal/polling.md. Between hosts, {@link WriteIntervalController} lengthens the interval, and
- * links to nodes then take turns at the same rate.
+ * journal/decisions/performance/polling.md. Between hosts, {@link WriteIntervalController}
+ * lengthens the interval, and links to nodes then take turns at the same rate.
  */
 final class FlushScheduler<T> {
   /** The interval at the start. A longer one from the controller means that packets are scarce. */

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides whether an event loop without work polls its sockets or sleeps. Waking a thread takes 50
  * µs to milliseconds on a virtual machine, and a request needs seven wake-ups. So a loop that has a
- * CPU to itself polls while requests flow; see journal/polling.md. Owned by that loop.
+ * CPU to itself polls while requests flow; see journal/decisions/performance/polling.md. Owned by
+ * that loop.
  */
 final class PollingPolicy {
   static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(50);

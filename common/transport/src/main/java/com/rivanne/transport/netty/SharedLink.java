@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a socket that carries the streams of one service between all event loops of two nodes.
- * Owned by the link loop. See journal/shared-links.md.
+ * Owned by the link loop. See journal/decisions/performance/shared-links.md.
  *
  * <p>A frame is its {@link FrameType} as one byte, a 32-bit stream ID, and the type's content. The
  * dialer assigns the IDs. Frames of a stream that has closed here are ignored.

@@ -60,7 +60,8 @@ final class Sockets {
 
   /**
    * Its channels get the allocators of {@link #configureChannel}. With other classes, a metrics
-   * scrape would deoptimize the socket code of every event loop; see journal/deoptimization.md.
+   * scrape would deoptimize the socket code of every event loop; see
+   * journal/decisions/performance/deoptimization.md.
    */
   static ServerBootstrap createServerBootstrap() {
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;

@@ -2,7 +2,7 @@ package com.rivanne.transport.netty;
 
 /**
  * Chooses the interval between the socket writes of one event loop, from its process's {@link
- * PathStatistics}. Owned by that loop. See journal/packet-limits.md.
+ * PathStatistics}. Owned by that loop. See journal/decisions/performance/packet-limits.md.
  *
  * <p>The base interval is proportional to the round trip, so batching adds a bounded share to the
  * latency of any network. Retransmissions to several hosts at once indicate that this host exceeds

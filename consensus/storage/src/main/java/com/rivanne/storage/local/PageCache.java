@@ -28,7 +28,7 @@ public final class PageCache {
       Libc.linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
   // With one write-back for each worker, a slow device has a long queue, in which the log's writes
-  // wait or starve. See journal/stalls.md.
+  // wait or starve. See journal/decisions/performance/stalls.md.
   private static final Lock WRITE_BACK_LOCK = new ReentrantLock(/* fair= */ true);
 
   private PageCache() {}

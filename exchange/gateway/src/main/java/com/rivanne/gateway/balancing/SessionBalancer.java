@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * Evens out the messages that the event loops of a gateway handle. In each round it pairs the
  * busiest loops with the idlest ones, and moves half of a difference that has lasted two rounds. A
  * shorter one comes from a stall, which a move would prolong. Owned by the first loop. See
- * journal/session-balancing.md.
+ * journal/decisions/gateway/session-balancing.md.
  */
 public final class SessionBalancer {
   private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(1);

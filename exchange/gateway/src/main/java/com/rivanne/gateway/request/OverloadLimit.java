@@ -4,7 +4,7 @@ package com.rivanne.gateway.request;
  * Shortens one shard's queue while the shard is offered more than it can serve. A long queue alone
  * does not show that: it also follows a stall or an election, and then shrinks by itself. So the
  * limit applies only once the queue has grown for a second in which the shard kept answering.
- * Loop-owned. See journal/gateway-overload.md.
+ * Loop-owned. See journal/decisions/gateway/gateway-overload.md.
  */
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;

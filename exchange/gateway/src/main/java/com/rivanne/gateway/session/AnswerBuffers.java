@@ -13,7 +13,7 @@ import org.agrona.collections.IntArrayList;
  * Collects the packed results and reports of each {@link SessionTable} slot until its connection is
  * written. The buffers are equal blocks of one array, so an append touches one word of its session.
  * {@link Session} makes its checks once, when it opens a buffer. Loop-owned. See
- * journal/gateway-forwarding.md.
+ * journal/decisions/gateway/gateway-forwarding.md.
  */
 public final class AnswerBuffers {
   private static final int BUFFER_BYTES = 4096;

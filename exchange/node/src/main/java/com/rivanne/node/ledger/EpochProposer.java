@@ -18,7 +18,7 @@ import java.util.concurrent.Executor;
 final class EpochProposer {
   // A leader with over 4 MiB committed but not applied counts as unhealthy and hands over, which
   // discards every fetched delta. One large epoch or a backlog would do that; see
-  // journal/ledger-scaling.md.
+  // journal/decisions/settlement/ledger-scaling.md.
   private static final int MAX_UNAPPLIED_BYTES = 3 << 20;
 
   private record Proposal(long index, int byteCount) {}

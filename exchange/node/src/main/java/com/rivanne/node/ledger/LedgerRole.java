@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Everything that a ledger node does besides replication. Construct it on its event loop. */
 public final class LedgerRole implements StateMachineFactory {
   // A byte of the ledger's log costs about an eighth of a shard's, and no order waits on its loop;
-  // see journal/ledger-scaling.md. Followers serve nets. The connectivity delay also covers the
+  // see journal/decisions/settlement/ledger-scaling.md. Followers serve nets. The connectivity
+  // delay also covers the
   // skew of reconnects, and is affordable because trading continues for 10 s without settlement.
   private static final GroupPolicy GROUP_POLICY = new GroupPolicy(8, true, 2000);
 

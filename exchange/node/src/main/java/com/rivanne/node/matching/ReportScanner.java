@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Serves a leader's pages of past reports. After a failover every gateway loop needs the same range
  * for other firms, so one scan answers all waiting requests that it passes. See
- * journal/shared-report-scans.md. Owned by the shard's event loop.
+ * journal/decisions/gateway/shared-report-scans.md. Owned by the shard's event loop.
  */
 final class ReportScanner {
   private static final int MAX_PENDING_PAGES = 256;

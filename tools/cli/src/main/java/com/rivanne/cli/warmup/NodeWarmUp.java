@@ -20,7 +20,7 @@ import org.apache.commons.io.IOUtils;
 
 /**
  * Sends every kind of traffic through a {@link PrivateCluster}, while shards move and event loops
- * stall. See journal/deoptimization.md.
+ * stall. See journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
   // Each round has a new cluster. The code that the second compiles has thus seen a start and a

@@ -36,7 +36,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(2);
   // On few cores, a short run ends before the optimizing compiler pays off; see
-  // journal/system-tests.md.
+  // journal/decisions/testing/system-tests.md.
   private static final int MAX_CORES_WITHOUT_OPTIMIZER = 4;
 
   private final Deployment deployment;

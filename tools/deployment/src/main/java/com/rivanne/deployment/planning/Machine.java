@@ -30,7 +30,7 @@ public record Machine(int coreCount, long memoryBytes) {
 
   // Keeps the optimizing compiler off start-up code, which saves a quarter of the CPU time of a
   // start. It also delays peak speed, so it is used only where cores are scarce; see
-  // journal/local-cluster.md.
+  // journal/decisions/deployment/local-cluster.md.
   private static final List<String> DELAYED_OPTIMIZATION_OPTIONS =
       List.of(
           "-XX:Tier4InvocationThreshold=100000",
@@ -39,7 +39,8 @@ public record Machine(int coreCount, long memoryBytes) {
           "-XX:Tier4BackEdgeThreshold=800000");
 
   // Each JVM compiles the same code again. With this many matching nodes on fewer cores, the
-  // optimizing compiler would take the whole machine for minutes; see journal/many-processes.md.
+  // optimizing compiler would take the whole machine for minutes; see
+  // journal/decisions/deployment/many-processes.md.
   private static final int MIN_OVERSUBSCRIBED_NODE_COUNT = 24;
   private static final int OVERSUBSCRIBED_INITIAL_HEAP_MIB = 48;
 
@@ -169,7 +170,7 @@ public record Machine(int coreCount, long memoryBytes) {
     // A pause frees only the CPUs of the node's own event loops.
     String threadsOption = "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
     // A gateway keeps almost nothing, but G1 would leave it a small young generation after the
-    // warm-up; see journal/gateway-forwarding.md.
+    // warm-up; see journal/decisions/gateway/gateway-forwarding.md.
     return node.role() == Role.GATEWAY
         ? List.of(threadsOption, "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=30")
         : List.of(threadsOption);

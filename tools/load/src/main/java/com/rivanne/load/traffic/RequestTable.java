@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * The records of one event loop's requests, 64 bytes each, in one array. The low bits of a key are
  * its record's slot, so a lookup needs no hashing or probing, and consecutive keys are adjacent in
- * memory. Owned by that loop. See journal/load-generator.md.
+ * memory. Owned by that loop. See journal/decisions/testing/load-generator.md.
  */
 final class RequestTable {
   static final int NO_SLOT = -1;

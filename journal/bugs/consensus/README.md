@@ -1,0 +1,12 @@
+# Bugs: Raft, membership and replica hosting
+
+- [Two voters waited for a deleted learner](deleted-learner.md)
+- [A single process exited as a duplicate after a crash loop and `trust`](false-retirement.md)
+- [A forgotten process voted with peers that knew no boot of its node](forgotten-process.md)
+- [Peers that restarted together forgot a retired process](forgotten-retirement.md)
+- [A disk from when a shard had one replica elected itself](old-disk-of-a-sole-voter.md)
+- [A learner was promoted while its disk still said damaged](promotion-before-a-durable-repair.md)
+- [A sole voter waited for a dead node that never held its shard](sole-voter-awaits-an-unrelated-node.md)
+- [Two processes of one node both completed quorums](two-processes-of-one-node.md)
+- [Two voters and an old disk](two-voters.md)
+- [A wiped voter was `up` without its shard](voter-without-replica.md)

@@ -1,0 +1,13 @@
+# Bugs: event log, indexes and queries
+
+- [A block of another index file passed every extent check](extent-checksums.md)
+- [A fill cursor returned fills before its `from_epoch`](fills-before-a-future-epoch.md)
+- [The fills of one instrument needed every shard](fills-of-one-instrument.md)
+- [Day closes alone exhausted the heap for ID filters](filters-of-closed-days.md)
+- [Clients could compute collisions in the ID index](keyed-index-hash.md)
+- [One firm's query held up all others on its shard](long-replace-chains.md)
+- [A misdirected write in an index file](misdirected-index-write.md)
+- [Queries that could end a gateway](query-bounds.md)
+- [One query blocked the matching loops](query-without-an-instrument.md)
+- [Around a day's close, a backlogged shard ran its searches one at a time](serial-searches-after-a-close.md)
+- [Three wrong answers of queries](wrong-query-answers.md)

@@ -1,0 +1,10 @@
+# Bugs: the HTTP API, metrics and the dashboard
+
+- [The dashboard did not mention archived days](dashboard-archived-orders.md)
+- ["Latest fills" omitted newer fills](dashboard-latest-fills.md)
+- [The dashboard hid live orders](dashboard-live-orders.md)
+- [The dashboard showed partial sums as totals](dashboard-partial-sums.md)
+- [One credential could exhaust the HTTP port](http-shares.md)
+- [`/metrics` hung on a stalled file system](metrics-on-a-stalled-file-system.md)
+- [`GET /v1/instruments` showed outdated halts](outdated-halts-over-http.md)
+- [One paused node delayed all HTTP reads](reads-behind-a-silent-node.md)

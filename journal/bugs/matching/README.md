@@ -1,0 +1,14 @@
+# Bugs: order book, shard state and duplicate detection
+
+- [Empty books kept their memory until a restart](books-never-shrank.md)
+- [One credential could take all checkpoint slots and storage](checkpoint-bounds.md)
+- [A halt or band that was confirmed and discarded](control-before-opening.md)
+- [A fill-or-kill order was killed although it could fill](deep-fill-or-kill.md)
+- [A shard with over 1 MiB of instruments could not start](large-instrument-file.md)
+- [An operator's mass cancel blocked a firm's rising IDs](mass-cancel-ids-in-the-archive-bound.md)
+- [A rejection of release 0.1.0 becomes `unknown` after the upgrade](rejections-of-release-0.1.0.md)
+- [Rejections of requests that executed](rejections-that-executed.md)
+- [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)
+- [Resting orders exhausted the heap of every replica](resting-orders-fill-the-heap.md)
+- [One firm's old retries delay the other firms of its gateway link (open)](retries-delay-a-link.md)
+- [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)

@@ -1,0 +1,6 @@
+# Bugs: simulation, fault tests and the load generator
+
+- [`load` failed once a day was archived](load-after-an-archive.md)
+- [The progress checks covered one new order](progress-of-pending-requests.md)
+- [`RecoveryDuringMoveTest` read the status during a handover](status-during-a-handover.md)
+- [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)

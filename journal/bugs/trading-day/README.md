@@ -1,0 +1,26 @@
+# Bugs: day close, archives and clocks
+
+- [A restored day could never be archived](archive-across-a-restore-gap.md)
+- [`day verify` passed an empty `SHA256SUMS`](archive-checksum-lines.md)
+- [An archiving during a read gave wrong answers](archive-during-a-read.md)
+- [An archive without the added firms and instruments](archive-listing.md)
+- [`day archive` accepted the incomplete archive of a restored cluster](archive-of-a-restored-cluster.md)
+- [`day archive` ignored `--timeout` on a full disk](archive-on-a-full-disk.md)
+- [`day archive` freed nothing on a follower that saved space](archive-on-a-full-follower.md)
+- [A clock jump froze a shard's times](clock-jump.md)
+- [Two wrong clocks of eight outvoted a right one](clock-minority-in-a-partition.md)
+- [A right time fell when most clocks jumped back](clocks-that-jump-back.md)
+- [Shards accepted the day close of a replaced ledger](day-close-of-a-replaced-ledger.md)
+- [A clock fault moved the day's open](day-open-after-a-clock-fault.md)
+- [A retry got the rejection of another request](future-day-rejection-for-a-retry.md)
+- [Readers stalled on an idle shard after an archiving](idle-shard-after-an-archive.md)
+- [A late cancel or replace changed a later day's order](late-change-of-a-later-order.md)
+- [A committed close that `day` did not show](pending-day-close.md)
+- [A later day's rejection answered the retry of an archived order](rejection-given-to-an-archived-order.md)
+- [A request that was rejected for a future day executed later](rejection-of-a-future-day.md)
+- [Archiving turned the open day's rejections into `unknown`](rejections-after-an-archiving.md)
+- [Report times fell, and shards without a false report stood still](report-times-that-fell.md)
+- [A right time fell when nodes started with slow clocks](restart-with-slow-clocks.md)
+- [A second clock jump within a minute of a correction gives a false time](second-clock-jump.md)
+- [`day close` did not name a silent gateway](silent-gateway-at-close.md)
+- [Refusals for an archived day were called rejections](undecidable-requests.md)

@@ -1,0 +1,11 @@
+# Decisions: Raft, membership and replica hosting
+
+- [Pacing a leader whose follower is behind](catch-up-pacing.md)
+- [Recovery from an empty or old disk](disk-loss-recovery.md)
+- [The gap after a silent failure](failover-at-peak.md)
+- [A lagging follower no longer slows its leader](lagging-followers.md)
+- [Membership changes that survive old disks](membership-changes.md)
+- [Partitions that leave a connected majority](partitions.md)
+- [Shape of the Raft core](raft-core.md)
+- [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)
+- [Recovery while a replica is down](unattended-recovery.md)

@@ -1,0 +1,11 @@
+# Decisions: binary sessions, grace periods and rate limits
+
+- [Isolating slow and flooding clients](client-isolation.md)
+- [Forwarding bytes, and the edge's own tail latency](gateway-forwarding.md)
+- [Overload, silent gateways and the gateway's handlers](gateway-overload.md)
+- [Gateway queues and leader tracking](gateway-queues.md)
+- [Report streams without gap or repeat](gateway-streams.md)
+- [A connection for each firm](many-connections.md)
+- [Balancing sessions, and the edge under overload](session-balancing.md)
+- [Catching up after sessions move](shared-report-scans.md)
+- [A gateway that pauses and resumes](silent-gateways.md)

@@ -1,0 +1,8 @@
+# Decisions: event log, indexes and queries
+
+- [The event log](event-log.md)
+- [Fills stored, or recomputed from a retained log](fill-storage.md)
+- [The CPU time of recording history](history-recording.md)
+- [History and duplicate detection](history.md)
+- [Listing live orders](order-list.md)
+- [Packed event blocks](packed-blocks.md)

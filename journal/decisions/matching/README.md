@@ -1,0 +1,14 @@
+# Decisions: order book, shard state and duplicate detection
+
+- [Why a shard with a backlog did not catch up](backlog-recovery.md)
+- [What is left in the book and the decoder](book-roofline.md)
+- [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
+- [Admission for each entry, and references to requests in flight](grouped-admission.md)
+- [Mass cancel, cancel-on-disconnect and self-trade prevention](mass-cancel.md)
+- [Operator controls](operator-controls.md)
+- [Order book layout](order-book.md)
+- [Price bands](price-bands.md)
+- [What an old retry and a storm of retries cost](retry-costs.md)
+- [From gateway batches to log entries](shard-entries.md)
+- [CPU time of the shard state machine](shard-state-machine.md)
+- [The tick window, and what else the book could save](tick-window.md)

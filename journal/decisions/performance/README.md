@@ -1,0 +1,19 @@
+# Decisions: latency, throughput and the transport
+
+- [Baseline](baseline.md)
+- [The step to a burst: deoptimization and first uses](deoptimization.md)
+- [CPU time of the load generator and the gateways](edge-cpu.md)
+- [Log entries without copies](entry-allocation.md)
+- [Spinning, pacing and batching on the event loops](event-loop-pacing.md)
+- [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
+- [The nodes' garbage collector](garbage-collector.md)
+- [Balancing event loops and leaders](load-balancing.md)
+- [What a cluster serves under overload](overload-capacity.md)
+- [Recovery on a saturated machine](overload-recovery.md)
+- [The rate of socket writes](packet-limits.md)
+- [Running the peers under our method](peer-benchmarks.md)
+- [Polling loops, and the division of 32 CPUs](polling.md)
+- [One link for each pair of processes](shared-links.md)
+- [Where the tail of a burst came from](stalls.md)
+- [From one million requests a second toward three](three-million.md)
+- [Transport and its simulator](transport.md)

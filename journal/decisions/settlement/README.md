@@ -1,0 +1,8 @@
+# Decisions: epochs, the ledger and the audit
+
+- [Cuts that outlive their ledger](abandoned-cuts.md)
+- [Audit](audit.md)
+- [How deltas reach the ledger, and how the window reopens](delta-collection.md)
+- [The ledger's layout, and statements](ledger-layout.md)
+- [Where scaling stops](ledger-scaling.md)
+- [Where and how fills are netted](netting.md)

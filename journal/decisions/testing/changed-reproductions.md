@@ -1,0 +1,11 @@
+# Three reproductions that rely on what a fix changed
+
+The independent testers' scripts are not part of the project. Three of them stop in their set-up, because a fix has changed what they
+rely on. Each was replaced by a copy with the smallest change, which shows the bug at `0979fb3c` and passes now.
+An independent test (a model) checked that each copy is as strict.
+
+| Script | Relied on | The copy |
+|---|---|---|
+| `gateway/archive_during_catch_up_skips_fills` | Lower IDs without a named day passing after `day archive`, which is how a retry traded twice | Names the day of its orders |
+| `archive-reads/market_data_silent_after_archive` | A stored position being accepted under history ID 0, [as another cluster's was](../../bugs/client/cursors-with-history-zero.md) | Sends the history ID under which it got the position, as the protocol requires |
+| `known/clock_jump_freezes_trade_times` | The trade during the jump having the false time, as proof that the clock had jumped | Takes the node's warning as that proof, and also requires a right time for that trade |

@@ -1,0 +1,5 @@
+# Decisions: day close, archives and clocks
+
+- [The time of an event](event-times.md)
+- [Client order IDs across trading days](ids-across-days.md)
+- [Closing and archiving a trading day](trading-day.md)

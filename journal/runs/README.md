@@ -1,0 +1,22 @@
+# Runs
+
+## Checks and comparisons of releases
+
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [Faults on eleven machines](faults-on-machines.md)
+- [What the features cost in a burst](feature-costs.md)
+- [The check of the rewritten order path](order-path-check.md)
+- [The release check of 0.3.0](release-check.md)
+
+## Earlier measurements
+
+Measurements of commits up to release 0.1.0, with the worse runs.
+
+- [Bursts, costs and reads on one machine](performance.md)
+- [The burst with the first polling loops](first-polling-loops.md), after release 0.1.0
+- [Scaling on separate machines](scaling.md)
+- [Comparison with Raft libraries](peers.md)
+- [The one-hour soak](soak.md)
+- [Component benchmarks](component-benchmarks.md)
+- [Fault tests and simulation](fault-tests.md)
+- [Costs of operations](operations.md)
