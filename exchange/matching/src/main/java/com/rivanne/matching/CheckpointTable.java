@@ -3,7 +3,6 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.SwapCheckpoint;
 import java.util.HashMap;
@@ -12,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** The small values that clients store in a shard, by credential and name. Loop-owned. */
 public final class CheckpointTable {
@@ -29,7 +28,7 @@ public final class CheckpointTable {
 
   private final Map<String, Usage> usageByOwner = new HashMap<>();
   private final RevocationTable revocations;
-  private final IntSupplier clusterVersion;
+  private final Supplier<ShardRules> rules;
   private long byteCount;
 
   private record Entry(String key, long version, byte[] value) {}
@@ -38,9 +37,9 @@ public final class CheckpointTable {
     static final Usage NONE = new Usage(0, 0);
   }
 
-  CheckpointTable(RevocationTable revocations, IntSupplier clusterVersion) {
+  CheckpointTable(RevocationTable revocations, Supplier<ShardRules> rules) {
     this.revocations = revocations;
-    this.clusterVersion = clusterVersion;
+    this.rules = rules;
   }
 
   /** Returns the answer to {@code request}, which has just been applied. */
@@ -97,7 +96,7 @@ public final class CheckpointTable {
     SwapCheckpoint swap = request.swap();
     Entry entry = entries.get(toKey(request.owner(), swap.name()));
     boolean lacksName = entry == null && entries.size() >= MAX_NAMES;
-    if (clusterVersion.getAsInt() < ClusterVersions.V4) {
+    if (!rules.get().hasVersion4Rules()) {
       return lacksName;
     }
     if (entry != null && entry.version() != swap.expectedVersion()) {

@@ -3,7 +3,6 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ShardHistory;
@@ -12,7 +11,6 @@ import com.rivanne.matching.RequestFilter.Decision;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +26,17 @@ public final class EntryBuilder {
   private final VerdictWriter verdicts;
   private final RecordPacker packer = new RecordPacker();
   private final ByteWriter takenEntry = new ByteWriter();
-  private final IntSupplier clusterVersion;
+  private final ShardComponents shard;
   private int windowEndOffset;
 
   EntryBuilder(
-      ShardHistory history,
-      Markets markets,
+      ShardComponents shard,
       BookPreloader bookPreloader,
       RecordWindow window,
-      IntSupplier clusterVersion,
       Runnable searchListener) {
-    this.clusterVersion = clusterVersion;
-    this.history = history;
-    this.markets = markets;
+    this.shard = shard;
+    history = shard.history;
+    markets = shard.markets;
     this.bookPreloader = bookPreloader;
     this.window = window;
     verdicts = history.createVerdictWriter(searchListener, this::isOriginalLive);
@@ -75,7 +71,7 @@ public final class EntryBuilder {
       int recordCount,
       PrefetchedRequests prefetched,
       @Nullable RequestFilter filter) {
-    if (clusterVersion.getAsInt() >= ClusterVersions.V3) {
+    if (shard.getRules().hasVerdictReferences()) {
       verdicts.enableReferences();
     }
     readWindow(batch, prefetched.getCount());

@@ -42,44 +42,11 @@ public final class ShardEntries {
   /** The expected revision of a command that neither depends on the revision nor raises it. */
   public static final long ANY_REVISION = -1;
 
-  /** A flag of a batch: refuse the requests that could rest or trade. */
+  /**
+   * A flag of a batch: refuse the requests that could rest or trade. The other bits are free,
+   * except in the stored batches that {@link ShardRules} describes.
+   */
   static final int DISK_FULL = 1;
-
-  /**
-   * A flag of a batch: refuse a request for a firm or instrument whose addition is unfinished. A
-   * batch without it rejects that request.
-   */
-  static final int REFUSE_UNOPENED = 2;
-
-  /**
-   * A flag of a batch: unless a request names its day, its ID's history precedes the rejection of
-   * an equal request for a future day.
-   */
-  static final int HISTORY_FIRST = 4;
-
-  /**
-   * A flag of a batch: a request that only an archive can decide does not advance its stream, so
-   * those that require it as their predecessor are refused.
-   */
-  static final int HOLD_UNDECIDABLE = 8;
-
-  /**
-   * A flag of a batch: a cancel that names its own ID only uses it up. A batch without it rejects
-   * that cancel as for an unknown order.
-   */
-  static final int USE_UP_OWN_ID = 16;
-
-  /** A flag of a batch: a mass cancel for every instrument bounds only the IDs of its own kind. */
-  static final int SEPARATE_ID_BOUNDS = 32;
-
-  /** A flag of a batch: {@link IdReuseDays} tracks its requests. */
-  static final int TRACK_ID_REUSE = 64;
-
-  /**
-   * A flag of a batch: a rejection that the history does not record must last. That of a used ID is
-   * stored, and that of an unknown firm or instrument is given only once its stream has passed it.
-   */
-  static final int LASTING_REJECTIONS = 128;
 
   private static final Type[] TYPES = Type.values();
   private static final int MAX_HEADER_BYTES = 24;
@@ -146,15 +113,7 @@ public final class ShardEntries {
   private static void writeRequests(
       ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
     entry.writeByte(Type.REQUESTS.ordinal());
-    entry.writeByte(
-        REFUSE_UNOPENED
-            | SEPARATE_ID_BOUNDS
-            | TRACK_ID_REUSE
-            | LASTING_REJECTIONS
-            | USE_UP_OWN_ID
-            | HISTORY_FIRST
-            | HOLD_UNDECIDABLE
-            | (diskFull ? DISK_FULL : 0));
+    entry.writeByte(diskFull ? DISK_FULL : 0);
     entry.writeVarLong(fillEpoch);
     entry.writeBytes(records);
   }

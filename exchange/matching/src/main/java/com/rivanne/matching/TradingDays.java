@@ -3,7 +3,6 @@ package com.rivanne.matching;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryDays;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
@@ -103,10 +102,18 @@ public final class TradingDays {
    *
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
-  Reason checkArchivedDays(OrderRequest request, Lookup lookup, int clusterVersion) {
-    if (firstRetainedDay == 0) {
-      return Reason.NONE;
-    }
+  Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    return firstRetainedDay == 0
+        ? Reason.NONE
+        : checkArchivedIds(request, lookup, request.getDaySource() != DaySource.CALLER);
+  }
+
+  /** As {@link #checkArchivedDays}, under cluster versions 1 to 3. */
+  Reason checkArchivedDaysOfVersion3(OrderRequest request, Lookup lookup) {
+    return firstRetainedDay == 0 ? Reason.NONE : checkArchivedIds(request, lookup, false);
+  }
+
+  private Reason checkArchivedIds(OrderRequest request, Lookup lookup, boolean isDayInferred) {
     boolean undated = request.getDaySource() == DaySource.UNKNOWN;
     // The day of an undated request is only its session's, which may be outdated.
     if (undated && isFirstResult(lookup)) {
@@ -117,7 +124,7 @@ public final class TradingDays {
     boolean repeated =
         lookup == Lookup.FOUND
             && (!outdated || history.getFoundSendDay() <= request.getTradingDay());
-    if (clusterVersion >= ClusterVersions.V4 && request.getDaySource() != DaySource.CALLER) {
+    if (isDayInferred) {
       // Either no archived day had the ID, or this request already has its final result.
       if (lookup == Lookup.FOUND
           && (repeated || undated)

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class CheckpointTableTest {
   private int clusterVersion = ClusterVersions.V4;
   private final RevocationTable revocations = new RevocationTable();
-  private final CheckpointTable table = new CheckpointTable(revocations, () -> clusterVersion);
+  private final CheckpointTable table =
+      new CheckpointTable(revocations, () -> ShardRules.forVersion(clusterVersion));
 
   @Test
   void shouldStoreOnlyAtExpectedVersionOfSameOwner() {
@@ -24,7 +25,8 @@ class CheckpointTableTest {
     swapValue("b", "session", 0, 3);
     ByteWriter snapshot = new ByteWriter();
     table.captureState().accept(snapshot);
-    CheckpointTable restored = new CheckpointTable(revocations, () -> clusterVersion);
+    CheckpointTable restored =
+        new CheckpointTable(revocations, () -> ShardRules.forVersion(clusterVersion));
     restored.restoreState(new ByteReader(snapshot.toByteArray()));
 
     assertThat(restored.getCheckpoint(createRequest("a", "session", -1, new byte[0])).version())

@@ -16,6 +16,7 @@ import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.TestShard.Result;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
@@ -314,9 +315,9 @@ class ControlsTest {
 
   @Test
   void shouldReplayTheRejectionOfAnUnopenedInstrumentInAnEntryWithoutFlags() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V4);
     OrderRequest order = createBuy("order", 1, 100).setInstrumentId(3);
     byte[] entry = ShardEntries.encodeRequests(shard.encodeRecords(List.of(order)), 0, false);
-    entry[1] = 0;
 
     assertThat(shard.applyEntry(entry))
         .map(Result::reason)

@@ -1,0 +1,64 @@
+package com.rivanne.matching;
+
+import com.rivanne.history.ShardHistory;
+import com.rivanne.settlement.ShardEpochs;
+
+/**
+ * Creates and connects the parts of a shard's replicated state, and holds the rules in force. Each
+ * part with state has a section in {@link ShardSnapshotCodec}. Owned by the shard's event loop.
+ */
+final class ShardComponents {
+  final ShardHistory history;
+  final ShardEpochs epochs;
+  final Markets markets;
+  final StreamTable streams;
+  final RevocationTable revocations = new RevocationTable();
+  final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
+  final OrderQueries queries;
+  final MatchingEngine engine;
+  final CommandProcessor commands;
+  final TradingDays days;
+  final ShardClock clock;
+  final ShardDigest digest = new ShardDigest();
+  private ShardRules rules = ShardRules.INITIAL;
+
+  ShardComponents(ShardHistory history, ShardEpochs epochs, long hashSeed) {
+    this.history = history;
+    this.epochs = epochs;
+    markets = new Markets(hashSeed);
+    streams = new StreamTable(hashSeed);
+    queries = new OrderQueries(markets, history);
+    engine = new MatchingEngine(markets, history, epochs, queries);
+    commands = new CommandProcessor(history.getShard(), markets, engine, revocations);
+    days = new TradingDays(epochs, history, engine.getBulkCanceller());
+    clock = new ShardClock(history, days);
+  }
+
+  ShardRules getRules() {
+    return rules;
+  }
+
+  /** Switches every part to the rules of {@code clusterVersion}, which must not fall. */
+  void setClusterVersion(int clusterVersion) {
+    rules = ShardRules.forVersion(clusterVersion);
+    if (rules.hasVersion4Rules()) {
+      history.enableVersion4();
+      engine.enableVersion4();
+    }
+  }
+
+  /** Applies the entry after which {@code clusterVersion} holds, unless a higher one does. */
+  void raiseVersion(int clusterVersion) {
+    ShardRules previousRules = rules;
+    setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
+    if (!previousRules.hasVersion2State()) {
+      commands.getBands().clearLastPrices();
+    }
+    if (rules.hasVersion2State()) {
+      history.enableVersion2();
+    }
+    if (rules.hasVersion4Rules() && !previousRules.hasVersion4Rules()) {
+      clock.setInheritedTimeUs(history.getTimeUs());
+    }
+  }
+}
