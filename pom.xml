@@ -13,6 +13,8 @@
     <module>common/transport</module>
     <module>common/protocol</module>
     <module>common/client</module>
+    <module>common/collections</module>
+    <module>common/console</module>
 
     <module>consensus/raft</module>
     <module>consensus/storage</module>
@@ -25,20 +27,25 @@
     <module>exchange/settlement</module>
     <module>exchange/gateway</module>
     <module>exchange/node</module>
+    <module>exchange/configuration</module>
+    <module>exchange/operator</module>
     <module>exchange/fix</module>
     <module>exchange/web</module>
     <module>exchange/server</module>
 
-    <module>tools/operator</module>
+    <module>tools/audit</module>
+    <module>tools/recovery</module>
     <module>tools/archive</module>
     <module>tools/deployment</module>
     <module>tools/load</module>
+    <module>tools/verification</module>
+    <module>tools/orchestration</module>
     <module>tools/cli</module>
 
     <module>testing/testkit</module>
     <module>testing/replication-testkit</module>
+    <module>testing/cluster-testkit</module>
     <module>testing/simulation</module>
-    <module>testing/fault-testing</module>
     <module>testing/system-tests</module>
     <module>testing/benchmarks</module>
     <module>testing/peer-benchmarks</module>
@@ -235,7 +242,42 @@
       </dependency>
       <dependency>
         <groupId>com.rivanne</groupId>
-        <artifactId>rivanne-fault-testing</artifactId>
+        <artifactId>rivanne-verification</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-collections</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-console</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-configuration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-audit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-recovery</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-orchestration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-cluster-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-collections</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
       <artifactId>rivanne-cluster</artifactId>
     </dependency>
     <dependency>

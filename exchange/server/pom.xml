@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-deployment</artifactId>
+      <artifactId>rivanne-configuration</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
@@ -35,6 +35,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-deployment</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -30,6 +30,10 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-deployment</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
       <artifactId>rivanne-replication-testkit</artifactId>
     </dependency>
     <dependency>

@@ -22,7 +22,11 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-fault-testing</artifactId>
+      <artifactId>rivanne-verification</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-recovery</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>

@@ -14,7 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-operator</artifactId>
+      <artifactId>rivanne-audit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-recovery</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>

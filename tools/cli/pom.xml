@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>rivanne-cli</artifactId>
-  <description>The rivanne command, and the local clusters that it starts</description>
+  <description>The rivanne command</description>
 
   <dependencies>
     <dependency>
@@ -34,7 +34,15 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-fault-testing</artifactId>
+      <artifactId>rivanne-verification</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-recovery</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-orchestration</artifactId>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>

@@ -9,40 +9,16 @@
   </parent>
 
   <artifactId>rivanne-deployment</artifactId>
-  <description>Plans and files of a cluster, and the input, output and errors of commands</description>
+  <description>Plans a cluster, and issues its certificates</description>
 
   <dependencies>
     <dependency>
       <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-node</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.rivanne</groupId>
-      <artifactId>rivanne-client</artifactId>
+      <artifactId>rivanne-configuration</artifactId>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-toml</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
   </dependencies>
 </project>

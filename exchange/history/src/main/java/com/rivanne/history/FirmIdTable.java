@@ -2,7 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.pool.ClientOrderIdPool;
+import com.rivanne.collections.ClientOrderIdPool;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
 import java.util.BitSet;

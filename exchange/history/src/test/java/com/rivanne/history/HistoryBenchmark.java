@@ -5,7 +5,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.replication.CapturedSnapshot;
-import com.rivanne.replication.testkit.FollowerReplica;
+import com.rivanne.replicationtestkit.FollowerReplica;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
 import com.rivanne.storage.local.LocalDirectory;

@@ -6,7 +6,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.replication.CapturedSnapshot;
-import com.rivanne.replication.testkit.FollowerReplica;
+import com.rivanne.replicationtestkit.FollowerReplica;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.ManifestEntry;

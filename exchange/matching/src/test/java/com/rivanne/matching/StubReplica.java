@@ -1,6 +1,6 @@
 package com.rivanne.matching;
 
-import com.rivanne.replication.testkit.FollowerReplica;
+import com.rivanne.replicationtestkit.FollowerReplica;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.util.HashMap;

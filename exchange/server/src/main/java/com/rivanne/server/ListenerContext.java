@@ -1,11 +1,11 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.Listener;
-import com.rivanne.deployment.NodeAddresses;
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
+import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.transport.Endpoint;

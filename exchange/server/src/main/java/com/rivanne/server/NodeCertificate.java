@@ -1,7 +1,7 @@
 package com.rivanne.server;
 
+import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.InputException;
-import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.transport.netty.NettyHost;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.rivanne.server;
 
-import com.rivanne.deployment.Listener;
+import com.rivanne.configuration.Listener;
 import com.rivanne.fix.FixCounters;
 import com.rivanne.fix.FixServer;
 import java.io.IOException;

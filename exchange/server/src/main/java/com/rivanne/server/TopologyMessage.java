@@ -3,8 +3,8 @@ package com.rivanne.server;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.NodeAddresses;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.NodeAddresses;
 
 /**
  * A request or response of {@link ServiceId#TOPOLOGY}.

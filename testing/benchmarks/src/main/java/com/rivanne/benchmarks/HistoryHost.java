@@ -3,7 +3,7 @@ package com.rivanne.benchmarks;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
-import com.rivanne.replication.testkit.FollowerReplica;
+import com.rivanne.replicationtestkit.FollowerReplica;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.WorkerKind;
 import java.io.IOException;

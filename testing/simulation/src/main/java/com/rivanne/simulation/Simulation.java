@@ -2,10 +2,10 @@ package com.rivanne.simulation;
 
 import static com.rivanne.simulation.check.Violations.checkRule;
 
+import com.rivanne.audit.Audit;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
-import com.rivanne.operator.audit.Audit;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;

@@ -2,8 +2,8 @@ package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.recovery.RecoveryPlan;
 import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.disk.MemoryDisk;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package com.rivanne.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
-import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.operator.status.GroupView;
+import com.rivanne.recovery.RecoveryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,14 +5,25 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.StreamSupport;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathFactory;
+import javax.xml.xpath.XPathNodes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.w3c.dom.Document;
+import org.w3c.dom.Node;
 
 /** The direction of module dependencies, and what keeps the simulation deterministic. */
 class ArchitectureTest {
@@ -28,6 +39,7 @@ class ArchitectureTest {
           resideOutsideOfPackages(
               "com.rivanne.cli..",
               "com.rivanne.client..",
+              "com.rivanne.configuration..",
               "com.rivanne.console..",
               "com.rivanne.deployment..",
               "com.rivanne.fix..",
@@ -38,6 +50,37 @@ class ArchitectureTest {
               "com.rivanne.verification..",
               "com.rivanne.storage.local..",
               "com.rivanne.transport.netty.."));
+
+  private static final Path PROJECT_DIRECTORY = Path.of("../..");
+  private static final List<String> LAYERS =
+      List.of("common", "consensus", "exchange", "tools", "testing");
+
+  /** Main code compiles against these dependencies alone, so the order holds for imports too. */
+  @ParameterizedTest
+  @MethodSource("listModules")
+  void shouldDependOnNoHigherLayer(Path module) throws Exception {
+    List<String> allowedArtifacts =
+        listModules().stream()
+            .filter(other -> getLayerIndex(other) <= getLayerIndex(module))
+            .map(other -> "rivanne-" + other.getFileName())
+            .toList();
+
+    assertThat(
+            queryPom(module, "//dependency[groupId='com.rivanne'][not(scope='test')]/artifactId"))
+        .isSubsetOf(allowedArtifacts);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listModules")
+  void shouldNamePackagesAfterTheirModule(Path module) throws Exception {
+    Path sourceDirectory = PROJECT_DIRECTORY.resolve(module).resolve("src/main/java/com/rivanne");
+    String name = module.getFileName().toString();
+
+    assertThat(queryPom(module, "/project/artifactId")).containsExactly("rivanne-" + name);
+    if (Files.exists(sourceDirectory)) {
+      assertThat(sourceDirectory.toFile().list()).containsExactly(name.replace("-", ""));
+    }
+  }
 
   @Test
   void shouldHaveNoCycleBetweenModules() {
@@ -82,7 +125,7 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** In particular, the audit in {@code operator} can share no code with netting. */
+  /** In particular, the audit shares no code with netting, nor the checker with any server. */
   @ParameterizedTest
   @CsvSource(
       textBlock =
@@ -100,11 +143,15 @@ class ArchitectureTest {
           gateway,        codec|protocol|transport|replicationapi|cluster
           operator,       codec|protocol|transport|replicationapi|cluster
           web,            codec|protocol|transport|replicationapi|cluster|client|gateway|operator
-          console,        codec|protocol|replicationapi|cluster
+          audit,          codec|protocol|transport|replicationapi|cluster|operator
+          recovery,       codec|protocol|transport|replicationapi|cluster|operator
+          verification,   codec|protocol|transport|client
+          console,        console
+          collections,    protocol
           settlement,     codec|protocol|replicationapi|cluster|storage
           replication,    codec|transport|replicationapi|storage|raft
-          history,        codec|protocol|transport|replicationapi|cluster|storage|replication
-          matching,       codec|protocol|transport|cluster|storage|replication|history|settlement
+          history,        codec|protocol|transport|replicationapi|cluster|storage|replication|collections
+          matching,       codec|protocol|transport|cluster|storage|replication|history|settlement|collections
           """)
   void shouldDependOnlyOnLowerModules(String module, String allowedModules) {
     noClasses()
@@ -164,5 +211,25 @@ class ArchitectureTest {
   @Test
   void shouldHaveNoMutableStaticFieldInDeterministicCode() {
     fields().that().areStatic().should().beFinal().check(DETERMINISTIC);
+  }
+
+  private static List<Path> listModules() throws Exception {
+    return queryPom(Path.of(""), "/project/modules/module").stream().map(Path::of).toList();
+  }
+
+  private static int getLayerIndex(Path module) {
+    String layer = module.getName(0).toString();
+    assertThat(LAYERS).contains(layer);
+    return LAYERS.indexOf(layer);
+  }
+
+  private static List<String> queryPom(Path module, String expression) throws Exception {
+    Document pom =
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(PROJECT_DIRECTORY.resolve(module).resolve("pom.xml").toFile());
+    XPathNodes nodes =
+        XPathFactory.newInstance().newXPath().evaluateExpression(expression, pom, XPathNodes.class);
+    return StreamSupport.stream(nodes.spliterator(), false).map(Node::getTextContent).toList();
   }
 }

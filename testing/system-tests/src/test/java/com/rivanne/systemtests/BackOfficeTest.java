@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.InstrumentFile;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.InstrumentFile;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.operator.status.NodeReport;

@@ -2,10 +2,10 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.DeferredFormats;
-import com.rivanne.deployment.Deployment;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.DeferredFormats;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.orchestration.ClusterSetup;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;

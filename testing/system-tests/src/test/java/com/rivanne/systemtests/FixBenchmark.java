@@ -2,7 +2,7 @@ package com.rivanne.systemtests;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import com.rivanne.fix.CustomTags;
 import java.io.IOException;
 import java.nio.file.Path;

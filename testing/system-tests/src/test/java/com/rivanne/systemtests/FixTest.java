@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -9,7 +9,7 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.ReportListener;
 import com.rivanne.client.RivanneClient;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.SessionError;

@@ -2,15 +2,15 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.ConfigurationCopy;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.Listener;
-import com.rivanne.deployment.NodeAddresses;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.ConfigurationCopy;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
+import com.rivanne.configuration.NodeAddresses;
+import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.deployment.security.CertificateAuthority;
-import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Files;

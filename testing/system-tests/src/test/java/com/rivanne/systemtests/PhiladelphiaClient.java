@@ -7,7 +7,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXMessageListener;
 import com.paritytrading.philadelphia.FIXVersion;
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.StatusRequest;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.orchestration.OperatorConnection;

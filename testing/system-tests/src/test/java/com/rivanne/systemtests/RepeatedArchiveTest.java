@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.rivanne.cli.Main;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.ShardClient;

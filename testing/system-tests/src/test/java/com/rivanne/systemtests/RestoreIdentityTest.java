@@ -3,7 +3,7 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DivergedArchives;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package com.rivanne.systemtests;
 
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.Listener;
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -2,8 +2,8 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.deployment.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.FileSystem;

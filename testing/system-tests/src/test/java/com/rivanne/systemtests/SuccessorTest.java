@@ -3,10 +3,10 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.Listener;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.TopologyEditor;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.TopologyEditor;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import com.rivanne.orchestration.OperatorConnection;

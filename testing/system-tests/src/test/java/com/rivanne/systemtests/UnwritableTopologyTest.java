@@ -3,9 +3,9 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.ConfigurationCopy;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.ConfigurationCopy;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package com.rivanne.archive;
 
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
-import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.ShardClient;
 import com.rivanne.storage.Directory;

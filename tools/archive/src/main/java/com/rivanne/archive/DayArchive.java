@@ -1,5 +1,7 @@
 package com.rivanne.archive;
 
+import com.rivanne.audit.AuditReport;
+import com.rivanne.audit.DayAudit;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.ledger.BalancesPage;
@@ -10,8 +12,6 @@ import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.history.StoredEvents;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
-import com.rivanne.operator.audit.AuditReport;
-import com.rivanne.operator.audit.DayAudit;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.read.HistorySource;
 import com.rivanne.operator.read.LedgerReader;

@@ -1,8 +1,8 @@
 package com.rivanne.cli;
 
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.console.ExitCode;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package com.rivanne.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.console.ExitCode;
-import com.rivanne.deployment.ClusterDirectory;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
 package com.rivanne.matching.book;
 
 import com.rivanne.codec.BitMixer;
-import com.rivanne.history.pool.ClientOrderIdPool;
-import com.rivanne.history.pool.RecordPool;
+import com.rivanne.collections.ClientOrderIdPool;
+import com.rivanne.collections.RecordPool;
 import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;

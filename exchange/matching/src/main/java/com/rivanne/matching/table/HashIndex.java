@@ -1,6 +1,6 @@
 package com.rivanne.matching.table;
 
-import com.rivanne.history.pool.RecordPool;
+import com.rivanne.collections.RecordPool;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 

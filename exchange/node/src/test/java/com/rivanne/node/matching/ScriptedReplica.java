@@ -3,7 +3,7 @@ package com.rivanne.node.matching;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.replication.StateMachine;
-import com.rivanne.replication.testkit.FollowerReplica;
+import com.rivanne.replicationtestkit.FollowerReplica;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayDeque;

@@ -2,12 +2,12 @@ package com.rivanne.cli.backup;
 
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.codec.Sha256;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.ConfigurationCopy;
-import com.rivanne.deployment.DurableFiles;
-import com.rivanne.deployment.security.CertificateFiles;
-import com.rivanne.deployment.security.InitialCredentials;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.ConfigurationCopy;
+import com.rivanne.configuration.DurableFiles;
+import com.rivanne.configuration.security.CertificateFiles;
+import com.rivanne.configuration.security.InitialCredentials;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.local.FileStatus;

@@ -1,6 +1,6 @@
 package com.rivanne.cli.common;
 
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import java.io.PrintWriter;
 import java.util.Objects;
 import java.util.concurrent.Callable;

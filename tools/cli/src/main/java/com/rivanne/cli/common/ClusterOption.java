@@ -1,6 +1,6 @@
 package com.rivanne.cli.common;
 
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

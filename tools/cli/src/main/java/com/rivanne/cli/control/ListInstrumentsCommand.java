@@ -4,7 +4,7 @@ import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
-import com.rivanne.deployment.InstrumentFile;
+import com.rivanne.configuration.InstrumentFile;
 import com.rivanne.operator.control.InstrumentStates;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;

@@ -2,6 +2,7 @@ package com.rivanne.cli.day;
 
 import com.rivanne.archive.Archiver;
 import com.rivanne.archive.DayArchive;
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.cli.history.AuditRunner;
@@ -10,7 +11,6 @@ import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.ArchivedException;
-import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.storage.Directory;

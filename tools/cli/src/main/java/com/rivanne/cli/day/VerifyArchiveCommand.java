@@ -1,6 +1,7 @@
 package com.rivanne.cli.day;
 
 import com.rivanne.archive.DayArchive;
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.history.ArchivePaths;
@@ -9,7 +10,6 @@ import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.output.RowWriter;
-import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.storage.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,15 +1,15 @@
 package com.rivanne.cli.demo;
 
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.history.AuditRunner;
 import com.rivanne.cli.local.PlanOptions;
 import com.rivanne.cli.status.DashboardCommand;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.console.ExitCode;
-import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.load.LoadReport;
 import com.rivanne.load.workload.Workload;
-import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.orchestration.temporary.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package com.rivanne.cli.demo;
 
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.load.LoadProgress;
 import com.rivanne.load.PhaseReport;
-import com.rivanne.operator.audit.AuditReport;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package com.rivanne.cli.demo;
 
+import com.rivanne.audit.AuditReport;
 import com.rivanne.load.LoadReport;
-import com.rivanne.operator.audit.AuditReport;
 import java.util.ArrayList;
 import java.util.List;
 

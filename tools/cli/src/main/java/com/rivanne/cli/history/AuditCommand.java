@@ -1,12 +1,12 @@
 package com.rivanne.cli.history;
 
+import com.rivanne.audit.AuditReport;
+import com.rivanne.audit.Finding;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.output.OutputFormat;
-import com.rivanne.operator.audit.AuditReport;
-import com.rivanne.operator.audit.Finding;
 import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
 import java.util.LinkedHashMap;

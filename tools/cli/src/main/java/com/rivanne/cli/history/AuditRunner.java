@@ -1,8 +1,8 @@
 package com.rivanne.cli.history;
 
+import com.rivanne.audit.Audit;
+import com.rivanne.audit.AuditReport;
 import com.rivanne.operator.OperatorSession;
-import com.rivanne.operator.audit.Audit;
-import com.rivanne.operator.audit.AuditReport;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -1,7 +1,7 @@
 package com.rivanne.cli.history;
 
 import com.rivanne.cli.common.ReadTimeoutOption;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.HistorySource;

@@ -1,10 +1,10 @@
 package com.rivanne.cli.history;
 
 import com.rivanne.codec.Sha256;
+import com.rivanne.configuration.DurableFiles;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
-import com.rivanne.deployment.DurableFiles;
 import com.rivanne.operator.statement.ControlTotals;
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.storage.local.FileStatus;

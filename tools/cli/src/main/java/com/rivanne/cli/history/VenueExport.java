@@ -2,9 +2,9 @@ package com.rivanne.cli.history;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.history.FillSelection;
+import com.rivanne.configuration.DurableFiles;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.OutputFormat;
-import com.rivanne.deployment.DurableFiles;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.read.FillStream;
 import com.rivanne.operator.read.HistorySource;

@@ -1,9 +1,9 @@
 package com.rivanne.cli.load;
 
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.FatalErrors;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.security.CertificateFiles;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.transport.netty.NettyHost;

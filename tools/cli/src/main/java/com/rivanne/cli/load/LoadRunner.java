@@ -1,9 +1,9 @@
 package com.rivanne.cli.load;
 
 import com.rivanne.client.ClientCredential;
+import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
-import com.rivanne.deployment.ClusterDirectory;
 import com.rivanne.load.ClusterAccess;
 import com.rivanne.load.JoinedProcesses;
 import com.rivanne.load.LoadException;

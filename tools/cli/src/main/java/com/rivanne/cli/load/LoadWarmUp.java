@@ -2,7 +2,7 @@ package com.rivanne.cli.load;
 
 import com.rivanne.cli.warmup.StallingLoad;
 import com.rivanne.client.ClientCredential;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import com.rivanne.load.LoadReport;
 import com.rivanne.load.warmup.PrivateVenue;
 import com.rivanne.load.workload.Phase;

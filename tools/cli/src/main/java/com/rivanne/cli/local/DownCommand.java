@@ -2,9 +2,9 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.console.ExitCode;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.LayoutGuard;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.LayoutGuard;
 import com.rivanne.orchestration.ClusterSetup;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.InstrumentFile;
 import com.rivanne.console.InputException;
-import com.rivanne.deployment.InstrumentFile;
 import com.rivanne.deployment.planning.ClusterPlan;
 import com.rivanne.deployment.planning.ShardPlacement;
 import com.rivanne.deployment.planning.VenuePlan;

@@ -2,9 +2,9 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cli.common.IgnoreColumnOption;
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.configuration.InstrumentFile;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.IgnoredColumns;
-import com.rivanne.deployment.InstrumentFile;
 import com.rivanne.deployment.planning.VenuePlan;
 import java.io.IOException;
 import java.nio.file.Path;

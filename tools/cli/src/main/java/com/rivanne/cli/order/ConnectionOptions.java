@@ -5,7 +5,7 @@ import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ClientException;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.RivanneClient;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

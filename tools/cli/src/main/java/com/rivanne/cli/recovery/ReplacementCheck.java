@@ -2,10 +2,10 @@ package com.rivanne.cli.recovery;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.console.CommandException;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.operator.recovery.RecoveryPlan;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.recovery.RecoveryPlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package com.rivanne.cli.status;
 
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
+import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.output.JsonOutput;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.Deployment;
-import com.rivanne.deployment.Listener;
-import com.rivanne.deployment.NodeAddresses;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

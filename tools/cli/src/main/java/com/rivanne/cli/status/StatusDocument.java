@@ -1,7 +1,7 @@
 package com.rivanne.cli.status;
 
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.PidFile;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.PidFile;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.NodeReport;

@@ -2,8 +2,8 @@ package com.rivanne.cli.topology;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.console.CommandException;
-import com.rivanne.deployment.Deployment;
 import com.rivanne.orchestration.NodeProcesses;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.orchestration.TopologyChange;

@@ -1,6 +1,7 @@
 package com.rivanne.cli.verification;
 
 import com.rivanne.archive.DayCommands;
+import com.rivanne.audit.AuditReport;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SecondsConverter;
@@ -10,14 +11,13 @@ import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
-import com.rivanne.deployment.Deployment;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.deployment.planning.ShardPlacement;
 import com.rivanne.load.LoadReport;
-import com.rivanne.operator.audit.AuditReport;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.orchestration.faults.FaultKind;

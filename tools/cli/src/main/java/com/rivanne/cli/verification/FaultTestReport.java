@@ -1,6 +1,6 @@
 package com.rivanne.cli.verification;
 
-import com.rivanne.operator.audit.AuditReport;
+import com.rivanne.audit.AuditReport;
 import com.rivanne.orchestration.faults.FaultSchedule;
 import com.rivanne.verification.check.Verdict;
 import java.util.List;

@@ -6,11 +6,11 @@ import com.rivanne.cli.CommandResult;
 import com.rivanne.cli.local.VenueOptions;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.ClusterFileReader;
-import com.rivanne.deployment.ClusterFileResolver;
-import com.rivanne.deployment.Deployment;
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.ClusterFileResolver;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.deployment.planning.DeploymentPlanner;
 import com.rivanne.deployment.planning.HostEntry;
 import com.rivanne.transport.Endpoint;
@@ -99,7 +99,7 @@ class DeployTest {
     String environment = Files.readString(getBundle("matching-2").root().resolve("node.env"));
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("@src/main/resources/node-jvm.options");
+    command.add("@../orchestration/src/main/resources/node-jvm.options");
     command.addAll(List.of(environment.split("\"", -1)[1].split(" ", -1)));
     command.addAll(List.of("-XX:MaxRAM=128g", "-Xms8m", "-XX:+PrintFlagsFinal", "-version"));
 

@@ -3,7 +3,7 @@ package com.rivanne.cli.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cli.CommandResult;
-import com.rivanne.deployment.ClusterDirectory;
+import com.rivanne.configuration.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

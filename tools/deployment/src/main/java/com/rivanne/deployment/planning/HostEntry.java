@@ -1,7 +1,7 @@
 package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.Role;
-import com.rivanne.deployment.Address;
+import com.rivanne.configuration.Address;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.FailureDomains;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.CsvReader;
 import com.rivanne.console.input.IgnoredColumns;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.FailureDomains;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

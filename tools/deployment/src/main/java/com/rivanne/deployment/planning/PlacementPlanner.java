@@ -1,9 +1,9 @@
 package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
-import com.rivanne.deployment.Deployment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

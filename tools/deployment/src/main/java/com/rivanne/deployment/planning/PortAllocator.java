@@ -1,10 +1,10 @@
 package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.Address;
+import com.rivanne.configuration.Listener;
+import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.console.CommandException;
-import com.rivanne.deployment.Address;
-import com.rivanne.deployment.Listener;
-import com.rivanne.deployment.NodeAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

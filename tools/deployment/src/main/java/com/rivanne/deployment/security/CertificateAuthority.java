@@ -1,10 +1,11 @@
 package com.rivanne.deployment.security;
 
-import static com.rivanne.deployment.ClusterDirectory.AUTHORITY_NAME;
+import static com.rivanne.configuration.ClusterDirectory.AUTHORITY_NAME;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.deployment.ClusterDirectory;
-import com.rivanne.deployment.Deployment;
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.math.BigInteger;

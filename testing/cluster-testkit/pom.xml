@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.rivanne</groupId>
+    <artifactId>rivanne-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>rivanne-cluster-testkit</artifactId>
+  <description>Scripted nodes, for tests of their clients</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-testkit</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,316 @@
+package com.rivanne.recovery;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.GroupNames;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.cluster.recovery.RecoveryTarget;
+import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.operator.OperatorException;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
+import com.rivanne.recovery.RecoveryPlan.Survivor;
+import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.replicationapi.RecoveryRequest.Step;
+import com.rivanne.replicationapi.RecoveryResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Restarts the groups in which a majority has lost its data, each from its most complete replica,
+ * but only if no settled epoch can change. See docs/recovery.md. Not for use on an event loop.
+ */
+public final class MajorityRecovery {
+  private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;
+  private static final Comparator<RecoveryResponse> LOG_ORDER =
+      Comparator.comparingLong(RecoveryResponse::lastLogTerm)
+          .thenComparingLong(RecoveryResponse::lastLogIndex);
+
+  private final RecoveryClient client;
+
+  public MajorityRecovery(OperatorSession session, FutureWaiter waiter, Duration stepTimeout) {
+    client = new RecoveryClient(session, waiter, stepTimeout);
+  }
+
+  /** Examines the cluster without changing any group's history. */
+  public RecoveryPlan createPlan() {
+    ClusterStatus status = client.collectStatus();
+    List<GroupView> lostShards =
+        status.getShards().stream().filter(GroupView::isMajorityLost).toList();
+    if (!status.getLedger().isMajorityLost()) {
+      return lostShards.isEmpty() ? createEmptyPlan(List.of()) : planShards(status, lostShards);
+    }
+    if (lostShards.isEmpty()) {
+      return planLedger(status);
+    }
+    return createEmptyPlan(
+        List.of(
+            "both the ledger and "
+                + GroupNames.getDisplayName(lostShards.getFirst().groupId())
+                + " have lost a majority, so nothing shows which epochs were settled"));
+  }
+
+  /**
+   * Makes each survivor the leader of its group, and leaves the venue closed to clients. After a
+   * failure, create a new plan.
+   */
+  public void executePlan(RecoveryPlan plan) {
+    if (!plan.refusals().isEmpty()) {
+      throw new IllegalArgumentException("the plan has refusals: " + plan.refusals());
+    }
+    // A shard may lose blocks and halts. The ledger closes the venue in its own first entry.
+    if (plan.survivors().stream().anyMatch(survivor -> survivor.groupId() != LEDGER)) {
+      client.closeVenue();
+    }
+    for (Survivor survivor : plan.survivors()) {
+      int groupId = survivor.groupId();
+      for (NodeConfig node : survivor.replicas()) {
+        client.runStep(node, new RecoveryRequest(Step.FENCE, groupId, survivor.round()));
+      }
+      if (groupId == LEDGER) {
+        fenceCuts(survivor.round(), plan.settledEpoch());
+      }
+      SettlementPosition position = survivor.decodePosition();
+      client.runStep(
+          survivor.node(),
+          new RecoveryRequest(
+              Step.FORCE_LEADERSHIP,
+              groupId,
+              survivor.round(),
+              survivor.state().lastLogTerm(),
+              survivor.state().lastLogIndex(),
+              new RecoveryTarget(
+                      position.sealedEpoch(),
+                      plan.settledEpoch(),
+                      survivor.calendar(),
+                      survivor.earlierCloses())
+                  .encode(),
+              survivor.keptIndex(),
+              position.getTotals(groupId, plan.settledEpoch()).fillCount(),
+              survivor.voters().stream().map(NodeConfig::id).toList()));
+    }
+    for (Survivor survivor : plan.survivors()) {
+      client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
+    }
+  }
+
+  /**
+   * The network can deliver a cut of a lost ledger leader at any time. Every ledger replica must
+   * have stored {@code round}, so that the fence also admits a leader that is not forced.
+   */
+  private void fenceCuts(long round, long settledEpoch) {
+    for (GroupView shard : client.collectStatus().getShards()) {
+      var request = new RecoveryRequest(Step.FENCE_CUTS, shard.groupId(), round);
+      long seenEpoch =
+          SettlementPosition.decode(client.runStepOnLeader(request, 0).encodedPosition())
+              .settledEpoch();
+      if (seenEpoch > settledEpoch) {
+        throw new OperatorException(
+            "shard %d has seen epoch %d settle since the plan was made; run 'rivanne recover' again"
+                .formatted(shard.groupId(), seenEpoch));
+      }
+    }
+  }
+
+  private RecoveryPlan planShards(ClusterStatus status, List<GroupView> lostShards) {
+    List<String> refusals = findUnresponsiveReplicas(status, lostShards);
+    if (status.getLedger().findLeader().isEmpty()) {
+      refusals.add("the ledger has no leader, so its settled epoch is unknown");
+    }
+    if (!refusals.isEmpty()) {
+      return createEmptyPlan(refusals);
+    }
+    // The ledger's leader may hold deltas from the lost replicas and settle them at any later time.
+    // Its successor receives deltas only from the replicas that remain.
+    long resignedTerm = client.runStepOnLeader(createRequest(Step.RESIGN, LEDGER), 0).term();
+    RecoveryResponse response =
+        client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
+    SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
+    List<Survivor> survivors =
+        lostShards.stream()
+            .map(shard -> selectSurvivor(status, shard, ledger.calendar(), List.of()))
+            .toList();
+    survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
+    return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
+  }
+
+  private static Optional<String> checkShard(Survivor survivor, SettlementPosition ledger) {
+    int shard = survivor.groupId();
+    long epoch = ledger.settledEpoch();
+    SettlementPosition position = survivor.decodePosition();
+    boolean hasSettledFills =
+        position.getTotals(shard, epoch).equals(ledger.getTotals(shard, epoch));
+    // The survivor seals the epochs that it lacks if they have no fills, unless it has no state.
+    if (position.sealedEpoch() < epoch && (!hasSettledFills || position.sealedEpoch() == 0)) {
+      return Optional.of(
+          "the best copy of shard %d, on %s, ends after epoch %d, but epoch %d is settled"
+              .formatted(shard, survivor.node().name(), position.sealedEpoch(), epoch));
+    }
+    if (!hasSettledFills) {
+      return Optional.of(
+          "the best copy of shard %d, on %s, has other fills than those settled through epoch %d"
+              .formatted(shard, survivor.node().name(), epoch));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * An epoch is a pure function of the shards' deltas. One that the survivor lacks therefore
+   * settles again with the same rows and hash, provided that every shard still has its delta.
+   * Epochs without fills need none.
+   */
+  private RecoveryPlan planLedger(ClusterStatus status) {
+    List<String> refusals = findUnresponsiveReplicas(status, List.of(status.getLedger()));
+    Map<Integer, SettlementPosition> positionsByShard = new TreeMap<>();
+    for (GroupView shard : status.getShards()) {
+      Optional<NodeConfig> leader = shard.findLeader();
+      if (leader.isEmpty()) {
+        refusals.add(
+            GroupNames.getDisplayName(shard.groupId())
+                + " has no leader, so its deltas are unknown");
+      } else {
+        var response =
+            client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
+        positionsByShard.put(
+            shard.groupId(), SettlementPosition.decode(response.encodedPosition()));
+      }
+    }
+    if (!refusals.isEmpty()) {
+      return createEmptyPlan(refusals);
+    }
+    SettlementPosition furthest =
+        Collections.max(
+            positionsByShard.values(), Comparator.comparingLong(SettlementPosition::settledEpoch));
+    Survivor survivor =
+        selectSurvivor(
+            status,
+            status.getLedger(),
+            new TradingCalendar(List.of(), furthest.schedule()),
+            furthest.listEarlierCloses());
+    SettlementPosition ledger = survivor.decodePosition();
+    long epoch = ledger.settledEpoch();
+    long discardedEpoch = furthest.settledEpoch();
+    boolean lacksOnlyEmptyEpochs =
+        epoch > 0
+            && canRepeatDayCommands(ledger, furthest)
+            && hasEqualTotals(ledger, positionsByShard, discardedEpoch);
+    if (epoch < discardedEpoch && !lacksOnlyEmptyEpochs) {
+      refusals.add(
+          "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"
+              .formatted(survivor.node().name(), epoch, discardedEpoch));
+    }
+    return new RecoveryPlan(List.of(survivor), Math.max(epoch, discardedEpoch), refusals);
+  }
+
+  /** A shard has forgotten the closes before that of its last archived day. */
+  private static boolean canRepeatDayCommands(SettlementPosition ledger, SettlementPosition shard) {
+    List<DaySchedule> closes = new ArrayList<>(shard.listEarlierCloses());
+    closes.add(shard.schedule());
+    DaySchedule known = ledger.schedule();
+    // Until its last epoch has settled, the survivor's close may be one that never committed.
+    boolean isKnownCloseConfirmed =
+        known.closeEpoch() <= ledger.settledEpoch()
+            || closes.stream().anyMatch(close -> isSameClose(close, known));
+    closes.removeIf(close -> close.closingDay() <= known.closingDay());
+    DaySchedule previous = known;
+    for (DaySchedule close : closes) {
+      long schedulingEpoch = close.getSchedulingEpoch();
+      if (close.closingDay() != previous.closingDay() + 1
+          || schedulingEpoch < Math.max(ledger.settledEpoch(), previous.closeEpoch())
+          || schedulingEpoch >= shard.settledEpoch()) {
+        return false;
+      }
+      previous = close;
+    }
+    return isKnownCloseConfirmed
+        && isSameClose(previous, shard.schedule())
+        && (closes.size() <= 1 || ledger.sealedCloses() != null)
+        && known.archivedDay() <= shard.schedule().archivedDay();
+  }
+
+  private static boolean isSameClose(DaySchedule first, DaySchedule second) {
+    return first.closingDay() == second.closingDay() && first.closeEpoch() == second.closeEpoch();
+  }
+
+  private static boolean hasEqualTotals(
+      SettlementPosition ledger, Map<Integer, SettlementPosition> positionsByShard, long epoch) {
+    return positionsByShard.entrySet().stream()
+        .allMatch(
+            shard ->
+                shard
+                    .getValue()
+                    .getTotals(shard.getKey(), epoch)
+                    .equals(ledger.getTotals(shard.getKey(), epoch)));
+  }
+
+  /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
+  private Survivor selectSurvivor(
+      ClusterStatus status,
+      GroupView group,
+      TradingCalendar calendar,
+      List<DaySchedule> earlierCloses) {
+    int groupId = group.groupId();
+    List<NodeConfig> replicas = group.listReplicas();
+    List<RecoveryResponse> logs =
+        replicas.stream()
+            .map(node -> client.runStep(node, createRequest(Step.DESCRIBE_LOG, groupId)))
+            .toList();
+    NodeConfig best = replicas.get(logs.indexOf(Collections.max(logs, LOG_ORDER)));
+    RecoveryResponse state = client.runStep(best, createRequest(Step.DRY_RUN, groupId));
+    long commitIndex = logs.stream().mapToLong(RecoveryResponse::commitIndex).max().orElseThrow();
+    // The ledger assigns no identifiers, so it can keep its uncommitted entries.
+    long keptIndex =
+        groupId == LEDGER ? state.lastLogIndex() : Math.min(commitIndex, state.lastLogIndex());
+    long highestTerm = logs.stream().mapToLong(RecoveryResponse::term).max().orElseThrow();
+    return new Survivor(
+        groupId,
+        best,
+        replicas,
+        selectVoters(status, group),
+        state,
+        keptIndex,
+        RecoveryRequest.computeNextRound(highestTerm),
+        calendar,
+        earlierCloses);
+  }
+
+  private static List<String> findUnresponsiveReplicas(
+      ClusterStatus status, List<GroupView> groups) {
+    return groups.stream()
+        .flatMap(group -> status.findUnresponsiveReplicas(group).stream())
+        .distinct()
+        .map(node -> node.name() + " is down and may hold newer data; start or replace it")
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /**
+   * A voter without a replica cannot be fenced, so the configured nodes take its place. Otherwise
+   * the forced leader could lack a majority, or commit without a second copy.
+   */
+  private static List<NodeConfig> selectVoters(ClusterStatus status, GroupView group) {
+    if (group.absentVoterIds().isEmpty()) {
+      return group.members();
+    }
+    List<Integer> configuredIds = status.getConfig().getReplicaNodeIds(group.groupId());
+    return group.listReplicas().stream()
+        .filter(node -> group.members().contains(node) || configuredIds.contains(node.id()))
+        .toList();
+  }
+
+  private static RecoveryPlan createEmptyPlan(List<String> refusals) {
+    return new RecoveryPlan(List.of(), 0, refusals);
+  }
+
+  private static RecoveryRequest createRequest(Step step, int groupId) {
+    return new RecoveryRequest(step, groupId, /* round= */ 0);
+  }
+}

@@ -1,0 +1,84 @@
+package com.rivanne.recovery;
+
+import com.rivanne.cluster.GroupNames;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.ServiceId;
+import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.OperatorException;
+import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.replicationapi.RecoveryRequest;
+import com.rivanne.replicationapi.RecoveryResponse;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Sends {@link RecoveryRequest}s and waits for their responses. Not for use on an event loop. */
+final class RecoveryClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final OperatorSession session;
+  private final FutureWaiter waiter;
+  private final Duration stepTimeout;
+
+  RecoveryClient(OperatorSession session, FutureWaiter waiter, Duration stepTimeout) {
+    this.session = session;
+    this.waiter = waiter;
+    this.stepTimeout = stepTimeout;
+  }
+
+  ClusterStatus collectStatus() {
+    return waiter.awaitResult(new StatusCollector(session, STATUS_TIMEOUT).collectStatus());
+  }
+
+  void closeVenue() {
+    waiter.awaitResult(new AccessClient(session, stepTimeout).closeVenue());
+  }
+
+  /** Repeats {@code request} until {@code node} reports it as done. */
+  RecoveryResponse runStep(NodeConfig node, RecoveryRequest request) {
+    return pollUntilDone(request, () -> Optional.of(sendRequest(node, request)));
+  }
+
+  /** Repeats {@code request} until a leader of {@code minTerm} or later reports it as done. */
+  RecoveryResponse runStepOnLeader(RecoveryRequest request, long minTerm) {
+    return pollUntilDone(
+        request,
+        () ->
+            collectStatus()
+                .getGroup(request.groupId())
+                .findLeader()
+                .map(leader -> sendRequest(leader, request))
+                .filter(response -> response.term() >= minTerm));
+  }
+
+  private RecoveryResponse pollUntilDone(
+      RecoveryRequest request, Supplier<Optional<RecoveryResponse>> attempt) {
+    EventLoop loop = session.getEventLoop();
+    long startNs = loop.getTimeNs();
+    while (loop.getTimeNs() - startNs < stepTimeout.toNanos()) {
+      Optional<RecoveryResponse> response = attempt.get().filter(RecoveryResponse::done);
+      if (response.isPresent()) {
+        return response.get();
+      }
+      waiter.awaitResult(AsyncLoop.waitFor(loop, POLL_INTERVAL));
+    }
+    throw new OperatorException(
+        "%s did not complete step %s within %d s; check 'rivanne status' and try again"
+            .formatted(
+                GroupNames.getDisplayName(request.groupId()),
+                request.step(),
+                stepTimeout.toSeconds()));
+  }
+
+  private RecoveryResponse sendRequest(NodeConfig node, RecoveryRequest request) {
+    Endpoint.Service endpoint =
+        session.getConfig().getEndpoint(node.id(), request.groupId(), ServiceId.RECOVERY);
+    return waiter.awaitResult(
+        session.sendRequest(endpoint, request::writeTo, RecoveryResponse::readFrom, stepTimeout));
+  }
+}
