@@ -4,5 +4,6 @@
 - [`audit` passed with a matching node down](audit-of-an-idle-shard.md)
 - [A lost ledger leader's cut arrived after a quick recovery](cuts-fenced-by-term.md)
 - [The ledger's leader counted a replica that applied no seals](ledger-connectivity-of-stale-replicas.md)
+- [Three leads about the majority of seal reports](seal-quorum-leads.md)
 - [A diverged replica's fills settled, or stopped the ledger](settlement-on-a-majority.md)
 - [Settlement counted the configured replicas, not the voters](settlement-quorum-of-voters.md)

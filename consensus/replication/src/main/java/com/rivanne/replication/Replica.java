@@ -69,6 +69,14 @@ public interface Replica {
     return false;
   }
 
+  /**
+   * Returns whether this leader has no majority without a voter that would need seconds to apply
+   * what is committed. It should then delay large proposals. No callback reports a change.
+   */
+  default boolean isMajoritySlow() {
+    return false;
+  }
+
   /** Returns whether the states of a connected voter have taken most of the heap that they may. */
   default boolean isStateNearHeapLimit() {
     return false;

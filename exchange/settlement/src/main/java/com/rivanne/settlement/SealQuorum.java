@@ -16,7 +16,7 @@ public record SealQuorum(List<Vote> votes) {
   /**
    * What one connection has reported. A node has two votes while its replica changes event loops.
    *
-   * @param voterIds the shard's voters according to this replica
+   * @param voterIds the shard's voters according to this replica, no older than its last seal
    * @param history starts at the epoch that the replica knows to be settled
    */
   public record Vote(int nodeId, List<Integer> voterIds, SealHistory history) {}
@@ -34,7 +34,12 @@ public record SealQuorum(List<Vote> votes) {
                     > voterIds.size());
   }
 
-  /** Returns the quorum's history from {@code firstEpoch}, or null if none agrees on that epoch. */
+  /**
+   * Returns the quorum's history from {@code firstEpoch}, or null if none agrees on that epoch.
+   *
+   * @param firstEpoch at least the ledger's settled epoch. No vote starts later, so one that lacks
+   *     an epoch lacks all later ones too.
+   */
   public @Nullable SealHistory findHistoryFrom(long firstEpoch) {
     NavigableMap<Long, FillTotals> totalsByEpoch = new TreeMap<>();
     List<Vote> agreeing = votes;

@@ -101,6 +101,9 @@ public final class CompatibilityMonitor {
     applyStalled = workerStalled && driver != null && driver.getHandle().isSuspended();
     haltIfIncompatible();
     raiseVersion();
+    if (driver != null) {
+      driver.getHandle().setMajoritySlow(raft.isLeader() && isMajoritySlow());
+    }
     if (++checkCount % CHECKS_PER_REPORT == 0) {
       sendReports();
     }
@@ -168,13 +171,31 @@ public final class CompatibilityMonitor {
             confirmed,
             checkLowSpaceVotersNeeded(),
             isConnectedToConsumer(context.nodeId()),
-            applyStalled);
+            applyStalled,
+            driver != null && driver.checkApplySlow());
     for (int peerId : listPeerIds()) {
       PeerNetwork.Route route = context.network().openRoute(peerId);
       if (route != null) {
         route.control().sendReport(groupId, report);
       }
     }
+  }
+
+  /** Without a slow voter, a missing majority is an outage that delayed proposals do not end. */
+  private boolean isMajoritySlow() {
+    List<Integer> voterIds = raft.getMembership().voterIds();
+    int fastCount = 0;
+    boolean hasSlowVoter = false;
+    for (int voterId : voterIds) {
+      ReplicaReport report = findReport(voterId);
+      if (report != null && report.applySlow()) {
+        hasSlowVoter = true;
+      } else if (voterId == binding.getContext().nodeId()
+          || (report != null && report.latest().index() > 0)) {
+        fastCount++;
+      }
+    }
+    return hasSlowVoter && 2 * fastCount <= voterIds.size();
   }
 
   /** A voter that returns replaces one without space only after it has applied what it missed. */

@@ -35,6 +35,7 @@ public final class ReplicaHandle implements Replica {
   private final Executor writer;
   private @Nullable TermRequest termRequest;
   private boolean proposalsPaused;
+  private boolean majoritySlow;
   private long appliedIndex;
   private int clusterVersion;
   private boolean suspended;
@@ -83,6 +84,10 @@ public final class ReplicaHandle implements Replica {
 
   void setClusterVersion(int clusterVersion) {
     this.clusterVersion = clusterVersion;
+  }
+
+  void setMajoritySlow(boolean slow) {
+    majoritySlow = slow;
   }
 
   boolean isVersionSupported() {
@@ -184,6 +189,11 @@ public final class ReplicaHandle implements Replica {
   @Override
   public boolean isDiskSpaceLow() {
     return voterDisks.hasCondition(DiskCondition.SPACE_LOW) && !voterDisks.hasWritableMajority();
+  }
+
+  @Override
+  public boolean isMajoritySlow() {
+    return majoritySlow;
   }
 
   @Override

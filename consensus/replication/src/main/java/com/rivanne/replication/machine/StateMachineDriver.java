@@ -20,7 +20,9 @@ public final class StateMachineDriver {
   private final NavigableMap<Long, Long> firstIndexByOutputCount = new TreeMap<>();
   private final DigestComparator digests = new DigestComparator();
   private final ByteReader payload = new ByteReader();
+  private final ApplyRate applyRate = new ApplyRate();
   private long appliedIndex;
+  private long totalAppliedBytes;
   private boolean entryPartlyApplied;
   private boolean reportedLeader;
   private int reportedLeaderId = Replica.NO_LEADER;
@@ -62,6 +64,15 @@ public final class StateMachineDriver {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  private long getBacklogBytes() {
+    return raft.getLogBytesAfter(appliedIndex) - raft.getLogBytesAfter(raft.getCommitIndex());
+  }
+
+  /** Returns whether the committed entries need seconds to apply. Call every 100 ms. */
+  boolean checkApplySlow() {
+    return applyRate.checkSlow(totalAppliedBytes, getBacklogBytes());
   }
 
   /** Returns whether the state is exactly that of {@link #getAppliedIndex}. */
@@ -120,6 +131,7 @@ public final class StateMachineDriver {
       appliedBytes += entry.length();
       handle.getReads().serveReads(appliedIndex);
     }
+    totalAppliedBytes += appliedBytes;
     return appliedBytes;
   }
 

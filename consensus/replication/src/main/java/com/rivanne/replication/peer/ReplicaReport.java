@@ -14,6 +14,7 @@ import com.rivanne.codec.ByteWriter;
  *     without voters that lack space
  * @param connectedToConsumer see {@code StateMachine.isConnectedToConsumer}
  * @param applyStalled whether the sender's state machine is suspended while a worker is stalled
+ * @param applySlow whether the sender would need seconds to apply its committed entries
  */
 public record ReplicaReport(
     int clusterVersion,
@@ -22,7 +23,8 @@ public record ReplicaReport(
     DigestSample confirmed,
     boolean needsLowSpaceVoters,
     boolean connectedToConsumer,
-    boolean applyStalled) {
+    boolean applyStalled,
+    boolean applySlow) {
 
   static ReplicaReport readFrom(ByteReader reader) {
     return new ReplicaReport(
@@ -32,7 +34,8 @@ public record ReplicaReport(
         DigestSample.readFrom(reader),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.hasRemaining() && reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 
   void writeTo(ByteWriter writer) {
@@ -43,5 +46,6 @@ public record ReplicaReport(
     writer.writeBoolean(needsLowSpaceVoters);
     writer.writeBoolean(connectedToConsumer);
     writer.writeBoolean(applyStalled);
+    writer.writeBoolean(applySlow);
   }
 }

@@ -165,7 +165,7 @@ final class SettlementLink implements ConnectionHandler {
     switch (message) {
       case SealReport report -> {
         recordReport(report);
-        listener.onSealReport(report.shard());
+        listener.onSealReport(report.status().shard());
       }
       case CutRefusal refusal -> listener.onCutRefusal(refusal.minLedgerTerm());
       case ShardDeparture departure -> historiesByShard.remove(departure.shard());
@@ -201,9 +201,11 @@ final class SettlementLink implements ConnectionHandler {
   }
 
   private void recordReport(SealReport report) {
-    SealHistory history = historiesByShard.get(report.shard());
+    int shard = report.status().shard();
+    statusesByShard.put(shard, report.status());
+    SealHistory history = historiesByShard.get(shard);
     if (history == null || history.getSealedEpoch() != report.history().getFirstEpoch()) {
-      historiesByShard.put(report.shard(), report.history());
+      historiesByShard.put(shard, report.history());
     } else {
       history.appendHistory(report.history());
       history.discardBefore(report.settledEpoch());

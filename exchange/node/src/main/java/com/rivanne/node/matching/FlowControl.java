@@ -8,7 +8,7 @@ import org.agrona.collections.IntArrayQueue;
  * requests wait outside the log, where they delay no seal and need no replay. Owned by the shard's
  * event loop.
  *
- * <p>A follower's lag never slows the leader; see journal/decisions/consensus/lagging-followers.md.
+ * <p>A minority's lag never slows the leader; see journal/decisions/consensus/lagging-followers.md.
  */
 final class FlowControl {
   static final long MAX_UNAPPLIED_BYTES = 1 << 20;

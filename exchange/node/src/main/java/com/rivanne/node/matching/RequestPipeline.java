@@ -103,11 +103,9 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return pendingRequestCount + admission.getQueuedRequestCount() >= MAX_PENDING_REQUESTS;
   }
 
-  /** Call periodically. Answers the requests that wait for a commit which the disks cannot take. */
-  void checkForFullDisk() {
-    if (!stopped && isBlockedByFullDisk()) {
-      proposeTask.requestRun();
-    }
+  /** Call periodically. Notices a full disk and the end of a slow majority, which have no event. */
+  void pollReplica() {
+    scheduleDueEntry();
   }
 
   /** Returns a condition that holds once every request admitted so far is answered. */
@@ -249,7 +247,8 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private boolean isEntryDue(int byteCount) {
     return (proposals.size() < config.maxEntriesInFlight()
             || byteCount >= config.targetEntryBytes())
-        && flowControl.canPropose();
+        && flowControl.canPropose()
+        && !replica.isMajoritySlow();
   }
 
   private boolean isAdmissionDue() {

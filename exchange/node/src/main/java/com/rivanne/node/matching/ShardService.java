@@ -179,7 +179,7 @@ final class ShardService implements Acceptor {
       ticksSincePing = 0;
       for (ShardLeader leader : leaders) {
         getChannel(leader).getFeed().announceDroppedFrame();
-        leader.getPipeline().checkForFullDisk();
+        leader.getPipeline().pollReplica();
       }
     }
 

@@ -99,7 +99,7 @@ public final class Sealer {
   public void onShardChange(SealableShard shard) {
     HostedShard hosted = shards.get(shard.getReplica().getGroupId());
     if (hosted != null) {
-      subscribers.forEach(subscriber -> subscriber.reportSeals(shard));
+      subscribers.forEach(subscriber -> subscriber.reportSeals(hosted));
       hosted.pacer().proposeSealIfDue();
     }
   }
@@ -173,7 +173,7 @@ public final class Sealer {
       sendStatus();
       if (!subscribers.contains(this)) {
         subscribers.add(this);
-        shards.values().forEach(hosted -> reportSeals(hosted.shard()));
+        shards.values().forEach(this::reportSeals);
       }
       for (HostedShard hosted : shards.values()) {
         long minLedgerTerm = hosted.shard().getMinLedgerTerm();
@@ -201,15 +201,15 @@ public final class Sealer {
       new ShardDeparture(shardNumber).send(connection);
     }
 
-    private void reportSeals(SealableShard shard) {
-      int shardNumber = shard.getReplica().getGroupId();
-      ShardEpochs epochs = shard.getEpochs();
+    private void reportSeals(HostedShard hosted) {
+      int shardNumber = hosted.shard().getReplica().getGroupId();
+      ShardEpochs epochs = hosted.shard().getEpochs();
       long reportedEpoch = reportedEpochs.getOrDefault(shardNumber, -1L);
       if (epochs.getSealedEpoch() > reportedEpoch) {
         reportedEpochs.put(shardNumber, epochs.getSealedEpoch());
         long settledEpoch = epochs.getSettledEpoch();
         SealHistory history = epochs.getHistoryFrom(Math.max(reportedEpoch, settledEpoch));
-        new SealReport(shardNumber, settledEpoch, history).send(connection);
+        new SealReport(hosted.getStatus(), settledEpoch, history).send(connection);
       }
     }
   }

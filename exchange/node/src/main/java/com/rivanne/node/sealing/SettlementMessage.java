@@ -13,7 +13,7 @@ import java.util.List;
 
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
-  int VERSION = 4;
+  int VERSION = 5;
 
   /** A connection with more unsent bytes has a peer that stopped reading, and is closed. */
   long MAX_QUEUED_BYTES = 256L << 20;
@@ -47,7 +47,8 @@ public sealed interface SettlementMessage {
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
       case SealReport.TYPE ->
-          new SealReport(frame.readVarInt(), frame.readVarLong(), SealHistory.readFrom(frame));
+          new SealReport(
+              ShardStatus.readFrom(frame), frame.readVarLong(), SealHistory.readFrom(frame));
       case ShardDeparture.TYPE -> new ShardDeparture(frame.readVarInt());
       case DeltaRequest.TYPE -> new DeltaRequest(frame.readVarInt(), frame.readVarLong());
       case DeltaPart.TYPE ->
@@ -147,16 +148,17 @@ public sealed interface SettlementMessage {
   /**
    * The seals that a replica has applied since its last report on this connection.
    *
+   * @param status as of this report, so that no seal counts under voters from before it
    * @param settledEpoch the replica has discarded its deltas through this epoch
    */
-  record SealReport(int shard, long settledEpoch, SealHistory history)
+  record SealReport(ShardStatus status, long settledEpoch, SealHistory history)
       implements SettlementMessage {
     private static final int TYPE = 3;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeVarInt(shard);
+      status.writeTo(writer);
       writer.writeVarLong(settledEpoch);
       history.writeTo(writer);
     }

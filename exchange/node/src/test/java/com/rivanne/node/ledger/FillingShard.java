@@ -10,6 +10,8 @@ import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.settlement.ShardEpochs;
+import com.rivanne.transport.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -19,6 +21,9 @@ final class FillingShard implements StateMachine, SealableShard {
   private final Sealer sealer;
   private final ShardEpochs epochs;
   private final BiConsumer<Fill, Long> fillObserver;
+  private EventLoop loop;
+  private Duration applyDuration = Duration.ZERO;
+  private long delayedIndex;
 
   /** A fill whose fields follow from its unique {@code number}. Its instrument ID is its shard. */
   record Fill(int shard, int number) {
@@ -46,10 +51,19 @@ final class FillingShard implements StateMachine, SealableShard {
     this.fillObserver = fillObserver;
   }
 
-  void proposeFill(int number) {
+  void setApplyDuration(EventLoop timerLoop, Duration duration) {
+    loop = timerLoop;
+    applyDuration = duration;
+  }
+
+  void proposeFill(int number, int paddingBytes) {
+    if (replica.isMajoritySlow()) {
+      return;
+    }
     ByteWriter entry = new ByteWriter();
     entry.writeBoolean(false);
     entry.writeVarInt(number);
+    entry.writeBytes(new byte[paddingBytes]);
     replica.proposeEntry(entry.toByteArray());
   }
 
@@ -65,6 +79,11 @@ final class FillingShard implements StateMachine, SealableShard {
   @Override
   public boolean applyEntry(long index, long term, ByteReader entry) {
     boolean isSeal = entry.readBoolean();
+    if (!isSeal && applyDuration.isPositive() && index != delayedIndex) {
+      delayedIndex = index;
+      loop.schedule(applyDuration.toNanos(), replica::resumeApply);
+      return false;
+    }
     if (isSeal) {
       epochs.sealEpochs(entry.readVarLong(), entry.readVarLong());
       sealer.onShardChange(this);

@@ -61,7 +61,7 @@ final class SettlementCluster {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final long FILL_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final ReplicationConfig REPLICATION =
+  private static final ReplicationConfig SMALL_REPLICATION =
       new ReplicationConfig(new WalConfig(16 << 10, 128 << 10), 2048, 1024, 0, false);
   private static final ClusterConfig CONFIG =
       new ClusterConfig(
@@ -73,6 +73,7 @@ final class SettlementCluster {
           300);
 
   final Simulator simulator;
+  private final ReplicationConfig replication;
   private final MemoryDisk[] disks = new MemoryDisk[NODE_COUNT];
   private final SimulatedHost[] hosts = new SimulatedHost[NODE_COUNT];
   private final Replica[] replicas = new Replica[NODE_COUNT];
@@ -82,10 +83,16 @@ final class SettlementCluster {
   private final EventLoop readerLoop;
   private final Map<Integer, ClusterConfig> configsByNodeId = new HashMap<>();
   private int proposedFillCount;
+  private int fillEntryBytes;
 
   private record RowKey(long epoch, int firm, int asset) {}
 
   SettlementCluster(long seed) {
+    this(seed, SMALL_REPLICATION);
+  }
+
+  SettlementCluster(long seed, ReplicationConfig replication) {
+    this.replication = replication;
     simulator = new Simulator(seed);
     readerLoop = simulator.startClient(1).getEventLoop(0);
     IntStream.range(0, NODE_COUNT).forEach(this::startOnNewDisk);
@@ -95,7 +102,7 @@ final class SettlementCluster {
   /** Starts a node as a member of a newly created cluster. */
   void startOnNewDisk(int nodeId) {
     disks[nodeId] = new MemoryDisk(nodeId);
-    DataDirectory.formatDirectory(disks[nodeId].getRoot(), CONFIG, nodeId, REPLICATION.wal());
+    DataDirectory.formatDirectory(disks[nodeId].getRoot(), CONFIG, nodeId, replication.wal());
     startNode(nodeId);
   }
 
@@ -103,7 +110,7 @@ final class SettlementCluster {
     SimulatedHost host = simulator.startNode(nodeId, 1);
     hosts[nodeId] = host;
     var node =
-        new RecoveredNode(host, disks[nodeId].getRoot(), createView(nodeId), nodeId, REPLICATION);
+        new RecoveredNode(host, disks[nodeId].getRoot(), createView(nodeId), nodeId, replication);
     host.getEventLoop(0).execute(() -> new ReplicaHost(host, 0, node, createRole(nodeId)));
   }
 
@@ -115,10 +122,28 @@ final class SettlementCluster {
   }
 
   /** Makes {@code replicaIds} the replicas of shard 0 in the configuration of {@code nodeIds}. */
-  void placeFirstShard(List<Integer> replicaIds, List<Integer> nodeIds) {
+  void placeFirstShard(int revision, List<Integer> replicaIds, List<Integer> nodeIds) {
     ClusterConfig config =
-        CONFIG.withTopology(1, CONFIG.nodes(), List.of(replicaIds, SHARD_NODES.get(1)));
+        CONFIG.withTopology(revision, CONFIG.nodes(), List.of(replicaIds, SHARD_NODES.get(1)));
     nodeIds.forEach(nodeId -> configsByNodeId.put(nodeId, config));
+  }
+
+  /** Pads each later fill's entry to {@code entryBytes}. */
+  void setFillEntryBytes(int entryBytes) {
+    fillEntryBytes = entryBytes;
+  }
+
+  /** Suspends the replica of {@code nodeId} for {@code duration} before each fill. */
+  void setApplyDuration(int nodeId, Duration duration) {
+    shards[nodeId].setApplyDuration(hosts[nodeId].getEventLoop(0), duration);
+  }
+
+  List<Integer> getVoterIds(int nodeId) {
+    return replicas[nodeId].getVoterIds();
+  }
+
+  long getSealedEpoch(int nodeId) {
+    return shards[nodeId] == null ? 0 : getEpochs(nodeId).getSealedEpoch();
   }
 
   SimulatedHost getHost(int nodeId) {
@@ -273,7 +298,7 @@ final class SettlementCluster {
 
   private void proposeFill(int nodeId) {
     if (shards[nodeId] != null) {
-      shards[nodeId].proposeFill(++proposedFillCount);
+      shards[nodeId].proposeFill(++proposedFillCount, fillEntryBytes);
     }
   }
 

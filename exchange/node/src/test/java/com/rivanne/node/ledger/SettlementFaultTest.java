@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CalendarResponse;
+import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.settlement.DivergenceException;
+import com.rivanne.storage.wal.WalConfig;
 import com.rivanne.transport.WorkerKind;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +27,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SettlementFaultTest {
   private static final List<Integer> FIRST_SHARD_NODES = SHARD_NODES.getFirst();
   private static final int JOINING_NODE = SHARD_NODES.getLast().getLast();
+  // With the default snapshotLogBytes, a follower does not skip its backlog by a download.
+  private static final ReplicationConfig RARE_SNAPSHOTS =
+      new ReplicationConfig(
+          new WalConfig(1 << 20, 128 << 20),
+          ReplicationConfig.DEFAULT.snapshotLogBytes(),
+          64 << 10,
+          0,
+          false);
 
   @Property(seed = "1", tries = 10, shrinking = ShrinkingMode.OFF)
   void shouldSettleEveryFillOnceWhenLeadersDieInMidEpoch(@ForAll long seed) {
@@ -146,7 +156,7 @@ class SettlementFaultTest {
     SettlementCluster cluster = new SettlementCluster(1);
     cluster.killNode(JOINING_NODE);
     cluster.placeFirstShard(
-        List.of(5, 6, 7, JOINING_NODE), IntStream.range(0, NODE_COUNT).boxed().toList());
+        1, List.of(5, 6, 7, JOINING_NODE), IntStream.range(0, NODE_COUNT).boxed().toList());
     cluster.killNode(6);
 
     assertRecovery(cluster);
@@ -155,12 +165,85 @@ class SettlementFaultTest {
   @Test
   void shouldNotSettleOnOneOfThreeVotersWhenOneReplicaIsConfigured() {
     SettlementCluster cluster = new SettlementCluster(1);
-    cluster.placeFirstShard(List.of(5), LEDGER_NODES);
+    cluster.placeFirstShard(1, List.of(5), LEDGER_NODES);
     cluster.runForMillis(500);
 
     cluster.getEpochs(cluster.awaitLeader(FIRST_SHARD_NODES)).addFill(0, 1, 2, 100, 5);
 
     assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldNotSettleOnAFormerSoleVoterWhoseStatusIsOutdated() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    List<Integer> allNodes = IntStream.range(0, NODE_COUNT).boxed().toList();
+    cluster.placeFirstShard(1, List.of(5), allNodes);
+    cluster.runUntil(() -> cluster.getVoterIds(5).equals(List.of(5)));
+    cluster.runForMillis(500);
+    // Node 5 answers no cut with a status, but reports the seals of the cuts that its peers relay.
+    LEDGER_NODES.forEach(nodeId -> cluster.simulator.getNetwork().blockTraffic(nodeId, 5));
+    cluster.placeFirstShard(2, FIRST_SHARD_NODES, allNodes);
+    cluster.runUntil(() -> cluster.getVoterIds(5).size() == 3);
+    cluster.runForMillis(500);
+
+    cluster.getEpochs(5).addFill(0, 1, 2, 100, 5);
+    cluster.runForMillis(500);
+    cluster.simulator.getNetwork().healPartitions();
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldSettleUnderANewLedgerLeaderWhileTheOnlyFollowerInstallsASnapshot() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cluster.killNode(6);
+    cluster.runForMillis(20_000);
+    int ledgerLeaderId = cluster.awaitLeader(LEDGER_NODES);
+
+    cluster.startNode(6);
+    long staleEpoch = cluster.getSettledEpoch() - 150;
+    cluster.runUntil(() -> cluster.getSealedEpoch(6) > staleEpoch);
+    cluster.killNode(ledgerLeaderId);
+    cluster.runForMillis(100);
+    cluster.killNode(7);
+    cluster.runForMillis(2000);
+    cluster.startNode(ledgerLeaderId);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldKeepOtherShardsOpenWhileTheOnlyFollowerAppliesSlowly() {
+    SettlementCluster cluster = new SettlementCluster(1, RARE_SNAPSHOTS);
+    cluster.setFillEntryBytes(32 << 10);
+    cluster.killNode(7);
+    int followerId = cluster.awaitLeader(List.of(5, 6)) == 5 ? 6 : 5;
+    long fillCount = cluster.awaitLeaderEpochs(0).getFillCount();
+
+    // A fifth of the offered rate.
+    cluster.setApplyDuration(followerId, Duration.ofMillis(100));
+
+    for (int step = 0; step < 300; step++) {
+      cluster.runForMillis(100);
+      assertThat(cluster.awaitLeaderEpochs(1).isWindowFull()).isFalse();
+    }
+    assertThat(cluster.awaitLeaderEpochs(0).getFillCount() - fillCount).isGreaterThan(270);
+    cluster.setApplyDuration(followerId, Duration.ZERO);
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldNotSlowALeaderForAMinorityThatAppliesSlowly() {
+    SettlementCluster cluster = new SettlementCluster(1, RARE_SNAPSHOTS);
+    cluster.setFillEntryBytes(32 << 10);
+    int followerId = cluster.awaitLeader(FIRST_SHARD_NODES) == 5 ? 6 : 5;
+    long fillCount = cluster.awaitLeaderEpochs(0).getFillCount();
+
+    cluster.setApplyDuration(followerId, Duration.ofMillis(100));
+    cluster.runForMillis(6000);
+
+    assertThat(cluster.awaitLeaderEpochs(0).getFillCount() - fillCount).isGreaterThan(295);
+    cluster.assertNormalPace();
   }
 
   @Test

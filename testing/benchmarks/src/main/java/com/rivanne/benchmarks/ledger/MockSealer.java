@@ -48,10 +48,12 @@ final class MockSealer implements ConnectionHandler {
   private void sendStatus(Connection connection) {
     long sealedEpoch = progress.takeSample().sealedEpoch();
     List<ShardStatus> statuses =
-        deltasByShard.keySet().stream()
-            .map(shard -> new ShardStatus(shard, sealedEpoch, config.getReplicaNodeIds(shard)))
-            .toList();
+        deltasByShard.keySet().stream().map(shard -> createStatus(shard, sealedEpoch)).toList();
     new LoopStatus(statuses).send(connection);
+  }
+
+  private ShardStatus createStatus(int shard, long sealedEpoch) {
+    return new ShardStatus(shard, sealedEpoch, config.getReplicaNodeIds(shard));
   }
 
   private void handleCut(Connection connection, Cut cut) {
@@ -64,7 +66,9 @@ final class MockSealer implements ConnectionHandler {
       deltasByShard.forEach(
           (shard, delta) ->
               new SealReport(
-                      shard, cut.settledEpoch(), delta.createHistory(firstEpoch, sealedEpoch))
+                      createStatus(shard, sealedEpoch),
+                      cut.settledEpoch(),
+                      delta.createHistory(firstEpoch, sealedEpoch))
                   .send(connection));
     }
   }
