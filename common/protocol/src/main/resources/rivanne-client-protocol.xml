@@ -74,7 +74,7 @@
     <field name="firm" id="6" type="int32"/>
     <field name="instrumentId" id="7" type="uint16" description="A shard if shardWide is 1"/>
     <field name="shardWide" id="12" type="uint8" description="1 in a mass cancel for every instrument of a shard, otherwise 0"/>
-    <field name="options" id="13" type="uint8" description="Bits 0-1 self-trade prevention, 2 cancel or mass cancel of one side, 6-7 source of tradingDay"/>
+    <field name="options" id="13" type="uint8" description="Bits 0-1 self-trade prevention, 2 cancel or mass cancel of one side, 3 an extension follows the texts, 6-7 source of tradingDay"/>
     <field name="tradingDay" id="8" type="uint16"/>
     <field name="attributes" id="9" type="uint8"
            description="Bits 0-1 action, 2 side, 3 type, 4-5 time in force, 6 post-only, 7 requires predecessor"/>

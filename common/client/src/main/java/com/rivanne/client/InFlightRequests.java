@@ -1,6 +1,8 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExtensionCodec;
+import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
@@ -40,6 +42,8 @@ final class InFlightRequests {
   private long[] terms = new long[TERM_WORDS * INITIAL_CAPACITY];
   // Empty until an ID is text.
   private byte[] texts = {};
+  // Empty until a request has an extension.
+  private long[] extensions = {};
   private int capacity = INITIAL_CAPACITY;
   private int requestCount;
   private int lastSlot;
@@ -106,9 +110,12 @@ final class InFlightRequests {
         .setInstrumentId((int) terms[offset + FIRM_AND_INSTRUMENT])
         .setDayStamp((int) (terms[offset + DAY_AND_ATTRIBUTES] >> Integer.SIZE))
         .setAttributes(attributes)
-        .setOptions(attributes >> Byte.SIZE)
+        .setOptions((attributes >> Byte.SIZE) & ~ExtensionCodec.OPTIONS_FLAG)
         .setPrice(terms[offset + PRICE])
         .setQuantity(terms[offset + QUANTITY]);
+    if (((attributes >> Byte.SIZE) & ExtensionCodec.OPTIONS_FLAG) != 0) {
+      pending.request.loadExtension(extensions, ExtensionField.COUNT * slot);
+    }
     loadId(slot, 0, pending.request.getClientOrderId());
     loadId(slot, 1, pending.request.getOriginalClientOrderId());
     return pending;
@@ -116,7 +123,8 @@ final class InFlightRequests {
 
   private void storeTerms(int slot, OrderRequest request, int tradingDay, long deadlineNs) {
     int offset = TERM_WORDS * slot;
-    int attributes = request.getAttributes() | (request.getOptions() << Byte.SIZE);
+    int attributes =
+        request.getAttributes() | (ExtensionCodec.getFlaggedOptions(request) << Byte.SIZE);
     terms[offset + DEADLINE_NS] = deadlineNs;
     terms[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
     terms[offset + DAY_AND_ATTRIBUTES] = packInts(request.getDayStamp() | tradingDay, attributes);
@@ -124,6 +132,12 @@ final class InFlightRequests {
     terms[offset + QUANTITY] = request.getQuantity();
     storeId(slot, 0, request.getClientOrderId());
     storeId(slot, 1, request.getOriginalClientOrderId());
+    if (request.hasExtension()) {
+      if (extensions.length < ExtensionField.COUNT * capacity) {
+        extensions = Arrays.copyOf(extensions, ExtensionField.COUNT * capacity);
+      }
+      request.storeExtension(extensions, ExtensionField.COUNT * slot);
+    }
   }
 
   private void storeId(int slot, int idIndex, ClientOrderId id) {

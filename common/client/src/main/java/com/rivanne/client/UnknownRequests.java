@@ -1,9 +1,8 @@
 package com.rivanne.client;
 
-import com.rivanne.codec.BitMixer;
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.RequestTerms;
 import com.rivanne.protocol.ResultStatus;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -39,7 +38,7 @@ final class UnknownRequests {
     if (request.getTradingDay() != 0) {
       return request.getTradingDay();
     }
-    int firstDay = empty ? NO_DAY : findDay(hashRequest(request));
+    int firstDay = empty ? NO_DAY : findDay(RequestTerms.hashTerms(request));
     return firstDay > 0 ? firstDay : currentDay;
   }
 
@@ -49,7 +48,7 @@ final class UnknownRequests {
     if (status != ResultStatus.UNKNOWN && empty && (status.isFinal() || evictedFilter.isEmpty())) {
       return reason;
     }
-    long hash = hashRequest(request);
+    long hash = RequestTerms.hashTerms(request);
     if (status.isFinal()) {
       currentDays.remove(hash);
       previousDays.remove(hash);
@@ -76,25 +75,5 @@ final class UnknownRequests {
 
   private int findDay(long hash) {
     return (int) Math.max(currentDays.get(hash), previousDays.get(hash));
-  }
-
-  /** Covers the content, because the result of other content under the same ID decides nothing. */
-  private static long hashRequest(OrderRequest request) {
-    long hash = ((long) request.getFirm() << Integer.SIZE) | request.getInstrumentId();
-    hash = addField(hash, request.getClientOrderId().getHash());
-    hash = addField(hash, request.getAction().ordinal());
-    if (request.hasOriginalId()) {
-      hash = addField(hash, request.getOriginalClientOrderId().getHash());
-    }
-    if (request.getAction() != Action.CANCEL) {
-      hash = addField(addField(hash, request.getAttributes()), request.getOptions());
-    }
-    return request.hasTerms()
-        ? addField(addField(hash, request.getPrice()), request.getQuantity())
-        : hash;
-  }
-
-  private static long addField(long hash, long value) {
-    return BitMixer.mixBits(hash + value);
   }
 }

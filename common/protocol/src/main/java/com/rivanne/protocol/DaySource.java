@@ -10,7 +10,12 @@ public enum DaySource {
   /** The caller named the day, so a use on an earlier day belongs to another request. */
   CALLER,
   /** As {@link #SESSION}, for a caller that may have sent the request on any day. */
-  UNKNOWN;
+  UNKNOWN,
+  /**
+   * The day is only a lower bound of the one on which a gateway received the message, which may
+   * repeat an earlier one. {@link ExtensionField#TRANSACT_TIME} tells a repeat from a reused ID.
+   */
+  TRANSACT_TIME;
 
   private static final DaySource[] BY_CODE = values();
 

@@ -3,6 +3,7 @@ package com.rivanne.protocol;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,12 @@ public final class OrderRequest {
   private static final int OPTIONS_MASK = 0b111;
   private static final int SELF_TRADE_MASK = 0b11 << OPTIONS_SHIFT;
   private static final int ONE_SIDE = 0b100 << OPTIONS_SHIFT;
-  // The unassigned time in force, by which an options byte differs from an attributes byte.
+  // Marks an options byte. An attributes byte with these bits therefore always follows one.
   private static final int OPTIONS_PREFIX = TIME_IN_FORCE_MASK;
+  private static final int MAX_INLINE_TIME_IN_FORCE = TIME_IN_FORCE_MASK >> TIME_IN_FORCE_SHIFT;
+
+  private static final int HAS_EXTENSION = ExtensionCodec.OPTIONS_FLAG << OPTIONS_SHIFT;
+  private static final long[] EMPTY_EXTENSION = new long[ExtensionField.COUNT];
 
   private static final int DAY_SOURCE_SHIFT = 16;
   private static final int DAY_MASK = (1 << DAY_SOURCE_SHIFT) - 1;
@@ -41,6 +46,8 @@ public final class OrderRequest {
   private int attributes;
   private long price;
   private long quantity;
+  // Indexed by tag, and valid only with HAS_EXTENSION. Allocated for the first extension.
+  private long[] extension = {};
 
   /** Returns the holder of the request's own ID, which the caller may modify. */
   public ClientOrderId getClientOrderId() {
@@ -100,7 +107,7 @@ public final class OrderRequest {
 
   /** Unpacks the output of {@link #getDayStamp()}. */
   public OrderRequest setDayStamp(int value) {
-    // This field has unassigned codes, for which fromCode throws.
+    // Throws for an unassigned code.
     DaySource.fromCode(value >>> DAY_SOURCE_SHIFT);
     dayStamp = value;
     return this;
@@ -176,11 +183,26 @@ public final class OrderRequest {
   }
 
   public TimeInForce getTimeInForce() {
-    return TimeInForce.fromCode((attributes & TIME_IN_FORCE_MASK) >> TIME_IN_FORCE_SHIFT);
+    return TimeInForce.fromCode(getTimeInForceCode());
   }
 
   public OrderRequest setTimeInForce(TimeInForce value) {
-    return setBits(TIME_IN_FORCE_MASK, value.getCode() << TIME_IN_FORCE_SHIFT);
+    return setTimeInForceCode(value.getCode());
+  }
+
+  int getTimeInForceCode() {
+    int inlineCode = (attributes & TIME_IN_FORCE_MASK) >> TIME_IN_FORCE_SHIFT;
+    long excess = getExtensionValue(ExtensionField.TIME_IN_FORCE_EXCESS);
+    if (excess != 0 && (inlineCode < MAX_INLINE_TIME_IN_FORCE || excess != (char) excess)) {
+      throw new MalformedDataException("time in force " + inlineCode + " has excess " + excess);
+    }
+    return inlineCode + (int) excess;
+  }
+
+  OrderRequest setTimeInForceCode(int code) {
+    int inlineCode = Math.min(code, MAX_INLINE_TIME_IN_FORCE);
+    return setBits(TIME_IN_FORCE_MASK, inlineCode << TIME_IN_FORCE_SHIFT)
+        .setExtensionValue(ExtensionField.TIME_IN_FORCE_EXCESS, code - inlineCode);
   }
 
   public boolean isPostOnly() {
@@ -229,6 +251,79 @@ public final class OrderRequest {
     return this;
   }
 
+  /** Returns {@link ExtensionField#TRANSACT_TIME}, or {@link Timestamps#NONE}. */
+  public long getTransactTimeUs() {
+    return getExtensionValue(ExtensionField.TRANSACT_TIME);
+  }
+
+  public OrderRequest setTransactTimeUs(long value) {
+    return setExtensionValue(ExtensionField.TRANSACT_TIME, value);
+  }
+
+  /** Returns {@link ExtensionField#EXPECTED_ORDER_ID}, or {@link OrderIds#NONE}. */
+  public long getExpectedOrderId() {
+    return getExtensionValue(ExtensionField.EXPECTED_ORDER_ID);
+  }
+
+  public OrderRequest setExpectedOrderId(long value) {
+    return setExtensionValue(ExtensionField.EXPECTED_ORDER_ID, value);
+  }
+
+  /**
+   * Returns whether the request never executes. It gets its first result if it has one, and
+   * otherwise uses its ID up with {@link Reason#CANCELLED_BEFORE_ARRIVAL}.
+   */
+  public boolean isResolveOnly() {
+    return getExtensionValue(ExtensionField.RESOLVE_ONLY) != 0;
+  }
+
+  public OrderRequest setResolveOnly(boolean value) {
+    return setExtensionValue(ExtensionField.RESOLVE_ONLY, value ? 1 : 0);
+  }
+
+  /** Returns whether any {@link ExtensionField} is set. */
+  public boolean hasExtension() {
+    return (attributes & HAS_EXTENSION) != 0;
+  }
+
+  public long getExtensionValue(ExtensionField field) {
+    return hasExtension() ? extension[field.ordinal()] : 0;
+  }
+
+  public OrderRequest setExtensionValue(ExtensionField field, long value) {
+    if (value != getExtensionValue(field)) {
+      if (!hasExtension()) {
+        loadExtension(EMPTY_EXTENSION, 0);
+      }
+      extension[field.ordinal()] = value;
+      boolean isEmpty = value == 0 && Arrays.equals(extension, EMPTY_EXTENSION);
+      setBits(HAS_EXTENSION, isEmpty ? 0 : HAS_EXTENSION);
+    }
+    return this;
+  }
+
+  /** Copies the extension, which must exist, to {@link ExtensionField#COUNT} words of an array. */
+  public void storeExtension(long[] target, int offset) {
+    System.arraycopy(extension, 0, target, offset, ExtensionField.COUNT);
+  }
+
+  /** Takes the extension that {@link #storeExtension} has written. */
+  public void loadExtension(long[] source, int offset) {
+    if (extension.length == 0) {
+      extension = new long[ExtensionField.COUNT];
+    }
+    System.arraycopy(source, offset, extension, 0, ExtensionField.COUNT);
+    attributes |= HAS_EXTENSION;
+  }
+
+  /**
+   * Compares the extension, which must exist, with one that {@link #storeExtension} has written.
+   */
+  public boolean matchesExtension(long[] source, int offset) {
+    return Arrays.equals(
+        extension, 0, ExtensionField.COUNT, source, offset, offset + ExtensionField.COUNT);
+  }
+
   public OrderRequest copyFrom(OrderRequest source) {
     clientOrderId.copyFrom(source.clientOrderId);
     originalClientOrderId.copyFrom(source.originalClientOrderId);
@@ -238,6 +333,9 @@ public final class OrderRequest {
     attributes = source.attributes;
     price = source.price;
     quantity = source.quantity;
+    if (hasExtension()) {
+      loadExtension(source.extension, 0);
+    }
     return this;
   }
 
@@ -249,17 +347,18 @@ public final class OrderRequest {
     return attributes & ATTRIBUTES_MASK;
   }
 
-  /** Unpacks the output of {@link #getAttributes()}, ignoring higher bits. Clears the options. */
+  /**
+   * Unpacks the output of {@link #getAttributes()}, ignoring higher bits. Clears the options and
+   * the extension.
+   */
   public OrderRequest setAttributes(int value) {
-    // This field has an unassigned code, for which fromCode throws.
-    TimeInForce.fromCode((value & TIME_IN_FORCE_MASK) >> TIME_IN_FORCE_SHIFT);
     attributes = value & ATTRIBUTES_MASK;
     return this;
   }
 
   /** Packs self-trade prevention (bits 0 and 1), and whether it has a cancel side (2). */
   public int getOptions() {
-    return attributes >> OPTIONS_SHIFT;
+    return (attributes >> OPTIONS_SHIFT) & OPTIONS_MASK;
   }
 
   /** Unpacks the output of {@link #getOptions()}. */
@@ -271,16 +370,18 @@ public final class OrderRequest {
   }
 
   /**
-   * Writes the attributes as one byte, after a byte for the options if any is set.
+   * Writes the attributes as one byte. If that is not enough, a byte for the options precedes it,
+   * and the extension follows.
    *
    * @param flag 0 or 0x80, which becomes bit 7 of the first byte
    */
   public void writeAttributes(ByteWriter writer, int flag) {
-    if (getOptions() == 0) {
+    if (attributes <= ATTRIBUTES_MASK && (attributes & OPTIONS_PREFIX) != OPTIONS_PREFIX) {
       writer.writeByte(attributes | flag);
     } else {
-      writer.writeByte(OPTIONS_PREFIX | getOptions() | flag);
+      writer.writeByte(OPTIONS_PREFIX | ExtensionCodec.getFlaggedOptions(this) | flag);
       writer.writeByte(getAttributes());
+      ExtensionCodec.writeExtension(writer, this);
     }
   }
 
@@ -290,8 +391,9 @@ public final class OrderRequest {
       attributes = firstByte & ATTRIBUTES_MASK;
       return this;
     }
-    return setAttributes(reader.readByte())
-        .setOptions(firstByte & ATTRIBUTES_MASK & ~OPTIONS_PREFIX);
+    setAttributes(reader.readByte());
+    ExtensionCodec.readOptions(firstByte & ATTRIBUTES_MASK & ~OPTIONS_PREFIX, reader, this);
+    return this;
   }
 
   /** Resets the fields that the action ignores, so that equivalent requests have equal content. */
@@ -303,9 +405,15 @@ public final class OrderRequest {
       attributes &= ~ONE_SIDE;
     } else {
       boolean keepsSide = getCancelSide() != null;
-      attributes &= keepsSide ? ACTION_MASK | ONE_SIDE | SELL : ACTION_MASK;
+      attributes &= ACTION_MASK | HAS_EXTENSION | (keepsSide ? ONE_SIDE | SELL : 0);
       price = Prices.NONE;
       quantity = 0;
+    }
+    for (int tag = 0; hasExtension() && tag < ExtensionField.COUNT; tag++) {
+      ExtensionField field = ExtensionField.fromTag(tag);
+      if (!field.appliesTo(this)) {
+        setExtensionValue(field, 0);
+      }
     }
     return this;
   }
@@ -313,7 +421,7 @@ public final class OrderRequest {
   @Override
   public String toString() {
     return ("%s firm=%s instrument=%s id=%s original=%s %s %s %s postOnly=%s options=%s price=%s"
-            + " quantity=%s")
+            + " quantity=%s%s")
         .formatted(
             getAction(),
             firm,
@@ -326,7 +434,8 @@ public final class OrderRequest {
             isPostOnly(),
             getOptions(),
             price,
-            quantity);
+            quantity,
+            hasExtension() ? " extension=" + Arrays.toString(extension) : "");
   }
 
   private OrderRequest setBits(int mask, int bits) {

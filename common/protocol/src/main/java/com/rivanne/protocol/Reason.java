@@ -44,7 +44,7 @@ public enum Reason {
   TRADING_DAY_ARCHIVED(16, ResultStatus.UNKNOWN),
   /** The request carries a trading day that has not begun. */
   TRADING_DAY_NOT_OPEN(40, ResultStatus.REJECTED),
-  /** The request names no trading day, and an archived day may have used its ID. */
+  /** The request names no trading day, and may repeat a request of an earlier one. */
   TRADING_DAY_REQUIRED(41, ResultStatus.UNKNOWN),
   INSTRUMENT_HALTED(17, ResultStatus.REJECTED),
   /** The operator has applied the kill switch to the firm. */
@@ -55,6 +55,8 @@ public enum Reason {
   FIRM_VALUE_LIMIT(20, ResultStatus.REJECTED),
   /** The limit price is through the price band, or the order would trade outside it. */
   PRICE_BAND(21, ResultStatus.REJECTED),
+  /** The live order with the original client order ID does not have the expected order ID. */
+  ORDER_ID_MISMATCH(22, ResultStatus.REJECTED),
 
   /** Settlement trails matching by more than 100 epochs. */
   SETTLEMENT_LAG(64, ResultStatus.BUSY),

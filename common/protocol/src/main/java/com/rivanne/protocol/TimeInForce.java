@@ -5,7 +5,7 @@ package com.rivanne.protocol;
  * constants.
  */
 public enum TimeInForce {
-  /** Rests until it is filled or cancelled. */
+  /** Rests until it is filled or cancelled, or its trading day closes. */
   DAY,
   /** Immediate or cancel: the quantity that cannot trade at once is cancelled. */
   IOC,

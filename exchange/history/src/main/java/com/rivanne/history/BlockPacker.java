@@ -40,6 +40,7 @@ final class BlockPacker {
   private final ColumnWriter fillShortfallColumn = addColumn(BlockColumn.FILL_SHORTFALL);
   private final ColumnWriter rejectedPriceColumn = addColumn(BlockColumn.REJECTED_PRICE);
   private final ColumnWriter rejectedQuantityColumn = addColumn(BlockColumn.REJECTED_QUANTITY);
+  private final ColumnWriter extensionColumn = new ColumnWriter();
   private final IdColumnWriter usedIds = new IdColumnWriter();
   private final IdColumnWriter earlierOrderIds = new IdColumnWriter();
   private final ColumnPacker columnPacker = new ColumnPacker();
@@ -92,13 +93,18 @@ final class BlockPacker {
 
   private byte[] drainColumns(long firstSequence, long fillCount) {
     block.clear();
-    EventFormat.writeHeader(block, EventFormat.PACKED_VERSION, firstSequence, fillCount);
+    boolean extended = !rows.getExtensions().isEmpty();
+    int version = extended ? EventFormat.EXTENDED_VERSION : EventFormat.PACKED_VERSION;
+    EventFormat.writeHeader(block, version, firstSequence, fillCount);
     usedIds.drainIds(columnPacker, block);
     earlierOrderIds.drainIds(columnPacker, block);
     block.writeVarInt(orders.getCount());
     for (ColumnWriter column : columns) {
       columnPacker.packColumn(column, block);
       column.clear();
+    }
+    if (extended) {
+      rows.getExtensions().packColumns(columnPacker, extensionColumn, block);
     }
     return block.toByteArray();
   }

@@ -25,6 +25,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   private long pendingFillCount;
   private long ownId;
   private boolean canRest;
+  private int extensionCount;
 
   /** {@code block} is positioned after its header. */
   BlockUnpacker(ByteReader block, Event event) {
@@ -115,6 +116,9 @@ final class BlockUnpacker implements EventDecoder.Body {
   /** Sets the request's attributes and key, and clears its other fields. */
   private void readKey(long kind) {
     EventKinds.loadRequest(kind, event);
+    if (EventKinds.countExtensions(kind) > 0) {
+      columns.readExtensionAt(extensionCount++, event.request);
+    }
     columns.readInstrument();
     ownId = usedIds.readId();
     OrderRequest request = event.request;

@@ -29,8 +29,8 @@ final class EventDecoder {
     block = payload;
     int version = block.readByte();
     packed = version != EventFormat.VARINT_VERSION;
-    if (packed) {
-      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.PACKED_VERSION);
+    if (packed && version != EventFormat.PACKED_VERSION) {
+      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.EXTENDED_VERSION);
     }
     nextSequence = block.readVarLong();
     event.fillCount = block.readVarLong();

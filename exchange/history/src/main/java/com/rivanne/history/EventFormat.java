@@ -7,6 +7,8 @@ import com.rivanne.codec.ByteWriter;
 final class EventFormat {
   static final int VARINT_VERSION = 1;
   static final int PACKED_VERSION = 2;
+  // A packed block that ends with the columns of ExtensionRows.
+  static final int EXTENDED_VERSION = 3;
 
   // A smaller tag is an accepted request, and starts OrderRequest.writeAttributes.
   static final int REJECTED_TAG = 0x80;

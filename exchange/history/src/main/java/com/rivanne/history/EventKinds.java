@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Reason;
@@ -52,7 +53,7 @@ final class EventKinds {
   static long createKind(int category, Event event) {
     return createKind(category)
         | event.request.getAttributes()
-        | ((long) event.request.getOptions() << OPTIONS_SHIFT)
+        | ((long) ExtensionCodec.getFlaggedOptions(event.request) << OPTIONS_SHIFT)
         | ((long) event.lateRequestDay << LATE_DAY_SHIFT);
   }
 
@@ -77,6 +78,11 @@ final class EventKinds {
 
   static boolean isNewOrder(long kind) {
     return (kind & (ACTION_MASK | (CATEGORY_MASK << CATEGORY_SHIFT))) == Action.NEW.getCode();
+  }
+
+  /** Returns 1 if the event's request has an extension, and otherwise 0. */
+  static int countExtensions(long kind) {
+    return Long.bitCount((kind >>> OPTIONS_SHIFT) & ExtensionCodec.OPTIONS_FLAG);
   }
 
   static Action getAction(long kind) {
@@ -106,7 +112,8 @@ final class EventKinds {
 
   static void loadRequest(long kind, Event event) {
     event.request.setAttributes((int) kind & ATTRIBUTES_MASK);
-    event.request.setOptions((int) (kind >>> OPTIONS_SHIFT) & BYTE_MASK);
+    event.request.setOptions(
+        (int) (kind >>> OPTIONS_SHIFT) & BYTE_MASK & ~ExtensionCodec.OPTIONS_FLAG);
     event.lateRequestDay = (int) (kind >>> LATE_DAY_SHIFT);
   }
 

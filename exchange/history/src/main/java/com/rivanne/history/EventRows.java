@@ -39,6 +39,7 @@ final class EventRows implements BlockEncoder {
   private static final int INITIAL_WORD_COUNT = 256;
 
   private final IdWords ids = new IdWords();
+  private final ExtensionRows extensions = new ExtensionRows();
   private long[] words = new long[INITIAL_WORD_COUNT];
   private int length;
   private long firstSequence;
@@ -58,6 +59,7 @@ final class EventRows implements BlockEncoder {
     timeUs = 0;
     packedBlock = null;
     ids.clear();
+    extensions.clear();
   }
 
   @Override
@@ -108,6 +110,10 @@ final class EventRows implements BlockEncoder {
 
   IdWords getIds() {
     return ids;
+  }
+
+  ExtensionRows getExtensions() {
+    return extensions;
   }
 
   long getWord(int row, int field) {
@@ -200,5 +206,8 @@ final class EventRows implements BlockEncoder {
     target[row + ID] = ids.storeId(request.getClientOrderId());
     target[row + PRICE] = request.getPrice();
     target[row + QUANTITY] = request.getQuantity();
+    if (request.hasExtension()) {
+      extensions.addExtension(request);
+    }
   }
 }

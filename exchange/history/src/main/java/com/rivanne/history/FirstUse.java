@@ -7,6 +7,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.RequestTerms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,23 +116,7 @@ final class FirstUse {
 
   /** Returns whether a request with other content than {@code retry} carried the ID. */
   boolean conflictsWith(OrderRequest retry) {
-    if (isUsedUp()) {
-      return false;
-    }
-    boolean namesSameOrder =
-        retry.getAction() == Action.NEW
-            || retry.getOriginalClientOrderId().equals(request.getOriginalClientOrderId());
-    boolean hasSameTerms =
-        retry.getAction() == Action.CANCEL
-            // Only some interfaces state a side, and a retry may use another interface.
-            ? retry.getCancelSide() == null
-                || request.getCancelSide() == null
-                || retry.getSide() == request.getSide()
-            : (retry.getAttributes() == request.getAttributes()
-                && retry.getOptions() == request.getOptions()
-                && retry.getPrice() == request.getPrice()
-                && retry.getQuantity() == request.getQuantity());
-    return retry.getAction() != request.getAction() || !namesSameOrder || !hasSameTerms;
+    return !isUsedUp() && !RequestTerms.hasSameTerms(request, retry);
   }
 
   /** Writes a self-contained record, which is only ever kept in memory. */

@@ -1,6 +1,8 @@
 package com.rivanne.history;
 
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ExtensionCodec;
+import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
@@ -28,6 +30,8 @@ final class LatestRequests {
   private long[] rows = new long[MIN_CAPACITY * ROW_WORDS];
   // Apart from the rows, so that numeric IDs touch fewer cache lines.
   private long[] texts = new long[MIN_CAPACITY * 2 * TEXT_WORDS];
+  // Empty until a request has an extension.
+  private long[] extensions = {};
   private long addedCount;
   private long releasedCount;
 
@@ -48,6 +52,12 @@ final class LatestRequests {
     rows[row + RESULT] = RecentResults.NO_RESULT;
     storeId(index, OWN, request.getClientOrderId());
     storeId(index, ORIGINAL, request.getOriginalClientOrderId());
+    if (request.hasExtension()) {
+      if (extensions.length == 0) {
+        extensions = new long[capacity * ExtensionField.COUNT];
+      }
+      request.storeExtension(extensions, index * ExtensionField.COUNT);
+    }
   }
 
   /** Stores the {@link RecentResults} word of a request that is not released. */
@@ -87,14 +97,19 @@ final class LatestRequests {
         && hasId(index, OWN, id);
   }
 
-  /** Returns whether request {@code number} equals {@code other} in every field. */
+  /**
+   * Returns whether request {@code number} equals {@code other} in every field. Equal terms are not
+   * enough, because the day and the transact time select the use of an ID.
+   */
   boolean isEqual(long number, OrderRequest other) {
     int row = getIndex(number) * ROW_WORDS;
     return hasOwnKey(number, other, other.getClientOrderId())
         && hasId(getIndex(number), ORIGINAL, other.getOriginalClientOrderId())
         && rows[row + DAY_AND_ATTRIBUTES] == packDayAndAttributes(other)
         && rows[row + PRICE] == other.getPrice()
-        && rows[row + QUANTITY] == other.getQuantity();
+        && rows[row + QUANTITY] == other.getQuantity()
+        && (!other.hasExtension()
+            || other.matchesExtension(extensions, getIndex(number) * ExtensionField.COUNT));
   }
 
   private void storeId(int index, int idIndex, ClientOrderId id) {
@@ -121,6 +136,7 @@ final class LatestRequests {
   private void resizeBuffer(int newCapacity) {
     rows = copyUnreleased(rows, newCapacity);
     texts = copyUnreleased(texts, newCapacity);
+    extensions = copyUnreleased(extensions, newCapacity);
     capacity = newCapacity;
   }
 
@@ -143,7 +159,8 @@ final class LatestRequests {
   }
 
   private static long packDayAndAttributes(OrderRequest request) {
-    int attributes = (request.getOptions() << Byte.SIZE) | request.getAttributes();
+    int attributes =
+        (ExtensionCodec.getFlaggedOptions(request) << Byte.SIZE) | request.getAttributes();
     return ((long) request.getDayStamp() << Integer.SIZE) | attributes;
   }
 }

@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.column.ColumnReader;
+import com.rivanne.protocol.OrderRequest;
 
 /**
  * Reads the {@linkplain BlockColumn columns} of a packed block, and decodes the values that are
@@ -11,6 +12,7 @@ final class PackedColumns {
   private static final int COLUMN_COUNT = BlockColumn.values().length;
 
   private final ColumnReader[] columns = new ColumnReader[COLUMN_COUNT];
+  private final ExtensionReader extensions = new ExtensionReader();
   private final InstrumentSlots slots;
   private final KnownOrders orders;
 
@@ -24,6 +26,12 @@ final class PackedColumns {
     for (int index = 0; index < COLUMN_COUNT; index++) {
       columns[index] = new ColumnReader(block);
     }
+    extensions.openColumns(block);
+  }
+
+  /** Gives {@code request} the block's extension at {@code index}, which must rise in each call. */
+  void readExtensionAt(int index, OrderRequest request) {
+    extensions.readExtensionAt(index, request);
   }
 
   boolean hasValue(BlockColumn column) {

@@ -33,6 +33,7 @@ final class PackedRequestFinder {
   private int usedIdCount;
   private int earlierIdCount;
   private int quantityCount;
+  private int extensionCount;
   // Of the last request.
   private int ownIdIndex;
   private long originalIdIndex;
@@ -97,6 +98,7 @@ final class PackedRequestFinder {
     usedIdCount = 0;
     earlierIdCount = 0;
     quantityCount = 0;
+    extensionCount = 0;
   }
 
   /** Returns the kind of the event that has the used ID at {@code idIndex}. */
@@ -104,6 +106,7 @@ final class PackedRequestFinder {
     long kind = 0;
     while (usedIdCount <= idIndex) {
       kind = columns.readValue(BlockColumn.KIND);
+      extensionCount += EventKinds.countExtensions(kind);
       if (EventKinds.isNewOrder(kind)) {
         readKey();
         orderSequence = sequence++;
@@ -201,6 +204,9 @@ final class PackedRequestFinder {
   private Event loadRequest(long kind, int firm, int foundIndex) {
     OrderRequest request = event.request;
     EventKinds.loadRequest(kind, event);
+    if (EventKinds.countExtensions(kind) > 0) {
+      columns.readExtensionAt(extensionCount - 1, request);
+    }
     request.setFirm(firm).setInstrumentId(slots.getInstrumentId()).setPrice(price).setQuantity(0);
     loadId(firm, ownIdIndex, foundIndex, request.getClientOrderId());
     request.getOriginalClientOrderId().clear();

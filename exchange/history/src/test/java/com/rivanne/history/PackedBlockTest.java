@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
@@ -34,6 +35,42 @@ class PackedBlockTest {
 
     assertThat(packedBlocks).hasSizeGreaterThan(2).allMatch(block -> block[0] == 2);
     assertThat(formatEvents(packedBlocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
+  }
+
+  @Property(seed = "4")
+  void shouldKeepEachRequestsExtension(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> recordedRequests = new ArrayList<>();
+    for (HistoryModel.Step step : model.steps) {
+      if (!step.calls().isEmpty()) {
+        recordedRequests.add(
+            step.request()
+                .setTransactTimeUs(random.nextBoolean() ? 0 : TIME_US + random.nextInt(99) * 1000L)
+                .setResolveOnly(random.nextInt(50) == 0)
+                .toString());
+      }
+    }
+
+    List<byte[]> blocks = recordBlocks(model, 2);
+
+    assertThat(blocks.getFirst()[0]).isEqualTo((byte) EventFormat.EXTENDED_VERSION);
+    assertThat(formatEvents(blocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
+    List<String> decodedRequests = new ArrayList<>();
+    for (byte[] block : blocks) {
+      assertThat(BlockEncoder.resumeBlock(block, Long.MAX_VALUE).copyBlock()).isEqualTo(block);
+      EventDecoder decoder = new EventDecoder(block);
+      while (decoder.readNextEvent()) {
+        Event event = decoder.getEvent();
+        if (event.getType().startsRequest()) {
+          OrderRequest request = event.request;
+          decodedRequests.add(request.toString());
+          assertThat(findRequests(block, request.getFirm(), request.getClientOrderId()::equals))
+              .contains(formatRequest(event));
+        }
+      }
+    }
+    assertThat(decodedRequests).isEqualTo(recordedRequests);
   }
 
   /** Replicas compare their stored bytes, so the choice of links is part of the format. */

@@ -83,7 +83,7 @@ class VerdictEquivalenceTest {
         isRetry ? new OrderRequest().copyFrom(sentRequests.get(drawSentIndex())) : drawRequest();
     if (!isRetry || random.nextInt(5) == 0) {
       int day = Math.max(0, closedDay + (random.nextInt(3) == 0 ? random.nextInt(-1, 3) : 1));
-      request.setTradingDay(day, DaySource.fromCode(random.nextInt(DaySource.values().length)));
+      request.setTradingDay(day, DaySource.fromCode(random.nextInt(3)));
     }
     sentRequests.add(request);
     channel.records.add(leader.encodeRecords(List.of(request)).toByteArray());

@@ -6,6 +6,7 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.NetChange;
@@ -153,6 +154,12 @@ public final class MessageDecoder {
       throw new MalformedDataException(
           "cancel or replace has no original client order ID, at sequence " + sequence);
     }
+    // Throws for an unassigned code.
+    request.getTimeInForce();
+    if (request.getDaySource() == DaySource.TRANSACT_TIME || request.hasExtension()) {
+      long minTimeUs = request.getDaySource() == DaySource.TRANSACT_TIME ? 1 : 0;
+      checkMinimum("transactTime", request.getTransactTimeUs(), minTimeUs);
+    }
     request.clearIgnoredFields();
     return checkMinimum("sequence", sequence, 1);
   }
@@ -174,11 +181,12 @@ public final class MessageDecoder {
             decoder.tradingDay(),
             DaySource.fromCode(decoder.options() >> WireBits.REQUEST_DAY_SOURCE_SHIFT))
         .setAttributes(decoder.attributes())
-        .setOptions(decoder.options() & WireBits.REQUEST_OPTIONS_MASK)
         .setPrice(decoder.price())
         .setQuantity(decoder.quantity());
     readId(decoder.clientOrderNumber(), request.getClientOrderId());
     readId(decoder.originalOrderNumber(), request.getOriginalClientOrderId());
+    ExtensionCodec.readOptions(
+        decoder.options() & WireBits.REQUEST_OPTIONS_MASK, variablePart, request);
     predecessorRequired = (decoder.attributes() & WireBits.REQUEST_REQUIRES_PREDECESSOR) != 0;
     return decoder.sequence();
   }

@@ -3,6 +3,7 @@ package com.rivanne.protocol.wire;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
@@ -160,6 +161,7 @@ public final class MessageEncoder {
     appendMessage(writer, MessageHeaderEncoder.ENCODED_LENGTH + RequestEncoder.BLOCK_LENGTH);
     appendText(writer, id);
     appendText(writer, originalId);
+    ExtensionCodec.writeExtension(writer, request);
   }
 
   public void writeResult(

@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.sbe.PackedRequestsEncoder;
 
@@ -63,6 +64,7 @@ public final class PackedRequests {
     if (request.hasOriginalId()) {
       writeId(writer, writer.reserveBytes(Long.BYTES), request.getOriginalClientOrderId());
     }
+    ExtensionCodec.writeExtension(writer, request);
   }
 
   /** Returns whether the next request of {@code reader} requires its predecessor. */
@@ -86,7 +88,6 @@ public final class PackedRequests {
             (char) (head >>> DAY_SHIFT),
             DaySource.fromCode(options >> WireBits.REQUEST_DAY_SOURCE_SHIFT))
         .setAttributes((int) head)
-        .setOptions(options & WireBits.REQUEST_OPTIONS_MASK)
         .setPrice(terms >>> QUANTITY_BITS)
         .setQuantity(terms & ((1L << QUANTITY_BITS) - 1));
     readId(reader, LittleEndian.getLong(source, offset + ID_OFFSET), request.getClientOrderId());
@@ -94,6 +95,7 @@ public final class PackedRequests {
         reader,
         request.hasOriginalId() ? reader.readLong() : 0,
         request.getOriginalClientOrderId());
+    ExtensionCodec.readOptions(options & WireBits.REQUEST_OPTIONS_MASK, reader, request);
     return position >>> INSTRUMENT_BITS;
   }
 

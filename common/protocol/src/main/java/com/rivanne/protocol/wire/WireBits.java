@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 
@@ -20,7 +21,8 @@ final class WireBits {
   }
 
   static int packOptions(OrderRequest request) {
-    return request.getOptions() | (request.getDaySource().getCode() << REQUEST_DAY_SOURCE_SHIFT);
+    return ExtensionCodec.getFlaggedOptions(request)
+        | (request.getDaySource().getCode() << REQUEST_DAY_SOURCE_SHIFT);
   }
 
   /** Returns the header of a message without a block, as a little-endian word. */

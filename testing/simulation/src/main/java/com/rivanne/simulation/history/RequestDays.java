@@ -9,6 +9,9 @@ import java.util.Map;
 
 /** The trading day on which each client order ID was first used, and the days of its results. */
 public final class RequestDays {
+  private static final List<DaySource> NATIVE_SOURCES =
+      List.of(DaySource.SESSION, DaySource.CALLER, DaySource.UNKNOWN);
+
   /**
    * A final result with its day.
    *
@@ -27,7 +30,7 @@ public final class RequestDays {
 
   /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
   public static DaySource selectSource(Object key) {
-    return DaySource.fromCode(Math.floorMod(key.hashCode(), DaySource.values().length));
+    return NATIVE_SOURCES.get(Math.floorMod(key.hashCode(), NATIVE_SOURCES.size()));
   }
 
   public int assignDay(Object key, int currentDay) {
