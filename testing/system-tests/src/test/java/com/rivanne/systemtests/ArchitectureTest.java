@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathFactory;
@@ -73,12 +74,16 @@ class ArchitectureTest {
   @ParameterizedTest
   @MethodSource("listModules")
   void shouldNamePackagesAfterTheirModule(Path module) throws Exception {
-    Path sourceDirectory = PROJECT_DIRECTORY.resolve(module).resolve("src/main/java/com/rivanne");
+    Path sourceDirectory = PROJECT_DIRECTORY.resolve(module).resolve("src/main/java");
     String name = module.getFileName().toString();
 
     assertThat(queryPom(module, "/project/artifactId")).containsExactly("rivanne-" + name);
     if (Files.exists(sourceDirectory)) {
-      assertThat(sourceDirectory.toFile().list()).containsExactly(name.replace("-", ""));
+      Path packageDirectory = sourceDirectory.resolve("com/rivanne/" + name.replace("-", ""));
+      try (Stream<Path> files = Files.walk(sourceDirectory)) {
+        assertThat(files.filter(Files::isRegularFile))
+            .allMatch(file -> file.startsWith(packageDirectory));
+      }
     }
   }
 
