@@ -3,6 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.layout.HistoryLayout;
+import com.rivanne.history.SequenceGaps.PendingRange;
+import com.rivanne.history.SequenceGaps.RestoreGap;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -12,7 +14,7 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
 import com.rivanne.storage.CorruptDataException;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +71,12 @@ final class EventRecorder {
   void advanceTime(long timeUs) {
     checkOrderInProgress(false);
     event.timeUs = Math.max(event.timeUs, timeUs);
-    if (gaps.restoreGapPending() && timeUs != Timestamps.NONE) {
-      skipRange(afterSequence -> gaps.withRestoreGap(afterSequence, timeUs));
+    if (gaps.hasPendingRange() && timeUs != Timestamps.NONE) {
+      skipRange(
+          gaps.pendingRange() == PendingRange.CLOCK
+              ? sequence -> SequenceClock.computeRangeToTime(sequence, timeUs)
+              : sequence -> LegacySequenceRanges.computeRestoreRange(gaps, sequence, timeUs));
+      gaps = gaps.withPendingRange(PendingRange.NONE);
     }
   }
 
@@ -91,32 +97,55 @@ final class EventRecorder {
 
   void skipSequences(long markedRound) {
     checkOrderInProgress(false);
-    if (RestoreRounds.isRestore(markedRound)) {
-      gaps = gaps.withPendingRestoreGap();
+    if (!RestoreRounds.usesClock(markedRound)) {
+      skipLegacySequences(markedRound);
+      return;
     }
     while (gaps.firstSequences().size() < RestoreRounds.getRound(markedRound)) {
-      startEvent(EventType.GAP);
-      event.clearResult();
-      gaps = gaps.withGap(event.sequence);
-      publishEvent();
-      // In each round, because the lost replicas may have skipped the ranges of earlier ones.
-      long sequenceCount =
-          RestoreRounds.hasStride(markedRound) ? gaps.getNextRecoveryRange(lastSequence) : 0;
-      if (sequenceCount > 0) {
-        skipRange(afterSequence -> gaps.withRecoveryRange(afterSequence, sequenceCount));
+      if (gaps.hasPendingRange()) {
+        // The lost replicas may have skipped that range, at an unknown time.
+        skipRange(SequenceClock::computeRangeToAnyTime);
+      }
+      appendGap();
+      if (gaps.isRestored()) {
+        gaps = gaps.withPendingRange(PendingRange.CLOCK);
       }
     }
-    if (RestoreRounds.isRecovery(markedRound) && gaps.needsRecoveryOffset(lastSequence)) {
-      skipRange(
-          afterSequence -> gaps.withRecoveryRange(afterSequence, SequenceGaps.RECOVERY_OFFSET));
+    if (RestoreRounds.isRestore(markedRound)) {
+      gaps = gaps.withPendingRange(PendingRange.CLOCK);
     }
   }
 
-  /** The gap lies between two blocks, because only a block's header holds a sequence. */
-  private void skipRange(LongFunction<SequenceGaps> addGapAfter) {
+  private void skipLegacySequences(long markedRound) {
+    if (RestoreRounds.isRestore(markedRound)) {
+      gaps = gaps.withPendingRange(PendingRange.LEGACY_RESTORE);
+    }
+    while (gaps.firstSequences().size() < RestoreRounds.getRound(markedRound)) {
+      appendGap();
+      long sequenceCount = LegacySequenceRanges.computeRecoveryRange(gaps, lastSequence);
+      if (RestoreRounds.hasStride(markedRound) && sequenceCount > 0) {
+        skipRange(_ -> sequenceCount);
+      }
+    }
+    if (RestoreRounds.hasOffset(markedRound)
+        && LegacySequenceRanges.needsRecoveryOffset(gaps, lastSequence)) {
+      skipRange(_ -> LegacySequenceRanges.RECOVERY_OFFSET);
+    }
+  }
+
+  private void appendGap() {
+    startEvent(EventType.GAP);
+    event.clearResult();
+    gaps = gaps.withGap(event.sequence);
+    publishEvent();
+  }
+
+  /** The range lies between two blocks, because only a block's header holds a sequence. */
+  private void skipRange(LongUnaryOperator computeCountAfter) {
     padOpenBlock();
-    gaps = addGapAfter.apply(lastSequence);
-    lastSequence += gaps.restoreGaps().getLast().sequenceCount();
+    long sequenceCount = computeCountAfter.applyAsLong(lastSequence);
+    gaps = gaps.withRange(new RestoreGap(lastSequence, sequenceCount));
+    lastSequence += sequenceCount;
     appendPadding();
   }
 

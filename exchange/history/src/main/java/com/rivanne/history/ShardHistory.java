@@ -585,7 +585,7 @@ public final class ShardHistory {
     }
     recorder.restoreState(state);
     if (version == STATE_VERSION) {
-      recorder.advanceTime(state.readVarLong());
+      recorder.resetTime(state.readVarLong());
     }
     days.restoreState(state, version == STATE_VERSION);
     log.restoreOpenBlock(state.readByteArray());

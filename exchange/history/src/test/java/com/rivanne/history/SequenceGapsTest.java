@@ -2,126 +2,77 @@ package com.rivanne.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.protocol.OrderIds;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each new shard stands for one restore of the same backup. */
+/** Each new shard stands for one copy of the same backup. */
 class SequenceGapsTest {
   private static final Instant FIRST_RESTORE = Instant.parse("2027-03-01T00:00:00Z");
-  // The time in which the clock of a restore advances by the gap of one recovery.
-  private static final long GAP_DURATION_S = 1 << 19;
-  private static final long SEQUENCES_PER_HOUR = 3600L << 17;
+  // What a shard assigns in an hour at the rate that docs/recovery.md allows, less block padding.
+  private static final long SEQUENCES_PER_HOUR = 3600L * 250_000 - 1024;
+  private static final long LEGACY_RESTORE_FLAG = 1L << 62;
+
+  /** A restore or a recovery. */
+  private record Restart(boolean isRestore, int round, Instant time) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 5})
-  void shouldNotRestoreIntoTheSequencesOfAnEarlierRestoreThatWasRecovered(int recoveryCount) {
-    long recoveredSequence = restoreShard(FIRST_RESTORE, recoveryCount).getLastSequence();
-
-    Instant laterTime = FIRST_RESTORE.plusSeconds(recoveryCount * GAP_DURATION_S);
-    long laterSequence = restoreShard(laterTime, 0).getLastSequence();
-
-    assertThat(Math.abs(recoveredSequence - laterSequence)).isGreaterThan(1L << 46);
-  }
-
-  @Test
-  void shouldKeepTheOrderOfTwoRestoresThatWereBothRecovered() {
-    long firstSequence = restoreShard(FIRST_RESTORE, 1).getLastSequence();
-
-    long laterSequence = restoreShard(FIRST_RESTORE.plusSeconds(3600), 1).getLastSequence();
-
-    assertThat(laterSequence - firstSequence).isEqualTo(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  void shouldNotRecoverIntoTheSequencesOfAnEarlierRestoreThatWasRecoveredTwice() {
-    long firstSequence = restoreShard(FIRST_RESTORE, 2).getLastSequence();
+  @CsvSource({"2, 1, 34078720", "21, 20, 524288", "1, 0, 524288", "5, 0, 2621440", "1, 1, 3600"})
+  void shouldSeparateTwoRestoresWhateverTheirRecoveries(
+      int firstRecoveryCount, int laterRecoveryCount, long delayS) {
+    long firstSequence = restoreShard(FIRST_RESTORE, firstRecoveryCount).getLastSequence();
 
     long laterSequence =
-        restoreShard(FIRST_RESTORE.plusSeconds(GAP_DURATION_S), 1).getLastSequence();
+        restoreShard(FIRST_RESTORE.plusSeconds(delayS), laterRecoveryCount).getLastSequence();
 
     assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
   }
 
-  @Test
-  void shouldNotRestoreABackupOfARecoveredRestoreIntoAnEarlierRestoreThatWasRecovered() {
-    ShardHistory first = restoreShard(FIRST_RESTORE, 1);
-    ShardHistory later = restoreShard(FIRST_RESTORE, 1);
-    Instant firstTime = FIRST_RESTORE.plusSeconds(3600);
-    applyRestore(first, 3, firstTime);
-    first.skipSequences(RestoreRounds.markAsRecovery(4));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void shouldSeparateAllRestoresAndRecoveriesOfAnyBackups(int seed) {
+    var random = new SplittableRandom(seed);
+    List<List<Restart>> lineages = new ArrayList<>(List.of(List.of()));
+    List<Instant> times = new ArrayList<>();
+    List<Long> sequences = new ArrayList<>();
+    Instant time = FIRST_RESTORE;
+    for (int step = 0; step < 40; step++) {
+      time = time.plus(1L << random.nextInt(15), ChronoUnit.HOURS);
+      List<Restart> lineage = new ArrayList<>(lineages.get(random.nextInt(lineages.size())));
+      int round = (lineage.isEmpty() ? 0 : lineage.getLast().round()) + random.nextInt(1, 3);
+      lineage.add(new Restart(lineage.isEmpty() || random.nextBoolean(), round, time));
+      ShardHistory history = createShard();
+      lineage.forEach(restart -> applyRestart(history, restart));
 
-    applyRestore(later, 3, firstTime.plusSeconds(GAP_DURATION_S));
-
-    assertThat(Math.abs(first.getLastSequence() - later.getLastSequence()))
-        .isGreaterThan(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  void shouldSeparateRestoresWithinAYearForUpToTenRecoveries() {
-    Instant laterTime = FIRST_RESTORE.plus(365, ChronoUnit.DAYS);
-    for (int recoveryCount = 1; recoveryCount <= 10; recoveryCount++) {
-      assertThat(restoreShard(FIRST_RESTORE, recoveryCount).getLastSequence())
-          .isGreaterThan(
-              restoreShard(laterTime, recoveryCount - 1).getLastSequence() + SEQUENCES_PER_HOUR);
+      for (int index = 0; index < step; index++) {
+        long firstSequence = sequences.get(index);
+        long assignedCount = Duration.between(times.get(index), time).toHours() * SEQUENCES_PER_HOUR;
+        assertThat(history.getLastSequence() - firstSequence)
+            .satisfiesAnyOf(
+                distance -> assertThat(distance).isGreaterThan(assignedCount),
+                distance -> assertThat(distance).isLessThan(-(1L << 46)));
+      }
+      lineages.add(lineage);
+      times.add(time);
+      sequences.add(history.getLastSequence());
     }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 7})
-  void shouldRestoreBelowARecoveryThatFollowedTheBackup(int earlierRecoveryCount) {
-    long lostSequence = restoreShard(FIRST_RESTORE, earlierRecoveryCount + 1).getLastSequence();
-    ShardHistory restored = restoreShard(FIRST_RESTORE, earlierRecoveryCount);
-
-    applyRestore(restored, 2 + earlierRecoveryCount, FIRST_RESTORE.plus(330, ChronoUnit.DAYS));
-
-    assertThat(restored.getLastSequence() + SEQUENCES_PER_HOUR).isLessThan(lostSequence);
-  }
-
-  @Test
-  @ExpectedToFail("A second recovery skips as many sequences as a restore's clock does in 394 days")
-  void shouldNotRecoverIntoTheSequencesOfARestoreThatWasRecoveredTwiceOverAYearEarlier() {
-    long firstSequence = restoreShard(FIRST_RESTORE, 2).getLastSequence();
-
-    long laterSequence =
-        restoreShard(FIRST_RESTORE.plusSeconds(65 * GAP_DURATION_S), 1).getLastSequence();
-
-    assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  @ExpectedToFail("48 bits leave no room for the stride of so many recoveries")
-  void shouldNotRecoverIntoTheSequencesOfAnEarlierRestoreAfterTwentyRecoveries() {
-    long firstSequence = restoreShard(FIRST_RESTORE, 21).getLastSequence();
-
-    long laterSequence =
-        restoreShard(FIRST_RESTORE.plusSeconds(GAP_DURATION_S), 20).getLastSequence();
-
-    assertThat(Math.abs(firstSequence - laterSequence)).isGreaterThan(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  @ExpectedToFail("A second restore skips as many sequences as a restore's clock does in 55 days")
-  void shouldNotRestoreIntoTheSequencesOfARestoreOfARestoredCluster() {
-    ShardHistory first = restoreShard(FIRST_RESTORE, 0);
-    Instant secondTime = FIRST_RESTORE.plusSeconds(3600);
-    applyRestore(first, 2, secondTime);
-
-    ShardHistory later = restoreShard(secondTime.plusSeconds(9 * GAP_DURATION_S), 0);
-
-    assertThat(Math.abs(first.getLastSequence() - later.getLastSequence()))
-        .isGreaterThan(SEQUENCES_PER_HOUR);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 5, 30})
-  void shouldSkipBeyondSeveralRecoveriesThatTheSurvivorMissed(int missedCount) {
+  @CsvSource({"0, 0", "0, -400", "1, 0", "1, -400", "2, 400", "5, -400", "25, 0"})
+  void shouldRecoverBeyondTheLostReplicasWhateverTheClocks(int missedCount, int clockErrorDays) {
     ShardHistory survivor = restoreShard(FIRST_RESTORE, 0);
+    Instant time = FIRST_RESTORE.plus(clockErrorDays, ChronoUnit.DAYS);
 
-    survivor.skipSequences(RestoreRounds.markAsRecovery(2 + missedCount));
+    applyRestart(survivor, new Restart(false, 2 + missedCount, time));
 
     assertThat(
             survivor.getLastSequence() - restoreShard(FIRST_RESTORE, missedCount).getLastSequence())
@@ -129,86 +80,89 @@ class SequenceGapsTest {
   }
 
   @Test
-  void shouldSkipOnlyOneGapForASecondRecoveryOfAnEarlierBuild() {
-    ShardHistory history = restoreShard(FIRST_RESTORE, 1);
-    long recoveredSequence = history.getLastSequence();
+  void shouldRecoverBeyondTheRangeThatTheSurvivorHasYetToSkip() {
+    ShardHistory survivor = createShard();
+    survivor.skipSequences(RestoreRounds.markAsRestore(1));
 
-    history.skipSequences((1L << 61) | 3);
+    applyRestart(survivor, new Restart(false, 2, FIRST_RESTORE.minus(400, ChronoUnit.DAYS)));
 
-    assertThat(history.getLastSequence() - recoveredSequence)
-        .isEqualTo(EventType.GAP.getSequenceCount());
-  }
-
-  @Test
-  void shouldFollowTheClockWhenABackupOfARestoreWithManyRecoveriesIsRestored() {
-    ShardHistory first = restoreShard(FIRST_RESTORE, 30);
-    ShardHistory later = restoreShard(FIRST_RESTORE, 30);
-
-    applyRestore(first, 32, FIRST_RESTORE.plusSeconds(3600));
-    applyRestore(later, 32, FIRST_RESTORE.plusSeconds(7200));
-
-    assertThat(later.getLastSequence() - first.getLastSequence()).isEqualTo(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  void shouldFollowTheClockWhenABackupOfARecoveredRestoreIsRestored() {
-    ShardHistory first = restoreShard(FIRST_RESTORE, 1);
-    ShardHistory later = restoreShard(FIRST_RESTORE, 1);
-    long backupSequence = first.getLastSequence();
-
-    applyRestore(first, 3, FIRST_RESTORE.plusSeconds(3600));
-    applyRestore(later, 3, FIRST_RESTORE.plusSeconds(7200));
-
-    assertThat(first.getLastSequence() - backupSequence)
-        .isGreaterThan(SequenceGaps.SKIPPED_SEQUENCE_COUNT);
-    assertThat(later.getLastSequence() - first.getLastSequence()).isEqualTo(SEQUENCES_PER_HOUR);
-  }
-
-  @Test
-  void shouldSkipBeyondAnEarlierRecoveryThatTheSurvivorMissed() {
-    ShardHistory survivor = restoreShard(FIRST_RESTORE, 0);
-
-    survivor.skipSequences(RestoreRounds.markAsRecovery(3));
-
-    assertThat(survivor.getLastSequence() - restoreShard(FIRST_RESTORE, 1).getLastSequence())
+    assertThat(survivor.getLastSequence() - restoreShard(FIRST_RESTORE, 0).getLastSequence())
         .isGreaterThan(SequenceGaps.SKIPPED_SEQUENCE_COUNT / 2);
   }
 
   @Test
-  void shouldSkipOnlyOneGapForAnEntryWithoutTheFlagOrWithoutARestore() {
-    ShardHistory restored = restoreShard(FIRST_RESTORE, 0);
-    long restoredSequence = restored.getLastSequence();
-    ShardHistory original = new TestReplica(HistoryConfig.SMALL, 1).history;
+  void shouldSkipOnlyOneGapInAShardThatWasNeverRestored() {
+    ShardHistory history = createShard();
 
-    restored.skipSequences(2);
-    original.skipSequences(RestoreRounds.markAsRecovery(1));
+    applyRestart(history, new Restart(false, 1, FIRST_RESTORE));
 
-    assertThat(restored.getLastSequence() - restoredSequence)
-        .isEqualTo(original.getLastSequence())
-        .isEqualTo(EventType.GAP.getSequenceCount());
+    assertThat(history.getLastSequence()).isEqualTo(EventType.GAP.getSequenceCount());
   }
 
+  @Test
+  void shouldNotSkipByTheTimeOfASnapshot() {
+    var replica = new TestReplica(HistoryConfig.SMALL, 1);
+    replica.history.advanceTime(toMicroseconds(FIRST_RESTORE.minus(1, ChronoUnit.DAYS)));
+    replica.history.skipSequences(RestoreRounds.markAsRestore(1));
+    replica.saveSnapshot();
+    replica.losePower();
+
+    replica.history.advanceTime(toMicroseconds(FIRST_RESTORE));
+
+    assertThat(replica.history.getLastSequence())
+        .isEqualTo(restoreShard(FIRST_RESTORE, 0).getLastSequence());
+  }
+
+  @Test
+  void shouldKeepOrderIdsPositiveAndRisingBeyondTheLastPeriod() {
+    ShardHistory history = restoreShard(FIRST_RESTORE, 0);
+
+    for (int round = 2; round < 100; round++) {
+      long previousOrderId = OrderIds.createOrderId(0, history.getLastSequence());
+      applyRestart(history, new Restart(false, round, FIRST_RESTORE));
+
+      assertThat(OrderIds.createOrderId(0, history.getLastSequence()))
+          .isGreaterThan(previousOrderId + SequenceGaps.SKIPPED_SEQUENCE_COUNT);
+    }
+  }
+
+  /** The expected sequences are those of release 0.3.0. */
   @ParameterizedTest
-  @ValueSource(strings = {"2051-01-01T00:00:00Z", "2200-01-01T00:00:00Z"})
-  void shouldKeepSequencesWithin48Bits(Instant time) {
-    ShardHistory history = restoreShard(time, 2);
+  @CsvSource({"0, 1, 7477840052225", "2, 2, 148284047884289", "3, 1, 148215328407553", "3, 30, 207382797877249"})
+  void shouldReplayTheEntriesOfEarlierReleases(long flags, int roundCount, long expectedSequence) {
+    ShardHistory history = createShard();
 
-    applyRestore(history, 4, time.plus(7300, ChronoUnit.DAYS));
+    history.skipSequences(LEGACY_RESTORE_FLAG | 16);
+    history.advanceTime(toMicroseconds(FIRST_RESTORE));
+    history.skipSequences((flags << 60) | (16 + roundCount));
+    history.skipSequences(LEGACY_RESTORE_FLAG | (17 + roundCount));
+    history.advanceTime(toMicroseconds(FIRST_RESTORE.plus(30, ChronoUnit.DAYS)));
 
-    assertThat(history.getLastSequence()).isLessThan(1L << 48);
+    assertThat(history.getLastSequence()).isEqualTo(expectedSequence);
+    assertThat(restoreShard(FIRST_RESTORE, 0).getLastSequence()).isGreaterThan(expectedSequence);
+  }
+
+  private static ShardHistory createShard() {
+    return new TestReplica(HistoryConfig.SMALL, 1).history;
   }
 
   private static ShardHistory restoreShard(Instant time, int recoveryCount) {
-    ShardHistory history = new TestReplica(HistoryConfig.SMALL, 1).history;
-    applyRestore(history, 1, time);
-    for (int round = 2; round < 2 + recoveryCount; round++) {
-      history.skipSequences(RestoreRounds.markAsRecovery(round));
+    ShardHistory history = createShard();
+    for (int round = 1; round <= 1 + recoveryCount; round++) {
+      applyRestart(history, new Restart(round == 1, round, time));
     }
     return history;
   }
 
-  private static void applyRestore(ShardHistory history, int round, Instant time) {
-    history.skipSequences(RestoreRounds.markAsRestore(round));
-    history.advanceTime(ChronoUnit.MICROS.between(Instant.EPOCH, time));
+  private static void applyRestart(ShardHistory history, Restart restart) {
+    history.skipSequences(
+        restart.isRestore()
+            ? RestoreRounds.markAsRestore(restart.round())
+            : RestoreRounds.markAsRecovery(restart.round()));
+    history.advanceTime(toMicroseconds(restart.time()));
+  }
+
+  private static long toMicroseconds(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 }

@@ -50,16 +50,13 @@ public final class Node {
   /**
    * As {@link #formatDataDirectory}, with the groups of a backup. Every node must be restored from
    * the same one.
-   *
-   * @param isFirstRestore whether the backup is of a cluster that no restore has created
    */
   public static void restoreDataDirectory(
       Directory dataDirectory,
       ClusterConfig cluster,
       int nodeId,
       NodeSettings settings,
-      BiFunction<Integer, SnapshotStore, Snapshot> groupRestorer,
-      boolean isFirstRestore) {
+      BiFunction<Integer, SnapshotStore, Snapshot> groupRestorer) {
     formatDataDirectory(dataDirectory, cluster, nodeId, settings);
     // The lost cluster has given later order IDs and report sequences to its clients, and may have
     // revoked credentials, blocked firms or halted instruments.
@@ -70,17 +67,12 @@ public final class Node {
                 : List.of(
                     new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round))
                         .toPayload());
-    long minRound =
-        isFirstRestore && cluster.getNode(nodeId).role() == Role.MATCHING
-            ? RestoreRounds.FIRST_RESTORE_ROUND
-            : 0;
     RestoredGroups.installGroups(
         dataDirectory,
         cluster,
         nodeId,
         settings.replication().wal(),
         groupRestorer,
-        minRound,
         firstEntries);
   }
 

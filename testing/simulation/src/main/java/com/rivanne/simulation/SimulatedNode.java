@@ -332,8 +332,7 @@ final class SimulatedNode {
           cluster,
           getId(),
           NodeSettings.SMALL,
-          backup::restoreGroup,
-          backup.origin().restoreId() == 0);
+          backup::restoreGroup);
     }
   }
 

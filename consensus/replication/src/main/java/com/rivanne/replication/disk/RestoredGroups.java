@@ -21,7 +21,6 @@ public final class RestoredGroups {
   /**
    * Starts each group's log at the snapshot that {@code groupRestorer} installs in its store.
    *
-   * @param minRound the lowest round of recovery that the restore may have
    * @param firstEntries gives the entries that follow a snapshot, for a round of recovery. A
    *     restore counts as one, because it too abandons committed entries.
    */
@@ -31,7 +30,6 @@ public final class RestoredGroups {
       int nodeId,
       WalConfig config,
       BiFunction<Integer, SnapshotStore, Snapshot> groupRestorer,
-      long minRound,
       LongFunction<List<byte[]>> firstEntries) {
     RecoveredWal wal =
         WriteAheadLog.open(
@@ -44,7 +42,7 @@ public final class RestoredGroups {
       for (int groupId : cluster.getGroupIds(nodeId)) {
         var store = new SnapshotStore(root.openSubdirectory(cluster.getGroupName(groupId)));
         Snapshot snapshot = groupRestorer.apply(groupId, store);
-        long round = Math.max(minRound, RecoveryRequest.computeNextRound(snapshot.term()));
+        long round = RecoveryRequest.computeNextRound(snapshot.term());
         long term = new RecoveryRequest(RecoveryRequest.Step.FENCE, groupId, round).getFenceTerm();
         List<byte[]> entries = firstEntries.apply(round);
         HardState formatted = HardState.forNewGroup(cluster.getReplicaNodeIds(groupId));

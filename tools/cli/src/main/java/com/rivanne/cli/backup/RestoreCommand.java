@@ -103,8 +103,7 @@ public final class RestoreCommand extends ClusterCommand {
                     deployment.config(),
                     node.id(),
                     NodeSettings.DEFAULT,
-                    backup::restoreGroup,
-                    backup.origin().restoreId() == 0));
+                    backup::restoreGroup));
       }
       // The restore's first ledger node admits each node once.
       IncarnationGuard.recordIncarnation(target, node.name(), deployment.getAddresses(node));
