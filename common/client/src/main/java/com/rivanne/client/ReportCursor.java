@@ -4,10 +4,12 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,9 @@ public final class ReportCursor {
   public static final ReportCursor NOW = new ReportCursor(new long[0], Subscribe.FROM_NOW, 0, 0, 0);
 
   private static final int FORMAT_VERSION = 3;
-  // Written unless there is a cluster ID, because release 0.2.0 reads no later format.
   private static final int FORMAT_WITHOUT_CLUSTER_ID = 2;
+  // The clusterId of a parsed cursor that names no cluster.
+  private static final long UNKNOWN_CLUSTER_ID = -1;
 
   // Empty in the three constants, where every shard's position equals settledEpoch.
   private final long[] reportSequences;
@@ -38,7 +41,7 @@ public final class ReportCursor {
   private final long netCount;
   private final long highestFillEpoch;
   private final long historyId;
-  // Tells apart the clusters whose history ID is 0. It is 0 if unknown or not needed.
+  // Tells apart the clusters whose history ID is 0. It is 0 if not needed.
   private final long clusterId;
 
   ReportCursor(
@@ -88,7 +91,7 @@ public final class ReportCursor {
               reader.readVarLong(),
               reader.readVarLong(),
               version == 1 ? 0 : reader.readVarLong(),
-              version <= FORMAT_WITHOUT_CLUSTER_ID ? 0 : reader.readVarLong());
+              version <= FORMAT_WITHOUT_CLUSTER_ID ? UNKNOWN_CLUSTER_ID : reader.readVarLong());
       if (computeChecksum(reader.getArray(), reader.getPosition()) != reader.readInt()
           || reader.hasRemaining()) {
         throw new MalformedDataException("checksum mismatch");
@@ -97,6 +100,18 @@ public final class ReportCursor {
     } catch (MalformedDataException | IllegalArgumentException e) {
       throw new IllegalArgumentException("invalid report cursor: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Names the cluster that produced a stored cursor of release 0.2.0 or earlier, which is refused
+   * without that. Changes no other cursor.
+   *
+   * @param clusterUuid {@code cluster_id} in that cluster's {@code cluster.toml}
+   */
+  public ReportCursor withOrigin(UUID clusterUuid) {
+    return clusterId == UNKNOWN_CLUSTER_ID && historyId == 0
+        ? withClusterId(HistoryIds.deriveInitialId(clusterUuid))
+        : this;
   }
 
   /** Returns a new array with the last delivered report sequence of each shard. */
@@ -129,11 +144,19 @@ public final class ReportCursor {
 
   /** Returns why the cursor is invalid for a session with these IDs, or null. */
   @Nullable SessionError findError(long sessionHistoryId, long sessionClusterId) {
-    if (hasHistory() && historyId != sessionHistoryId) {
+    if (!hasHistory()) {
+      return null;
+    }
+    if (historyId != sessionHistoryId) {
       return SessionError.forChangedHistory(historyId, sessionHistoryId);
     }
-    return sessionClusterId == 0 || clusterId == 0 || clusterId == sessionClusterId
-        ? null
+    if (sessionClusterId == 0 || clusterId == 0 || clusterId == sessionClusterId) {
+      return null;
+    }
+    return clusterId == UNKNOWN_CLUSTER_ID
+        ? new SessionError(
+            SessionError.Code.INVALID_CURSOR,
+            "the cursor names no cluster; pass its cluster's cluster_id to ReportCursor.withOrigin")
         : SessionError.forOtherCluster(clusterId, sessionClusterId);
   }
 
@@ -164,7 +187,7 @@ public final class ReportCursor {
   @Override
   public String toString() {
     ByteWriter writer = new ByteWriter();
-    writer.writeByte(clusterId == 0 ? FORMAT_WITHOUT_CLUSTER_ID : FORMAT_VERSION);
+    writer.writeByte(clusterId > 0 ? FORMAT_VERSION : FORMAT_WITHOUT_CLUSTER_ID);
     writer.writeVarInt(reportSequences.length);
     for (long sequence : reportSequences) {
       writer.writeSignedVarLong(sequence);
@@ -173,7 +196,7 @@ public final class ReportCursor {
     writer.writeVarLong(netCount);
     writer.writeVarLong(highestFillEpoch);
     writer.writeVarLong(historyId);
-    if (clusterId != 0) {
+    if (clusterId > 0) {
       writer.writeVarLong(clusterId);
     }
     writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()));

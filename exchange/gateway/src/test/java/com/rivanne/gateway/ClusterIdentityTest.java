@@ -14,15 +14,18 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.SessionError;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The Java client's cursors in clusters that were created before 0.3.0, and so have history ID 0.
  */
 class ClusterIdentityTest {
+  private static final ReportCursor CURSOR_WITHOUT_CLUSTER =
+      ReportCursor.parse(ReportCursor.ofReports(new long[] {0, 0}, 0, 0).toString());
+
   @Test
   void shouldRefuseTheCursorOfAnotherClusterWithTheSameHistoryId() {
     ReportCursor cursor = subscribeFrom(1, ReportCursor.NOW);
@@ -49,20 +52,28 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void shouldAcceptACursorOfAnEarlierRelease() {
-    assertThat(subscribeFrom(1, ReportCursor.ofReports(new long[] {0, 0}, 0, 0))).isNotNull();
+  void shouldRefuseAStoredCursorThatNamesNoCluster() {
+    assertThatThrownBy(() -> subscribeFrom(1, CURSOR_WITHOUT_CLUSTER))
+        .hasMessageContaining("names no cluster");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cursor of release 0.2.0 names no cluster",
-      withExceptions = AssertionError.class)
-  void shouldRefuseAnotherClustersCursorOfAnEarlierRelease() {
-    ReportCursor earlierCursor = ReportCursor.ofReports(new long[] {0, 0}, 0, 0);
-    subscribeFrom(1, earlierCursor);
+  void shouldAcceptACursorOfAnEarlierReleaseOnlyInTheClusterOfItsOrigin() {
+    ReportCursor cursor = CURSOR_WITHOUT_CLUSTER.withOrigin(getClusterUuid(1));
+    ReportCursor stored = ReportCursor.parse(cursor.toString()).withOrigin(getClusterUuid(2));
 
-    assertThatThrownBy(() -> subscribeFrom(2, earlierCursor))
-        .hasMessageContaining("another cluster");
+    assertThat(subscribeFrom(1, stored)).isNotNull();
+    assertThatThrownBy(() -> subscribeFrom(2, stored)).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void shouldAcceptAStoredConstantAndACursorThatWasCreatedFromSequences() {
+    assertThat(subscribeFrom(1, ReportCursor.parse(ReportCursor.NOW.toString()))).isNotNull();
+    assertThat(subscribeFrom(1, ReportCursor.ofReports(new long[] {0, 0}, 0, 0))).isNotNull();
+  }
+
+  private static UUID getClusterUuid(long clusterSeed) {
+    return new GatewayFixture(clusterSeed, 1, GatewayLimits.SMALL).cluster.clusterId();
   }
 
   private static ReportCursor subscribeFrom(long clusterSeed, ReportCursor cursor) {

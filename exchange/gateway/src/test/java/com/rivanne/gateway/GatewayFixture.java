@@ -43,7 +43,7 @@ final class GatewayFixture {
   long settledEpoch;
 
   private final EventLoop clientLoop;
-  private final ClusterConfig cluster;
+  final ClusterConfig cluster;
   private final List<Credential> credentials = new ArrayList<>();
   private long lastStreamId;
 
