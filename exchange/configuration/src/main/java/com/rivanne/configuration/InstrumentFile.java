@@ -48,6 +48,7 @@ public final class InstrumentFile {
   // Marks a row whose symbol has the apostrophes of CsvEscaping. Any other symbol is exact.
   private static final String ESCAPED = "escaped";
   private static final Pattern SHARD_SYNTAX = Pattern.compile("\\d{1,9}");
+  private static final Pattern LAST_CELL = Pattern.compile(",(\\w+)$");
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final int DEFAULT_INSTRUMENT_COUNT = 2400;
   private static final long DEFAULT_TICK_SIZE = Prices.UNITS_PER_WHOLE / 100;
@@ -100,6 +101,11 @@ public final class InstrumentFile {
       while (csv.readRow()) {
         int id = instruments.size();
         String symbol = readSymbol(csv);
+        for (String column : List.of(SHARD, ESCAPED)) {
+          if (isStored && !csv.hasValue(column)) {
+            csv.checkCellIsComplete(column);
+          }
+        }
         if (!(isStored && csv.hasValue(SHARD)) && isTotalRow(symbol, csv, instruments)) {
           continue;
         }
@@ -119,10 +125,11 @@ public final class InstrumentFile {
     return instruments;
   }
 
+  /** Quotes the last cell, so that a copy that was cut inside it has an unterminated quote. */
   static String formatInstruments(List<InstrumentConfig> instruments) {
     StringWriter text = new StringWriter();
     printInstruments(instruments, OutputFormat.CSV, new PrintWriter(text));
-    return text.toString();
+    return LAST_CELL.matcher(text.toString()).replaceFirst(",\"$1\"");
   }
 
   public static void printInstruments(

@@ -2,9 +2,9 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.history.SequenceGaps.PendingRange;
 import com.rivanne.history.SequenceGaps.RestoreGap;
+import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;

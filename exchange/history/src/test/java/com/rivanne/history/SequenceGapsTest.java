@@ -54,7 +54,8 @@ class SequenceGapsTest {
 
       for (int index = 0; index < step; index++) {
         long firstSequence = sequences.get(index);
-        long assignedCount = Duration.between(times.get(index), time).toHours() * SEQUENCES_PER_HOUR;
+        long assignedCount =
+            Duration.between(times.get(index), time).toHours() * SEQUENCES_PER_HOUR;
         assertThat(history.getLastSequence() - firstSequence)
             .satisfiesAnyOf(
                 distance -> assertThat(distance).isGreaterThan(assignedCount),
@@ -128,7 +129,12 @@ class SequenceGapsTest {
 
   /** The expected sequences are those of release 0.3.0. */
   @ParameterizedTest
-  @CsvSource({"0, 1, 7477840052225", "2, 2, 148284047884289", "3, 1, 148215328407553", "3, 30, 207382797877249"})
+  @CsvSource({
+    "0, 1, 7477840052225",
+    "2, 2, 148284047884289",
+    "3, 1, 148215328407553",
+    "3, 30, 207382797877249"
+  })
   void shouldReplayTheEntriesOfEarlierReleases(long flags, int roundCount, long expectedSequence) {
     ShardHistory history = createShard();
 

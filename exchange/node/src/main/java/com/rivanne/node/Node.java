@@ -68,12 +68,7 @@ public final class Node {
                     new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round))
                         .toPayload());
     RestoredGroups.installGroups(
-        dataDirectory,
-        cluster,
-        nodeId,
-        settings.replication().wal(),
-        groupRestorer,
-        firstEntries);
+        dataDirectory, cluster, nodeId, settings.replication().wal(), groupRestorer, firstEntries);
   }
 
   /**

@@ -328,11 +328,7 @@ final class SimulatedNode {
     dataLost = false;
     if (config.role() != Role.GATEWAY) {
       Node.restoreDataDirectory(
-          disk.getRoot(),
-          cluster,
-          getId(),
-          NodeSettings.SMALL,
-          backup::restoreGroup);
+          disk.getRoot(), cluster, getId(), NodeSettings.SMALL, backup::restoreGroup);
     }
   }
 

@@ -7,6 +7,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.ClusterFileWriter;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.LayoutGuard;
@@ -22,6 +23,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutGuardTest {
@@ -110,16 +113,34 @@ class LayoutGuardTest {
     assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ACME", "=ACME"})
+  void shouldRefuseAWrittenInstrumentFileThatIsCutInItsLastRow(String symbol) throws IOException {
+    var instruments = List.of(new InstrumentConfig(0, symbol, 2500, 12));
+    ClusterFileWriter.writeDeployment(
+        directory,
+        new ClusterPlan(16, 4, 1, 1, instruments).createDeployment(Machine.detectResources()));
+    String text = Files.readString(directory.getInstrumentFile()).stripTrailing();
+
+    for (int length = text.lastIndexOf('\n') + 2; length < text.length(); length++) {
+      Files.writeString(directory.getInstrumentFile(), text.substring(0, length));
+      assertThatThrownBy(() -> LayoutGuard.checkLayout(directory), "length %d", length)
+          .isInstanceOf(InputException.class)
+          .hasMessageContaining("line");
+    }
+    Files.writeString(directory.getInstrumentFile(), text);
+    assertThat(ClusterFileReader.readDeployment(directory).config().instruments())
+        .isEqualTo(instruments);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "An instrument file needs no final line ending",
-      withExceptions = AssertionError.class)
-  void shouldRefuseAnInstrumentFileThatIsCutInItsLastCell() throws IOException {
+  void shouldReadAnUnquotedLastCellWithoutALineEndingAsItStands() throws IOException {
     ClusterFileWriter.writeDeployment(directory, deployment);
-    // The whole row was ACME,0.25.
+
     Files.writeString(directory.getInstrumentFile(), "symbol,tick_size\nACME,0.2");
 
-    assertThatThrownBy(() -> LayoutGuard.checkLayout(directory)).hasMessageContaining("line");
+    assertThat(ClusterFileReader.readDeployment(directory).config().instruments())
+        .containsExactly(new InstrumentConfig(0, "ACME", 2000, 0));
   }
 
   @Test
