@@ -3,17 +3,13 @@ package com.rivanne.client;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
-import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.sbe.ResultDecoder;
-import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageType;
@@ -41,9 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSession {
   private final LoopResources resources;
-  private final String token;
   private final long streamId;
-  private @Nullable CancelOnDisconnect cancelOnDisconnect;
   private final SessionListener listener;
   private final GatewayLink link;
   private final GatewayProbe probe;
@@ -52,15 +46,8 @@ public final class ClientSession {
   private final PendingQueries queries;
   private final UnlistedRequests unlistedRequests;
   private final HeldRequests heldRequests;
-  private @Nullable LogonAccepted logon;
-  private @Nullable ReportStream reports;
-  private @Nullable MarketStream marketStream;
-  // Of the first logon. A session never continues in another history.
-  private long historyId;
-  // Whether the current connection's logon named historyId, as one that carries a cursor must.
-  private boolean historyAnnounced;
-  // Gateways give it only while the history ID is 0. Otherwise it stays 0.
-  private long clusterId;
+  private final SessionLogon logon;
+  private final SessionSubscriptions subscriptions;
 
   ClientSession(
       LoopResources resources,
@@ -69,16 +56,17 @@ public final class ClientSession {
       ClientOptions options,
       SessionListener listener) {
     this.resources = resources;
-    this.token = token;
     this.listener = listener;
     streamId = resources.loop.getRandom().nextLong();
-    cancelOnDisconnect = options.cancelOnDisconnect();
     link = new GatewayLink(resources, gateways, options, new LinkHandler());
+    logon = new SessionLogon(resources, link, token, streamId, new LogonListener());
+    logon.setCancelOnDisconnect(options.cancelOnDisconnect());
+    subscriptions = new SessionSubscriptions(resources, link, logon, listener);
     probe = new GatewayProbe(resources, gateways.get(0), token, this::returnToPreferredGateway);
     keepalive =
-        cancelOnDisconnect == null
+        options.cancelOnDisconnect() == null
             ? null
-            : new KeepaliveLink(resources, link, options, digest -> createLogon(0, digest));
+            : new KeepaliveLink(resources, link, options, digest -> logon.createLogon(0, digest));
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
     unlistedRequests = new UnlistedRequests(resources.loop, this, options.maxPendingPerShard());
@@ -91,10 +79,7 @@ public final class ClientSession {
    * later logon can remove or replace an instrument that a gateway listed but no shard had.
    */
   public LogonAccepted getLogon() {
-    if (logon == null) {
-      throw new IllegalStateException("session has not logged on yet");
-    }
-    return logon;
+    return logon.getLogon();
   }
 
   public long getStreamId() {
@@ -186,7 +171,7 @@ public final class ClientSession {
 
   /** Logs on again with {@code value} in place of the cancel-on-disconnect of the options. */
   public void enableCancelOnDisconnect(CancelOnDisconnect value) {
-    cancelOnDisconnect = value;
+    logon.setCancelOnDisconnect(value);
     link.repeatLogon("logging on again with cancel-on-disconnect");
   }
 
@@ -201,71 +186,37 @@ public final class ClientSession {
    * @param topicMask a non-empty union of {@link ReportTopic} masks
    */
   public void subscribe(FirmSet firms, int topicMask, ReportCursor cursor) {
-    if (reports != null || isClosed()) {
-      throw new IllegalStateException("session is closed or has a subscription already");
-    }
-    if (topicMask <= 0 || topicMask > ReportTopic.ALL_MASK) {
-      throw new IllegalArgumentException(
-          "topicMask " + topicMask + " selects no topic or an unknown one");
-    }
-    FirmSet permittedFirms = getLogon().permittedFirms();
-    if (firms.isEmpty() || !permittedFirms.containsAll(firms)) {
-      throw new IllegalArgumentException(
-          "firms '"
-              + firms
-              + "' are not a non-empty subset of the permitted firms "
-              + permittedFirms);
-    }
-    int shardCount = getLogon().referenceData().getShardCount();
-    reports =
-        new ReportStream(
-            firms,
-            topicMask,
-            cursor,
-            shardCount,
-            cursor.hasHistory() ? cursor.getHistoryId() : historyId,
-            resources,
-            listener);
-    SessionError error = cursor.findError(historyId, clusterId);
+    SessionError error = subscriptions.subscribe(firms, topicMask, cursor);
     if (error != null) {
       close();
       // Deferred, so that the caller is ready for the failure.
       resources.loop.defer(() -> listener.onFailure(error));
-    } else if (cursor.getHighestFillEpoch() > 0 || (cursor.hasHistory() && !historyAnnounced)) {
-      // Only a logon carries the epoch that keeps new orders from settling before known fills.
-      link.repeatLogon("logging on again with the fill epoch and history ID of the cursor");
-    } else {
-      resumeReports();
     }
   }
 
   long getClusterId() {
-    return clusterId;
+    return logon.getClusterId();
   }
 
   /** Delivers the reports after each shard's earlier {@link #getReportSequence} again. */
   public void rewindReports(long[] reportSequences) {
-    requireSubscription().setReportSequences(reportSequences);
+    subscriptions.requireSubscription().setReportSequences(reportSequences);
     link.repeatLogon("rewinding the report stream");
   }
 
   /** Replaces the instruments whose events reach {@link SessionListener#onMarketEvent}. */
   public void subscribeMarketData(Collection<Instrument> instruments) {
-    if (marketStream == null) {
-      int shardCount = getLogon().referenceData().getShardCount();
-      marketStream = new MarketStream(resources, link, shardCount, listener);
-    }
-    marketStream.setInstruments(instruments);
+    subscriptions.subscribeMarketData(instruments);
   }
 
   /** Returns the position after the last delivered event, which includes one being delivered. */
   public ReportCursor getCursor() {
-    return requireSubscription().getCursor(clusterId);
+    return subscriptions.requireSubscription().getCursor(getClusterId());
   }
 
   /** Returns the cursor's report sequence for {@code shard}, or -1 while that is still "now". */
   public long getReportSequence(int shard) {
-    return requireSubscription().getReportSequence(shard);
+    return subscriptions.requireSubscription().getReportSequence(shard);
   }
 
   /** Disconnects, and gives each pending request and query a non-final result. Idempotent. */
@@ -311,13 +262,8 @@ public final class ClientSession {
       keepalive.checkTimeouts(nowNs);
     }
     probe.checkTimeouts(nowNs, link.shouldReturn());
-    requests.checkTimeouts(link.getInputTimeNs(nowNs));
-    queries.checkTimeouts(link.getInputTimeNs(nowNs));
-  }
-
-  private Logon createLogon(long fillEpoch, long referenceDigest) {
-    Logon request = new Logon(token, streamId, fillEpoch, referenceDigest).withHistoryId(historyId);
-    return cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request);
+    requests.checkTimeouts(nowNs);
+    queries.checkTimeouts(nowNs);
   }
 
   private void reconnectIfDrained() {
@@ -331,45 +277,60 @@ public final class ClientSession {
     reconnectIfDrained();
   }
 
-  private ReportStream requireSubscription() {
-    if (reports == null) {
-      throw new IllegalStateException("session has no subscription");
+  private void handleSessionError(SessionError error) {
+    if (error.code() == SessionError.Code.GATEWAY_STOPPING) {
+      link.startDraining(error.message());
+      reconnectIfDrained();
+      listener.onGatewayLeaving(error.message());
+    } else if (error.code().isRetryable()) {
+      link.reconnect(error.message());
+    } else {
+      close();
+      listener.onFailure(error);
     }
-    return reports;
   }
 
-  private void resumeReports() {
-    ReportStream stream = reports;
-    if (stream != null && link.isLoggedOn()) {
-      Connection connection = link.getConnection();
-      resources.encoder.writeSubscribe(connection.beginFrame(), stream.prepareResume());
-      connection.endFrame();
-      resources.loop.defer(stream::checkEstablished);
+  private final class LogonListener implements SessionLogon.Listener {
+    @Override
+    public void onLogon(LogonAccepted accepted) {
+      queries.onLogon();
+      requests.forEachSender(ShardSender::onLogon);
+      subscriptions.resumeStreams();
+      unlistedRequests.onListingChange();
+      listener.onLogon(accepted);
+    }
+
+    @Override
+    public void onListingChange(LogonAccepted updated) {
+      unlistedRequests.onListingChange();
+      listener.onListingChange(updated);
+    }
+
+    @Override
+    public void onInstrumentsReplaced(BitSet instrumentIds) {
+      subscriptions.removeInstruments(instrumentIds);
+      heldRequests.abandonInstruments(instrumentIds);
+      requests.forEachSender(sender -> sender.abandonInstruments(instrumentIds));
+      queries.abandonInstruments(instrumentIds);
+    }
+
+    @Override
+    public void onSessionError(SessionError error) {
+      handleSessionError(error);
     }
   }
 
   private final class LinkHandler implements GatewayLink.Handler {
-    // The reference data whose digest the current connection's logon gave.
-    private @Nullable ReferenceData offeredReferenceData;
-    private @Nullable ListingCorrection correction;
-    private boolean lastLogonHadChangedListing;
-
     @Override
     public void onConnect(Connection connection) {
-      offeredReferenceData = resources.referenceData;
-      long digest = offeredReferenceData == null ? 0 : offeredReferenceData.getDigest();
-      long fillEpoch = reports == null ? 0 : reports.getHighestFillEpoch();
-      resources.encoder.writeLogon(
-          connection.beginFrame(), createLogon(fillEpoch, digest), /* acceptsClusterId= */ true);
-      connection.endFrame();
+      logon.sendLogon(connection, subscriptions.getHighestFillEpoch());
     }
 
     @Override
     public void onFrame(ByteReader frame) {
       MessageDecoder decoder = resources.decoder;
       MessageType type = decoder.wrap(frame);
-      if (correction != null && type != MessageType.SESSION_ERROR) {
-        advanceCorrection(correction, type);
+      if (logon.tryAdvanceCorrection(type)) {
         return;
       }
       switch (type) {
@@ -385,33 +346,26 @@ public final class ClientSession {
         }
         case REPORT -> {
           decoder.readReport(resources.report);
-          onReport(resources.report);
+          subscriptions.onReport(resources.report);
         }
         case PACKED_REPORTS -> onPackedReports(frame);
         case NET -> {
           decoder.readNet(resources.net);
-          onNet(resources.net);
+          subscriptions.onNet(resources.net);
         }
         case PACKED_NETS -> onPackedNets(frame);
-        case MARKET_DATA -> {
-          if (marketStream == null) {
-            throw new MalformedDataException("gateway sent market data without a subscription");
-          }
-          marketStream.onMarketData(decoder.readMarketData());
-        }
-        case PROGRESS -> getSubscribedStream().onProgress(decoder.readProgress());
-        case EPOCH_SETTLED -> getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
+        case MARKET_DATA -> subscriptions.onMarketData(decoder);
+        case PROGRESS -> subscriptions.getSubscribedStream().onProgress(decoder.readProgress());
+        case EPOCH_SETTLED ->
+            subscriptions.getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
         case QUERY_RESULT -> {
           QueryResult result = decoder.readQueryResult();
-          result.matches().forEach(match -> checkInstrument(match.instrumentId()));
+          result.matches().forEach(match -> logon.checkInstrument(match.instrumentId()));
           queries.onAnswer(result);
         }
-        case CLUSTER_IDENTITY -> {
-          clusterId = decoder.readClusterId();
-          link.startLogonTimeout();
-        }
-        case LOGON_ACCEPTED -> onLogonAccepted(decoder);
-        case SESSION_ERROR -> onSessionError(decoder.readSessionError());
+        case CLUSTER_IDENTITY -> logon.onClusterIdentity(decoder);
+        case LOGON_ACCEPTED -> logon.onLogonAccepted(decoder);
+        case SESSION_ERROR -> handleSessionError(decoder.readSessionError());
         case CHECKPOINT -> {
           resources.recordEvent();
           listener.onCheckpoint(decoder.readCheckpoint());
@@ -430,99 +384,10 @@ public final class ClientSession {
 
     @Override
     public void onDisconnect(String reason) {
-      correction = null;
+      logon.onDisconnect();
       requests.forEachSender(ShardSender::onDisconnect);
       queries.onDisconnect();
       listener.onDisconnect(reason);
-    }
-
-    /** Prefers the shared copy, which another session may have received since this one's logon. */
-    private @Nullable ReferenceData findReferenceData(long digest) {
-      ReferenceData shared = resources.referenceData;
-      if (shared != null && shared.getDigest() == digest) {
-        return shared;
-      }
-      ReferenceData offered = offeredReferenceData;
-      return offered != null && offered.getDigest() == digest ? offered : null;
-    }
-
-    private void onLogonAccepted(MessageDecoder decoder) {
-      if (!link.isLoggedOn()) {
-        onLogon(decoder.readLogonAccepted(this::findReferenceData));
-        return;
-      }
-      logon =
-          decoder.readLogonUpdate(
-              this::findReferenceData, getLogon().referenceData().getInstruments());
-      resources.referenceData = logon.referenceData();
-      unlistedRequests.onListingChange();
-      listener.onListingChange(getLogon());
-    }
-
-    private void onLogon(LogonAccepted accepted) {
-      historyAnnounced = historyId == accepted.historyId();
-      if (logon != null && accepted.historyId() != historyId) {
-        onSessionError(SessionError.forChangedHistory(historyId, accepted.historyId()));
-        return;
-      }
-      historyId = accepted.historyId();
-      if (logon == null || accepted.referenceData().isExtensionOf(logon.referenceData())) {
-        completeLogon(accepted);
-      } else if (lastLogonHadChangedListing
-          && accepted.referenceData().getShardCount() == logon.referenceData().getShardCount()) {
-        correction = new ListingCorrection(logon.referenceData(), accepted);
-        continueCorrection(correction);
-      } else {
-        // The next gateway is tried first, because an outdated one is probably cut off from shards.
-        lastLogonHadChangedListing = true;
-        link.reconnect("gateway lacks or has changed known instruments");
-      }
-    }
-
-    private void advanceCorrection(ListingCorrection pending, MessageType type) {
-      if (type == MessageType.QUERY_RESULT
-          && resources.decoder.readQueryResult().reason() == Reason.NONE) {
-        pending.confirmShard();
-        continueCorrection(pending);
-      } else {
-        link.reconnect("no shard confirmed that the gateway's changed instruments are current");
-      }
-    }
-
-    private void continueCorrection(ListingCorrection pending) {
-      if (!pending.isConfirmed()) {
-        pending.sendNextQuery(resources.encoder, link.getConnection());
-        link.startLogonTimeout();
-        return;
-      }
-      correction = null;
-      logon = pending.getLogon();
-      // These IDs may now name other instruments.
-      BitSet changedIds = pending.getChangedIds();
-      if (marketStream != null) {
-        marketStream.removeInstruments(changedIds);
-      }
-      heldRequests.abandonInstruments(changedIds);
-      requests.forEachSender(sender -> sender.abandonInstruments(changedIds));
-      queries.abandonInstruments(changedIds);
-      if (!link.isClosed()) {
-        completeLogon(pending.getLogon());
-      }
-    }
-
-    private void completeLogon(LogonAccepted accepted) {
-      lastLogonHadChangedListing = false;
-      logon = accepted;
-      resources.referenceData = accepted.referenceData();
-      link.markLoggedOn(resources.decoder.getSchemaVersion());
-      queries.onLogon();
-      requests.forEachSender(ShardSender::onLogon);
-      resumeReports();
-      if (marketStream != null) {
-        marketStream.resumeStream();
-      }
-      unlistedRequests.onListingChange();
-      listener.onLogon(accepted);
     }
 
     private void onPackedReports(ByteReader frame) {
@@ -531,7 +396,7 @@ public final class ClientSession {
         if (PackedResults.isResultNext(frame)) {
           PackedResults.readResult(frame, requests);
         } else {
-          onReport(resources.packedReport.readFrom(frame).unpackReport());
+          subscriptions.onReport(resources.packedReport.readFrom(frame).unpackReport());
         }
       }
       if (frame.hasRemaining()) {
@@ -542,7 +407,7 @@ public final class ClientSession {
 
     private void onPackedNets(ByteReader frame) {
       while (frame.hasRemaining() && link.shouldContinueFrame()) {
-        onNet(PackedNets.readNet(frame, resources.net));
+        subscriptions.onNet(PackedNets.readNet(frame, resources.net));
       }
       if (frame.hasRemaining()) {
         deferRemainder(frame, this::onPackedNets);
@@ -552,44 +417,6 @@ public final class ClientSession {
     private void deferRemainder(ByteReader frame, Consumer<ByteReader> consumer) {
       ByteReader remainder = new ByteReader(frame.readBytes(frame.getRemaining()));
       link.deferDelivery(() -> consumer.accept(remainder));
-    }
-
-    private void onReport(ExecutionReport report) {
-      checkInstrument(report.getInstrumentId());
-      getSubscribedStream().onReport(report);
-    }
-
-    private void onNet(NetChange net) {
-      if (net.getAsset() != NetChange.CASH) {
-        checkInstrument(net.getAsset());
-      }
-      getSubscribedStream().onNet(net);
-    }
-
-    private void onSessionError(SessionError error) {
-      if (error.code() == SessionError.Code.GATEWAY_STOPPING) {
-        link.startDraining(error.message());
-        reconnectIfDrained();
-        listener.onGatewayLeaving(error.message());
-      } else if (error.code().isRetryable()) {
-        link.reconnect(error.message());
-      } else {
-        close();
-        listener.onFailure(error);
-      }
-    }
-
-    private void checkInstrument(int instrumentId) {
-      if (logon == null || !logon.referenceData().hasInstrument(instrumentId)) {
-        throw new MalformedDataException("gateway sent the unlisted instrumentId " + instrumentId);
-      }
-    }
-
-    private ReportStream getSubscribedStream() {
-      if (reports == null) {
-        throw new MalformedDataException("gateway sent a report without a subscription");
-      }
-      return reports;
     }
   }
 }

@@ -38,10 +38,6 @@ final class GatewayLink {
   private static final int LOGON_TIMEOUT_FACTOR = 2;
   // Requests that timed out stay in the send queue, so the pending limit alone does not bound it.
   private static final long MAX_QUEUED_BYTES = 256L << 20;
-  // A later tick shows that the loop reads slowly, so more input can wait in the socket.
-  private static final long MAX_TICK_INTERVAL_NS = 5 * SessionGroup.TICK_NS;
-  // The number of consecutive ticks without a delay after which the socket counts as drained.
-  private static final int CATCH_UP_TICKS = 4;
 
   /** The session's side of the link. */
   interface Handler {
@@ -89,15 +85,6 @@ final class GatewayLink {
   // Over all connections. The heartbeats of a closed connection count as answered.
   private long sentHeartbeatCount;
   private long answeredHeartbeatCount;
-  // One heartbeat at a time, whose answer shows that all input before its send time is delivered.
-  private long timedHeartbeatNumber;
-  private long timedHeartbeatSentAtNs;
-  private long inputDeliveredThroughNs;
-  private long tickTimeNs;
-  private int remainingCatchUpTicks;
-  // The ticks since quietSinceNs, all of which found this link reading and without a new frame.
-  private int quietTickCount;
-  private long quietSinceNs;
   // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
   private long idleSinceNs;
   private long frameCount;
@@ -122,7 +109,6 @@ final class GatewayLink {
     maxHeartbeatIntervalNs =
         monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
     loggedOffAtNs = resources.loop.getTimeNs();
-    tickTimeNs = loggedOffAtNs;
     resources.deliveries.addMonitoredLinkCount(monitored ? 1 : 0);
   }
 
@@ -226,7 +212,6 @@ final class GatewayLink {
     switching = false;
     loggedOnAtNs = resources.loop.getTimeNs();
     heartbeatSentAtNs = loggedOnAtNs;
-    inputDeliveredThroughNs = loggedOnAtNs;
   }
 
   /** Applies to the current connection, once it has logged on. */
@@ -247,8 +232,6 @@ final class GatewayLink {
     silence.countTick(
         mayLeaveEarly && hadPendingMessages && hasPendingMessages && isGatewaySilent());
     hadPendingMessages = hasPendingMessages;
-    updateCatchUpTicks(nowNs);
-    updateQuietTicks(nowNs);
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
       idleSinceNs = nowNs;
@@ -316,10 +299,6 @@ final class GatewayLink {
     Connection connection = getConnection();
     resources.encoder.writeHeartbeat(connection.beginFrame());
     connection.endFrame();
-    if (isHeartbeatAnswered(timedHeartbeatNumber)) {
-      timedHeartbeatNumber = sentHeartbeatCount + 1;
-      timedHeartbeatSentAtNs = resources.loop.getTimeNs();
-    }
     return ++sentHeartbeatCount;
   }
 
@@ -328,14 +307,7 @@ final class GatewayLink {
   }
 
   void recordHeartbeatAnswer() {
-    if (++answeredHeartbeatCount == timedHeartbeatNumber) {
-      inputDeliveredThroughNs = timedHeartbeatSentAtNs;
-    }
-  }
-
-  /** Returns the time through which no answer can still wait in the backlog or the socket. */
-  long getInputTimeNs(long nowNs) {
-    return remainingCatchUpTicks == 0 ? nowNs : inputDeliveredThroughNs;
+    answeredHeartbeatCount++;
   }
 
   boolean isHeartbeatAnswered(long heartbeatNumber) {
@@ -398,29 +370,6 @@ final class GatewayLink {
     if (monitored && !backlog.isEmpty() && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
       flushHeartbeat(nowNs);
     }
-  }
-
-  private void updateCatchUpTicks(long nowNs) {
-    // The slow read of any link of the loop delays the read of this link's socket.
-    boolean hasReadSlowly = resources.hasReceivedFrame && nowNs - tickTimeNs > MAX_TICK_INTERVAL_NS;
-    tickTimeNs = nowNs;
-    remainingCatchUpTicks =
-        loggedOn && (hasReadSlowly || !backlog.isEmpty())
-            ? CATCH_UP_TICKS
-            : Math.max(0, remainingCatchUpTicks - 1);
-  }
-
-  /** A silent gateway answers no heartbeat, so only its empty socket can advance the input time. */
-  private void updateQuietTicks(long nowNs) {
-    boolean isQuiet = loggedOn && isReading() && frameCount == checkedFrameCount;
-    if (isQuiet && ++quietTickCount < CATCH_UP_TICKS) {
-      return;
-    }
-    if (isQuiet) {
-      inputDeliveredThroughNs = quietSinceNs;
-    }
-    quietTickCount = 0;
-    quietSinceNs = nowNs;
   }
 
   private void updateReading() {
@@ -506,7 +455,6 @@ final class GatewayLink {
     }
     attempt = null;
     backlog.clear();
-    remainingCatchUpTicks = 0;
     if (loggedOn) {
       loggedOffAtNs = resources.loop.getTimeNs();
     }
@@ -537,7 +485,6 @@ final class GatewayLink {
       }
       awaitingFrame = false;
       activity.receivedFrame = true;
-      resources.hasReceivedFrame = true;
       frameCount++;
       receiveFrame(frame);
     }

@@ -52,9 +52,6 @@ final class LoopResources {
   /** The time by which listeners have delayed the current tick. */
   long tickDelayNs;
 
-  /** Whether any link has received a frame since the previous tick. */
-  boolean hasReceivedFrame;
-
   /** When the sessions last checked whether a heartbeat is due. */
   long lastHeartbeatCheckNs;
 
@@ -106,7 +103,6 @@ final class LoopResources {
 
   /** Call at the end of each tick. */
   void resetActivities() {
-    hasReceivedFrame = false;
     activitiesByGateway.values().forEach(activity -> activity.receivedFrame = false);
   }
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowListenerTest {
   private static final int EVENT_COUNT = 400;
@@ -227,9 +226,8 @@ class SlowListenerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, NONE", "true, TIMEOUT"})
-  void shouldTimeOutARequestOnlyIfNoAnswerWaitsBehindTheBacklog(
-      boolean dropResults, Reason expectedReason) {
+  @ValueSource(booleans = {false, true})
+  void shouldTimeOutARequestAndAQueryOnTimeBehindTheBacklog(boolean dropResults) {
     ByteWriter frame = subscribeToReportBacklog();
     fixture.venue.resultsDropped = dropResults;
     deliverFrame(frame);
@@ -238,51 +236,50 @@ class SlowListenerTest {
     var matches = clients.getFirst().queryOrders(OrderQuery.ofClientOrderId(1, "A"));
     fixture.runForMs(1);
     listenerTimeMs += 20_000;
+    fixture.runForMs(200);
 
-    assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
-    assertThat(fixture.awaitValue(matches)).hasSize(1);
+    assertThat(result).isDone();
+    assertThat(result.join().reason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(matches).isCompletedExceptionally();
+    fixture.runUntil(() -> deliveredSequences.size() >= EVENT_COUNT);
+    fixture.venue.resultsDropped = false;
+    assertAcceptedOnce(clients.getFirst());
   }
 
   @ParameterizedTest
-  @CsvSource({"false, NONE", "true, TIMEOUT"})
-  void shouldTimeOutARequestOnlyIfNoAnswerWaitsInTheSocket(
-      boolean dropResults, Reason expectedReason) {
+  @CsvSource({
+    "false, 1000, NONE",
+    "false, 20000, TIMEOUT",
+    "true, 1000, NONE",
+    "true, 20000, TIMEOUT"
+  })
+  void shouldTimeOutARequestWhoseAnswerWaitsInTheSocketOnlyAfterItsTimeouts(
+      boolean useOtherSession, int listenerDelayMs, Reason expectedReason) {
     options = ClientOptions.DEFAULT;
+    RivanneClient otherClient = connectClient();
+    var otherGateway = fixture.venue.getCurrentGateway();
     ByteWriter frame = subscribeToReportBacklog();
-    fixture.venue.resultsDropped = dropResults;
+    RivanneClient trader = useOtherSession ? otherClient : clients.getLast();
+    var traderGateway = useOtherSession ? otherGateway : fixture.venue.getCurrentGateway();
     // To the client, the delayed answer equals one that waits behind the reports in its socket.
-    fixture.venue.getCurrentGateway().pauseProcess();
-    var result = clients.getFirst().submitRequest(ClientFixture.createOrder("A", "AAA"));
-    fixture.runForMs(1);
-
-    deliverFrame(frame);
-    listenerTimeMs += 20_000;
-    fixture.runForMs(100);
-    fixture.venue.getCurrentGateway().resumeProcess();
-
-    assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, NONE", "true, TIMEOUT"})
-  void shouldNotTimeOutARequestDuringTheSlowReadOfAnotherSession(
-      boolean dropResults, Reason expectedReason) {
-    options = ClientOptions.DEFAULT;
-    RivanneClient trader = connectClient();
-    var traderGateway = fixture.venue.getCurrentGateway();
-    ByteWriter frame = subscribeToReportBacklog();
-    fixture.venue.resultsDropped = dropResults;
     traderGateway.pauseProcess();
-    fixture.runForMs(100);
     var result = trader.submitRequest(ClientFixture.createOrder("A", "AAA"));
     fixture.runForMs(1);
 
     deliverFrame(frame);
-    listenerTimeMs += 20_000;
+    listenerTimeMs += listenerDelayMs;
     fixture.runForMs(100);
     traderGateway.resumeProcess();
 
     assertThat(fixture.awaitValue(result).reason()).isEqualTo(expectedReason);
+    assertAcceptedOnce(trader);
+  }
+
+  private void assertAcceptedOnce(RivanneClient trader) {
+    var retry = trader.submitRequest(ClientFixture.createOrder("A", "AAA"));
+    assertThat(fixture.awaitValue(retry).reason()).isEqualTo(Reason.NONE);
+    assertThat(fixture.awaitValue(trader.queryOrders(OrderQuery.ofClientOrderId(1, "A"))))
+        .hasSize(1);
   }
 
   @Test
@@ -291,9 +288,6 @@ class SlowListenerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only an empty socket or an answered heartbeat advances a link's input time",
-      withExceptions = AssertionError.class)
   void shouldTimeOutARequestOfAOneWayConnectionDuringTheSlowReadsOfAnotherSession() {
     assertTimeoutDuringSlowReads(/* traderReceivesFrames= */ true);
   }
