@@ -6,6 +6,7 @@
 - [Gateway queues and leader tracking](gateway-queues.md)
 - [Report streams without gap or repeat](gateway-streams.md)
 - [A connection for each firm](many-connections.md)
+- [Each order keeps its grace period, and a node's delay does not count](period-of-each-order.md)
 - [Balancing sessions, and the edge under overload](session-balancing.md)
 - [Catching up after sessions move](shared-report-scans.md)
 - [A gateway that pauses and resumes](silent-gateways.md)

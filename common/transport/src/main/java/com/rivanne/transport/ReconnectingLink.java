@@ -39,8 +39,13 @@ public final class ReconnectingLink {
     connection.close();
   }
 
-  public void close() {
+  /** Leaves the current connection open, but makes it the last. */
+  public void stopReconnecting() {
     stopped = true;
+  }
+
+  public void close() {
+    stopReconnecting();
     connection.close();
   }
 

@@ -36,7 +36,6 @@ public final class FixServer {
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
       DayStartSource dayStarts,
-      ConcurrentMap<Long, Long> logonTimesNs,
       ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions,
       String currency,
       int loopCount,
@@ -56,7 +55,6 @@ public final class FixServer {
                           gateway,
                           limits,
                           dayStarts,
-                          logonTimesNs,
                           rateExemptions,
                           currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));

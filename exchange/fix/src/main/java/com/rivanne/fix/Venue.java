@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 /**
  * How the FIX sessions of one event loop reach their gateway.
  *
- * @param logonTimesNs by stream ID, the time at which the gateway dates each logon of a client
  * @param rateExemptions by stream ID, the requests that the gateway admits beyond the order rate
  */
 public record Venue(
@@ -24,7 +23,6 @@ public record Venue(
     Endpoint.ClientPort gateway,
     SharedLimits limits,
     DayStartSource dayStarts,
-    ConcurrentMap<Long, Long> logonTimesNs,
     ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions,
     String currency) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);

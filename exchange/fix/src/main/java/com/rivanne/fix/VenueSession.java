@@ -151,7 +151,6 @@ final class VenueSession implements StateStore.Listener {
     venue.limits().removeSession(token);
     requests.close();
     reports.close();
-    venue.logonTimesNs().remove(requests.getStreamId());
     venue.rateExemptions().remove(requests.getStreamId());
     if (relay != null) {
       relay.close();
@@ -237,10 +236,6 @@ final class VenueSession implements StateStore.Listener {
 
   /** Takes the session over, and reserves outbound MsgSeqNums. */
   private void saveInitialState() {
-    if (options.cancelOnDisconnect() != null) {
-      // Precedes every later takeover, so a reconnect of this session cannot restore its period.
-      venue.logonTimesNs().putIfAbsent(requests.getStreamId(), getLoop().getTimeNs());
-    }
     store.saveState(
         new SessionState(
             loadedState.nextInboundSequence(),

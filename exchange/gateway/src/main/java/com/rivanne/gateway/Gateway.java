@@ -53,7 +53,6 @@ public final class Gateway {
   private final AtomicIntegerArray connectedShardCounts;
   private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
-  private final ConcurrentMap<Long, Long> logonTimesNs = new ConcurrentHashMap<>();
   private final ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions =
       new ConcurrentHashMap<>();
   private final Authenticator authenticator;
@@ -95,7 +94,6 @@ public final class Gateway {
               limits,
               authenticator,
               gateway.epochs,
-              gateway.logonTimesNs,
               gateway.rateExemptions,
               new MessageEncoder(),
               new Activity(cluster.getShardCount()));
@@ -161,14 +159,6 @@ public final class Gateway {
     return Arrays.stream(listings)
         .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day, earliest))
         .min();
-  }
-
-  /**
-   * Returns the modifiable map from the stream ID of a client in this process to the {@link
-   * EventLoop#getTimeNs} at which cancel-on-disconnect dates each of its logons. Thread-safe.
-   */
-  public ConcurrentMap<Long, Long> getLogonTimesNs() {
-    return logonTimesNs;
   }
 
   /**

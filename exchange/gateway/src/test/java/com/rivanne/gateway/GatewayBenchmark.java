@@ -101,7 +101,6 @@ final class GatewayBenchmark {
             new Authenticator(List.of(credential)),
             new EpochTracker(),
             Map.of(),
-            Map.of(),
             new MessageEncoder(),
             new Activity(SHARD_COUNT));
     SessionRegistry registry = new SessionRegistry(context);

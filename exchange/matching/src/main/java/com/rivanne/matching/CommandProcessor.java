@@ -183,9 +183,9 @@ public final class CommandProcessor {
 
   private int expireSessions(ExpireSessions command) {
     LongHashSet expiredIds = new LongHashSet();
-    expiredIds.addAll(command.sessionIds());
+    expiredIds.addAll(command.ownerIds());
     expiredIds.remove(OrderStore.NO_SESSION);
-    command.sessionIds().forEach(sessions::removeSession);
+    command.ownerIds().forEach(sessions::removeOwner);
     return bulkCanceller.cancelOrders(
         order -> expiredIds.contains(orders.getSessionId(order)), CancelCause.DISCONNECT);
   }

@@ -49,7 +49,8 @@ final class LegacyShardSnapshotReader {
     }
     if (version >= 7) {
       days.getUsedIdRejections().restoreState(snapshot);
-      shard.clock.setInheritedTimeUs(snapshot.readVarLong());
+      // The time at the start of cluster version 4, on which no entry depends.
+      snapshot.readVarLong();
     }
     return shard;
   }

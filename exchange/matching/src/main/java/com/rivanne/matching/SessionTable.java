@@ -2,92 +2,188 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.book.OrderStore;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cancel-on-disconnect sessions that have sent an order to the shard and have not expired, with
- * what remains of their grace periods. It is replicated, so any leader knows which sessions to
- * watch. Owned by the shard's event loop.
+ * The {@link Owner}s that have sent a cancel-on-disconnect order to the shard and have not expired.
+ * It is replicated, so any leader knows which sessions to watch. Owned by the shard's event loop.
  */
 public final class SessionTable {
-  private final Long2LongHashMap gracePeriodsMs = new Long2LongHashMap(0);
-  private LongConsumer changeListener = _ -> {};
+  private final Long2ObjectHashMap<Owner> ownersById = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<List<Owner>> ownersBySession = new Long2ObjectHashMap<>();
+  private Consumer<Owner> changeListener = _ -> {};
+  private boolean periodPerOrder;
+
+  /**
+   * A session together with one grace period. Each order stores the ID of its owner. Before cluster
+   * version 5, a session has one owner, with the session's ID and the last logged period.
+   */
+  public static final class Owner {
+    private final long id;
+    private final long sessionId;
+    private long periodMs;
+    private long remainingMs;
+
+    private Owner(long id, long sessionId, long periodMs, long remainingMs) {
+      this.id = id;
+      this.sessionId = sessionId;
+      this.periodMs = periodMs;
+      this.remainingMs = remainingMs;
+    }
+
+    public long getId() {
+      return id;
+    }
+
+    public long getSessionId() {
+      return sessionId;
+    }
+
+    public long getPeriodMs() {
+      return periodMs;
+    }
+
+    /** Returns what remained of the period when a leader last logged it. */
+    public long getRemainingMs() {
+      return remainingMs;
+    }
+  }
 
   SessionTable() {}
 
-  /** Returns the grace period of a session, or 0 if it is not in the table. */
-  public long getGracePeriodMs(long sessionId) {
-    return gracePeriodsMs.get(sessionId);
+  public @Nullable Owner findOwner(long ownerId) {
+    return ownersById.get(ownerId);
   }
 
-  public void visitSessions(LongConsumer visitor) {
-    gracePeriodsMs.forEachLong((sessionId, _) -> visitor.accept(sessionId));
+  public List<Owner> getOwners(long sessionId) {
+    return ownersBySession.getOrDefault(sessionId, List.of());
   }
 
-  /** Sets the listener for each session that is added or gets another period. */
-  public void setChangeListener(LongConsumer listener) {
+  public void visitOwners(Consumer<Owner> visitor) {
+    ownersById.forEachLong((_, owner) -> visitor.accept(owner));
+  }
+
+  /** Sets the listener for each owner that is added, or whose remaining period changes. */
+  public void setChangeListener(Consumer<Owner> listener) {
     changeListener = listener;
   }
 
-  /** Adds the session of {@code record}, and returns its ID or {@link OrderStore#NO_SESSION}. */
+  /** Starts to give each order the period of its own record. Cluster version 5. */
+  void enablePeriodPerOrder() {
+    periodPerOrder = true;
+  }
+
+  /** A session ID is a hash already, so owner IDs collide as rarely as those do. */
+  static long computeOwnerId(long sessionId, long periodMs) {
+    return sessionId + BitMixer.mixBits(periodMs);
+  }
+
+  /** Adds the owner of {@code record}, and returns its ID or {@link OrderStore#NO_SESSION}. */
   long registerSession(RequestRecord record) {
-    if (record.getGracePeriodMs() == 0 || record.getSessionId() == OrderStore.NO_SESSION) {
+    long periodMs = record.getGracePeriodMs();
+    long sessionId = record.getSessionId();
+    if (periodMs == 0 || sessionId == OrderStore.NO_SESSION) {
       return OrderStore.NO_SESSION;
     }
-    putGracePeriod(record.getSessionId(), record.getGracePeriodMs());
-    return record.getSessionId();
+    long ownerId = periodPerOrder ? computeOwnerId(sessionId, periodMs) : sessionId;
+    Owner owner = ownersById.get(ownerId);
+    setRemainingPeriod(
+        owner != null ? owner : addOwner(new Owner(ownerId, sessionId, periodMs, 0)), periodMs);
+    return ownerId;
   }
 
-  /** Changes the period of a session, if it is in the table. */
+  /** Changes the remaining period of an owner, if it is in the table. */
   void updateSession(GracePeriod period) {
-    if (period.periodMs() > 0 && gracePeriodsMs.containsKey(period.sessionId())) {
-      putGracePeriod(period.sessionId(), period.periodMs());
+    Owner owner = ownersById.get(period.ownerId());
+    if (owner != null && period.remainingMs() > 0) {
+      setRemainingPeriod(owner, period.remainingMs());
     }
   }
 
-  private void putGracePeriod(long sessionId, long periodMs) {
-    if (gracePeriodsMs.put(sessionId, periodMs) != periodMs) {
-      changeListener.accept(sessionId);
+  void removeOwner(long ownerId) {
+    Owner owner = ownersById.remove(ownerId);
+    if (owner != null) {
+      List<Owner> owners = getOwners(owner.sessionId);
+      owners.remove(owner);
+      if (owners.isEmpty()) {
+        ownersBySession.remove(owner.sessionId);
+      }
     }
   }
 
-  void removeSession(long sessionId) {
-    gracePeriodsMs.remove(sessionId);
-  }
-
-  /** Returns an encoder of the current state that any thread may run. */
+  /** Returns an encoder, which any thread may run, of each owner's remaining period. */
   Consumer<ByteWriter> captureState() {
-    LongArrayList ids = new LongArrayList();
-    LongArrayList periodsMs = new LongArrayList();
-    gracePeriodsMs.forEachLong(
-        (sessionId, periodMs) -> {
-          ids.addLong(sessionId);
-          periodsMs.addLong(periodMs);
-        });
-    return writer -> {
-      writer.writeVarInt(ids.size());
-      IntStream.range(0, ids.size())
-          .boxed()
-          .sorted(Comparator.comparingLong(ids::getLong))
-          .forEachOrdered(
-              index -> {
-                writer.writeLong(ids.getLong(index));
-                writer.writeVarLong(periodsMs.getLong(index));
-              });
-    };
+    return captureOwners((owner, writer) -> writer.writeVarLong(owner.remainingMs));
   }
 
   void restoreState(ByteReader reader) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      gracePeriodsMs.put(reader.readLong(), reader.readVarLong());
+      long ownerId = reader.readLong();
+      long remainingMs = reader.readVarLong();
+      addOwner(new Owner(ownerId, ownerId, remainingMs, remainingMs));
+    }
+  }
+
+  /** As {@link #captureState}, for each owner's session and whole period. Cluster version 5. */
+  Consumer<ByteWriter> capturePeriods() {
+    return captureOwners(
+        (owner, writer) -> {
+          writer.writeLong(owner.sessionId);
+          writer.writeVarLong(owner.periodMs);
+        });
+  }
+
+  /** Call after {@link #restoreState}. */
+  void restorePeriods(ByteReader reader) {
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      long ownerId = reader.readLong();
+      Owner owner = ownersById.get(ownerId);
+      if (owner == null) {
+        throw new MalformedDataException("ownerId " + ownerId + " has no remaining period");
+      }
+      removeOwner(ownerId);
+      addOwner(new Owner(ownerId, reader.readLong(), reader.readVarLong(), owner.remainingMs));
+    }
+  }
+
+  private Consumer<ByteWriter> captureOwners(BiConsumer<Owner, ByteWriter> fieldEncoder) {
+    List<Owner> copies = new ArrayList<>();
+    visitOwners(
+        owner ->
+            copies.add(new Owner(owner.id, owner.sessionId, owner.periodMs, owner.remainingMs)));
+    return writer -> {
+      writer.writeVarInt(copies.size());
+      for (Owner owner : copies.stream().sorted(Comparator.comparingLong(Owner::getId)).toList()) {
+        writer.writeLong(owner.id);
+        fieldEncoder.accept(owner, writer);
+      }
+    };
+  }
+
+  private Owner addOwner(Owner owner) {
+    ownersById.put(owner.id, owner);
+    ownersBySession.computeIfAbsent(owner.sessionId, _ -> new ArrayList<>(1)).add(owner);
+    return owner;
+  }
+
+  private void setRemainingPeriod(Owner owner, long remainingMs) {
+    if (owner.remainingMs != remainingMs) {
+      owner.remainingMs = remainingMs;
+      if (!periodPerOrder) {
+        owner.periodMs = remainingMs;
+      }
+      changeListener.accept(owner);
     }
   }
 }

@@ -20,8 +20,6 @@ final class ShardClock {
   // that differs between replicas, so no entry's effect may depend on it.
   private long lastEventTimeUs;
   private long lastEventSequence;
-  // The time when cluster version 4 started.
-  private long inheritedTimeUs;
 
   ShardClock(ShardHistory history, TradingDays days) {
     this.history = history;
@@ -37,20 +35,12 @@ final class ShardClock {
     return Math.max(lastEventTimeUs, Math.max(days.getOpenTimeUs(), days.getVenueOpenTimeUs()));
   }
 
-  boolean hasInheritedTime() {
-    return history.getTimeUs() == inheritedTimeUs;
-  }
-
   long getLastEventSequence() {
     return lastEventSequence;
   }
 
   void setLastEventTimeUs(long timeUs) {
     lastEventTimeUs = timeUs;
-  }
-
-  void setInheritedTimeUs(long timeUs) {
-    inheritedTimeUs = timeUs;
   }
 
   void finishEntry() {
@@ -81,12 +71,10 @@ final class ShardClock {
   Consumer<ByteWriter> captureState() {
     ByteWriter state = new ByteWriter();
     state.writeVarLong(lastEventTimeUs);
-    state.writeVarLong(inheritedTimeUs);
     return writer -> writer.writeBytes(state);
   }
 
   void restoreState(ByteReader reader) {
     lastEventTimeUs = reader.readVarLong();
-    inheritedTimeUs = reader.readVarLong();
   }
 }

@@ -41,6 +41,9 @@ final class ShardComponents {
   /** Switches every part to the rules of {@code clusterVersion}, which must not fall. */
   void setClusterVersion(int clusterVersion) {
     rules = ShardRules.forVersion(clusterVersion);
+    if (rules.hasGracePeriodPerOrder()) {
+      commands.getSessions().enablePeriodPerOrder();
+    }
     if (rules.hasVersion4Rules()) {
       history.enableVersion4();
       engine.enableVersion4();
@@ -56,9 +59,6 @@ final class ShardComponents {
     }
     if (rules.hasVersion2State()) {
       history.enableVersion2();
-    }
-    if (rules.hasVersion4Rules() && !previousRules.hasVersion4Rules()) {
-      clock.setInheritedTimeUs(history.getTimeUs());
     }
   }
 }

@@ -34,6 +34,11 @@ record ShardRules(int clusterVersion, int legacyFlags) {
     return clusterVersion < ClusterVersions.V5;
   }
 
+  /** Returns whether each cancel-on-disconnect order keeps the grace period of its own record. */
+  boolean hasGracePeriodPerOrder() {
+    return clusterVersion >= ClusterVersions.V5;
+  }
+
   /** Returns whether snapshots hold the digest, the last prices and packed history blocks. */
   boolean hasVersion2State() {
     return clusterVersion >= ClusterVersions.V2;

@@ -36,6 +36,7 @@ final class ShardSnapshotCodec {
 
   private static List<Section> listSections(ShardComponents shard) {
     TradingDays days = shard.days;
+    var sessions = shard.commands.getSessions();
     var bands = shard.commands.getBands();
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
@@ -48,6 +49,7 @@ final class ShardSnapshotCodec {
         new Section(
             "checkpoints", shard.checkpoints::captureState, shard.checkpoints::restoreState),
         new Section("controls", shard.commands::captureState, shard.commands::restoreState),
+        new Section("grace-periods", sessions::capturePeriods, sessions::restorePeriods),
         new Section("days", days::captureState, days::restoreState),
         new Section("bands", bands::captureState, bands::restoreState),
         new Section(

@@ -80,11 +80,6 @@ public final class ShardState {
     return shard.clock.getLastUsedTimeUs();
   }
 
-  /** Returns whether the time is still that of an earlier version, which trusted any one clock. */
-  public boolean hasInheritedTime() {
-    return shard.clock.hasInheritedTime();
-  }
-
   long getLastEventSequence() {
     return shard.clock.getLastEventSequence();
   }

@@ -36,7 +36,7 @@ final class NaiveVenue {
   private final List<ShardCommand.SetFirmControl> firmControls = new ArrayList<>();
   private final Map<Integer, PriceBand> bands = new HashMap<>();
   private final Map<Integer, Long> lastPrices = new HashMap<>();
-  private long sessionId;
+  private long ownerId;
 
   record Key(int firm, int instrumentId, String clientOrderId) {}
 
@@ -50,7 +50,7 @@ final class NaiveVenue {
   record Cancellation(Key key, CancelCause cause, long quantity) {}
 
   static final class Order {
-    long sessionId;
+    long ownerId;
     Key key;
     OrderRequest terms;
     long filledQuantity;
@@ -79,8 +79,8 @@ final class NaiveVenue {
   }
 
   /** Sets the cancel-on-disconnect session of later requests; 0 for none. */
-  void setSessionId(long value) {
-    sessionId = value;
+  void setSession(long sessionId, int gracePeriodMs) {
+    ownerId = sessionId == 0 ? 0 : SessionTable.computeOwnerId(sessionId, gracePeriodMs);
   }
 
   void applyCommand(ShardCommand command) {
@@ -101,7 +101,7 @@ final class NaiveVenue {
                           ? band.withReferencePrice(lastPrices.getOrDefault(id, Prices.NONE))
                           : band));
       case ShardCommand.ExpireSessions(var ids) ->
-          cancelOrders(order -> ids.contains(order.sessionId), CancelCause.DISCONNECT);
+          cancelOrders(order -> ids.contains(order.ownerId), CancelCause.DISCONNECT);
       default -> throw new IllegalArgumentException("the model lacks " + command);
     }
   }
@@ -284,7 +284,7 @@ final class NaiveVenue {
   }
 
   private void applyTerms(Order order, Key key, OrderRequest terms) {
-    order.sessionId = sessionId;
+    order.ownerId = ownerId;
     OrderRequest oldTerms = order.terms;
     order.key = key;
     order.terms = terms;

@@ -51,7 +51,11 @@ final class RandomFlow {
       case 2 -> new ShardCommand.SetFirmControl(firms, FirmControl.MAX_ORDER_QUANTITY, quantity);
       case 3 ->
           new ShardCommand.SetFirmControl(firms, FirmControl.MAX_ORDER_VALUE, 10_000 * quantity);
-      default -> new ShardCommand.ExpireSessions(List.of(random.nextLong(1, 3)));
+      default ->
+          new ShardCommand.ExpireSessions(
+              List.of(
+                  SessionTable.computeOwnerId(
+                      random.nextLong(1, 3), TestShard.DEFAULT_GRACE_PERIOD_MS)));
     };
   }
 

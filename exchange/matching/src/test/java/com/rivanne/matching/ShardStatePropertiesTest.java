@@ -54,7 +54,9 @@ class ShardStatePropertiesTest {
         model.applyCommand(command);
         shard.applyCommand(command);
       }
-      model.setSessionId(batchIndex % 3);
+      int gracePeriodMs = batchIndex % 7 == 0 ? 1 : TestShard.DEFAULT_GRACE_PERIOD_MS;
+      model.setSession(batchIndex % 3, gracePeriodMs);
+      shard.setGracePeriodMs(gracePeriodMs);
       shard.setSessionId(batchIndex % 3);
       List<Reason> expected = batch.stream().map(model::submitRequest).toList();
       reasons.addAll(expected);

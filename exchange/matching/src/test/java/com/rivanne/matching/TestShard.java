@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A shard state with its real history on a simulated host, driven by blocking calls. */
 final class TestShard implements ReportSink {
+  static final int DEFAULT_GRACE_PERIOD_MS = 1000;
   static final int SHARD = 3;
   static final int FIRM_COUNT = 5;
   static final int ALL_INSTRUMENTS = ReferenceData.getWildcardId(SHARD);
@@ -57,6 +58,7 @@ final class TestShard implements ReportSink {
   private int suspensionCount;
   private int lastResultDay;
   private long sessionId;
+  private int gracePeriodMs = DEFAULT_GRACE_PERIOD_MS;
   private Runnable suspensionListener = () -> {};
 
   record Result(Reason reason, long orderId) {}
@@ -111,6 +113,10 @@ final class TestShard implements ReportSink {
     suspensionListener = listener;
   }
 
+  void setGracePeriodMs(int value) {
+    gracePeriodMs = value;
+  }
+
   /** Sets the cancel-on-disconnect session of later requests; 0 for none. */
   void setSessionId(long value) {
     sessionId = value;
@@ -126,7 +132,7 @@ final class TestShard implements ReportSink {
     ByteWriter records = new ByteWriter();
     for (OrderRequest request : requests) {
       createRecord(request, 0, ++lastSequence, false)
-          .setSession(sessionId, sessionId == 0 ? 0 : 1000)
+          .setSession(sessionId, sessionId == 0 ? 0 : gracePeriodMs)
           .writeTo(records);
     }
     return records;

@@ -3,7 +3,6 @@ package com.rivanne.matching;
 import static com.rivanne.matching.Requests.createBuy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.codec.ClusterVersions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -52,19 +51,6 @@ class TimeResetTest {
     shard.applyEntry(ShardEntries.encodeResetTime(DAY_US));
 
     assertThat(shard.getState().getLastUsedTimeUs()).isEqualTo(DAY_US);
-  }
-
-  @Test
-  void shouldKeepAnInheritedTimeInASnapshotUntilTheTimeAdvances() {
-    TestShard upgraded = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
-    upgraded.applyEntry(ShardEntries.addTime(ShardEntries.encodeSealEpoch(1, 0), DAY_US));
-    upgraded.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V4));
-
-    upgraded.restartFromSnapshot();
-    assertThat(upgraded.getState().hasInheritedTime()).isTrue();
-
-    upgraded.applyEntry(ShardEntries.addTime(ShardEntries.encodeSealEpoch(2, 0), 2 * DAY_US));
-    assertThat(upgraded.getState().hasInheritedTime()).isFalse();
   }
 
   @Test

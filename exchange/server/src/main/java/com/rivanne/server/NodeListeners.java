@@ -25,7 +25,6 @@ final class NodeListeners {
                 fixAddress,
                 context.getClientPort(),
                 Objects.requireNonNull(context.gateway())::findDayStartNs,
-                context.gateway().getLogonTimesNs(),
                 context.gateway().getRateExemptions(),
                 context.deployment().currency(),
                 context.node().eventLoopCount(),

@@ -113,30 +113,14 @@ class ControlScenarioTest {
     assertThat(getStatus("monitored")).isEqualTo(OrderStatus.LIVE);
   }
 
-  @Test
-  void shouldUseTheGracePeriodOfTheLatestLogon() {
-    var longPeriod = new CancelOnDisconnect(Duration.ofSeconds(60), "desk");
-    RivanneClient first =
-        connectClient(ports, ClientOptions.DEFAULT.withCancelOnDisconnect(longPeriod));
-    submitOrder(first, "monitored");
-    first.close();
-    RivanneClient second = connectClient(ports, MONITORED);
-    scenario.runFor(Duration.ofSeconds(1));
-
-    second.close();
-
-    scenario.runFor(Duration.ofSeconds(10));
-    assertThat(getStatus("monitored")).isEqualTo(OrderStatus.CANCELLED);
-  }
-
   @ParameterizedTest
   @CsvSource({"false, 20", "true, 20", "true, 2"})
-  void shouldContinueTheLatestGracePeriodUnderANewLeader(boolean restartNodes, int firstPeriodS) {
-    RivanneClient first = connectClient(ports, createMonitoredOptions(firstPeriodS));
+  void shouldContinueTheGracePeriodUnderANewLeader(boolean restartNodes, int secondPeriodS) {
+    RivanneClient first = connectClient(ports, createMonitoredOptions(20));
     submitOrder(first, "monitored");
     first.close();
-    scenario.runFor(Duration.ofSeconds(firstPeriodS).multipliedBy(3).dividedBy(4));
-    RivanneClient second = connectClient(ports, createMonitoredOptions(20));
+    scenario.runFor(Duration.ofSeconds(15));
+    RivanneClient second = connectClient(ports, createMonitoredOptions(secondPeriodS));
     scenario.runFor(Duration.ofSeconds(1));
     second.close();
     scenario.runFor(Duration.ofSeconds(12));
@@ -157,9 +141,9 @@ class ControlScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void shouldKeepTheLatestGracePeriodWhenNewLinksRepeatAnEarlierLogon(int earlierGateway) {
-    RivanneClient earlier = connectToGateway(earlierGateway, 1);
-    RivanneClient later = connectToGateway(1 - earlierGateway, 20);
+  void shouldKeepTheGracePeriodOfAnOrderWhenNewLinksRepeatBothLogons(int earlierGateway) {
+    RivanneClient earlier = connectToGateway(earlierGateway, 20);
+    RivanneClient later = connectToGateway(1 - earlierGateway, 1);
     restartMatchingNodes(earlierGateway);
 
     earlier.close();
@@ -170,9 +154,9 @@ class ControlScenarioTest {
   }
 
   @Test
-  void shouldKeepTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart() {
-    RivanneClient earlier = connectToGateway(0, 1);
-    connectToGateway(1, 20).close();
+  void shouldIgnoreTheGracePeriodOfAClosedLaterConnectionWhenMatchingNodesRestart() {
+    RivanneClient earlier = connectToGateway(0, 20);
+    connectToGateway(1, 1).close();
     scenario.runFor(Duration.ofSeconds(1));
     restartMatchingNodes(0);
 
@@ -219,7 +203,7 @@ class ControlScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"0, 6000", "1, 6000", "1, 500"})
-  void shouldKeepTheLatestGracePeriodWhenNodesReadAnEarlierLogonLate(
+  void shouldKeepTheGracePeriodOfAnOrderWhenNodesReadAnEarlierLogonLate(
       int laterGateway, int logonIntervalMs) {
     for (SimulatedNode node : scenario.cluster.getNodes(Role.MATCHING)) {
       if (laterGateway == 0) {

@@ -42,13 +42,13 @@ class FixGracePeriodTest extends FixScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldKeepGracePeriodOfClosedTakeoverWhenEarlierSessionReconnects(boolean sameGateway) {
+  void shouldKeepGracePeriodOfOrderAfterTakeoverWhenEarlierSessionReconnects(boolean sameGateway) {
     SimulatedNode earlierGateway = findOtherGateway();
     var earlier = new ScriptedInitiator(run, "OTHER", 1);
-    earlier.logOn(earlierGateway, "7002=100");
+    earlier.logOn(earlierGateway, "7002=20000");
     earlier.exchangeMessage(ORDER);
     initiator.nextSequence = earlier.nextSequence;
-    initiator.logOn(sameGateway ? earlierGateway : buyer.getGateway(), "7002=20000");
+    initiator.logOn(sameGateway ? earlierGateway : buyer.getGateway(), "7002=100");
     initiator.disconnect();
 
     // The earlier session learns of the takeover only at its next save.
@@ -59,7 +59,6 @@ class FixGracePeriodTest extends FixScenario {
     assertThat(isOrderCancelled()).isFalse();
     runFor(15);
     assertThat(isOrderCancelled()).isTrue();
-    assertThat(earlierGateway.getGateway().getLogonTimesNs()).isEmpty();
   }
 
   /** Returns a gateway other than that of the buyer, who receives the reports. */

@@ -17,6 +17,7 @@ import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Grace periods of cancel-on-disconnect whose events a gateway sees late, or cannot report. */
+/** Which grace period cancel-on-disconnect uses, and which time counts toward it. */
 class GracePeriodScenarioTest {
   private final Scenario scenario = new Scenario(1);
   private final List<SimulatedNode> gateways = scenario.cluster.getNodes(Role.GATEWAY);
@@ -44,13 +45,95 @@ class GracePeriodScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 20", "20, 2"})
+  void shouldCancelEachOrderAfterItsOwnGracePeriod(int firstPeriodS, int secondPeriodS) {
+    RivanneClient first = connectAndSubmitOrder(firstPeriodS);
+    long firstOrderId = orderId;
+    RivanneClient second = connectClient(1, createMonitoredOptions(secondPeriodS));
+    long secondOrderId = submitOrder(second, "second");
+    first.close();
+    scenario.runFor(Duration.ofSeconds(25));
+    assertThat(getStatus(firstOrderId)).isEqualTo(OrderStatus.LIVE);
+
+    second.close();
+
+    scenario.runFor(Duration.ofMillis(2_250));
+    assertThat(getStatus(firstPeriodS == 2 ? firstOrderId : secondOrderId))
+        .isEqualTo(OrderStatus.CANCELLED);
+    orderId = firstPeriodS == 2 ? secondOrderId : firstOrderId;
+    scenario.runFor(Duration.ofSeconds(17));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(getStatus()).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void shouldKeepTheOrdersOfALiveSessionWhileMatchingNodesStallAtRandom(long seed) {
+    var shortPeriod = new CancelOnDisconnect(Duration.ofMillis(1), "desk");
+    orderId =
+        submitOrder(
+            connectClient(0, ClientOptions.DEFAULT.withCancelOnDisconnect(shortPeriod)), "live");
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+
+    var random = new SplittableRandom(seed);
+
+    for (int count = 0; count < 10; count++) {
+      List<SimulatedNode> stalled = nodes.stream().filter(_ -> random.nextInt(4) > 0).toList();
+      stalled.forEach(node -> node.getHost().pauseProcess());
+      blockNewLinks(stalled);
+      scenario.runFor(Duration.ofMillis(random.nextInt(100, 8_000)));
+      stalled.forEach(node -> node.getHost().resumeProcess());
+      scenario.runFor(Duration.ofMillis(random.nextInt(1, 5_000)));
+      network.healPartitions();
+      scenario.runFor(Duration.ofMillis(random.nextInt(1, 3_000)));
+    }
+
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @Test
+  void shouldKeepTheOrdersOfALiveSessionWhileResumedNodesAcceptNoConnection() {
+    connectAndSubmitOrder(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(node -> node.getHost().pauseProcess());
+    blockNewLinks(nodes);
+    scenario.runFor(Duration.ofSeconds(6));
+
+    nodes.forEach(node -> node.getHost().resumeProcess());
+
+    scenario.runFor(Duration.ofSeconds(10));
+    network.healPartitions();
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @Test
+  void shouldKeepTheOrdersOfALiveSessionWhoseGatewayReachesRestartedNodesLast() {
+    connectAndSubmitOrder(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(SimulatedNode::killProcess);
+    for (SimulatedNode node : nodes) {
+      gateways.forEach(gateway -> network.blockTraffic(gateway.getId(), node.getId()));
+      node.restartProcess();
+    }
+    scenario.runFor(Duration.ofMillis(2_500));
+
+    network.healPartitions();
+
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void shouldKeepTheGracePeriodOfALogonThatClosedWhileNoMatchingNodeRan(int delayedGateway) {
-    RivanneClient earlier = connectAndSubmitOrder(1);
+  void shouldIgnoreTheGracePeriodOfALogonThatClosedWhileNoMatchingNodeRan(int delayedGateway) {
+    RivanneClient earlier = connectAndSubmitOrder(20);
     List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
     nodes.forEach(SimulatedNode::killProcess);
     scenario.runFor(Duration.ofSeconds(2));
-    connectClient(1, createMonitoredOptions(20)).close();
+    connectClient(1, createMonitoredOptions(1)).close();
     scenario.runFor(Duration.ofSeconds(30));
     nodes.forEach(node -> network.blockTraffic(gateways.get(delayedGateway).getId(), node.getId()));
     nodes.forEach(SimulatedNode::restartProcess);
@@ -64,15 +147,12 @@ class GracePeriodScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the memory of the restarted gateway had the later logon",
-      withExceptions = AssertionError.class)
-  void shouldKeepTheGracePeriodOfALogonWhoseGatewayRestartedWhileNoMatchingNodeRan() {
-    RivanneClient earlier = connectAndSubmitOrder(1);
+  void shouldIgnoreTheGracePeriodOfALogonWhoseGatewayRestartedWhileNoMatchingNodeRan() {
+    RivanneClient earlier = connectAndSubmitOrder(20);
     List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
     nodes.forEach(SimulatedNode::killProcess);
     scenario.runFor(Duration.ofSeconds(2));
-    connectClient(1, createMonitoredOptions(20)).close();
+    connectClient(1, createMonitoredOptions(1)).close();
     gateways.get(1).killProcess();
     gateways.get(1).restartProcess();
     nodes.forEach(SimulatedNode::restartProcess);
@@ -84,16 +164,13 @@ class GracePeriodScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node uses a closed logon only for a session that has another connection",
-      withExceptions = AssertionError.class)
-  void shouldKeepTheGracePeriodOfALogonIfAllConnectionsClosedWhileNoMatchingNodeRan() {
-    RivanneClient earlier = connectAndSubmitOrder(1);
+  void shouldIgnoreTheGracePeriodOfALogonIfAllConnectionsClosedWhileNoMatchingNodeRan() {
+    RivanneClient earlier = connectAndSubmitOrder(20);
     List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
     nodes.forEach(SimulatedNode::killProcess);
     scenario.runFor(Duration.ofSeconds(2));
     earlier.close();
-    connectClient(1, createMonitoredOptions(20)).close();
+    connectClient(1, createMonitoredOptions(1)).close();
 
     nodes.forEach(SimulatedNode::restartProcess);
 
@@ -186,6 +263,12 @@ class GracePeriodScenarioTest {
         .withCancelOnDisconnect(new CancelOnDisconnect(Duration.ofSeconds(gracePeriodS), "desk"));
   }
 
+  private void blockNewLinks(List<SimulatedNode> nodes) {
+    for (SimulatedNode gateway : gateways) {
+      nodes.forEach(node -> network.blockNewConnections(gateway.getId(), node.getId()));
+    }
+  }
+
   private RivanneClient connectClient(int gatewayIndex, ClientOptions options) {
     EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
     var ports = List.of(scenario.cluster.getClientPorts().get(gatewayIndex));
@@ -195,13 +278,17 @@ class GracePeriodScenarioTest {
 
   private RivanneClient connectAndSubmitOrder(int gracePeriodS) {
     RivanneClient client = connectClient(0, createMonitoredOptions(gracePeriodS));
+    orderId = submitOrder(client, "monitored");
+    return client;
+  }
+
+  /** Returns the order ID. */
+  private long submitOrder(RivanneClient client, String id) {
     String symbol = client.getReferenceData().getSymbol(0);
-    Request order =
-        Request.createLimitOrder(1, "monitored", symbol, Side.SELL, new BigDecimal(999_999), 1);
+    Request order = Request.createLimitOrder(1, id, symbol, Side.SELL, new BigDecimal(999_999), 1);
     Result result = scenario.awaitResult(client.submitRequest(order));
     assertThat(result.reason()).isEqualTo(Reason.NONE);
-    orderId = result.orderId();
-    return client;
+    return result.orderId();
   }
 
   private void assertCancelledAfter20Seconds() {
@@ -212,8 +299,12 @@ class GracePeriodScenarioTest {
   }
 
   private OrderStatus getStatus() {
+    return getStatus(orderId);
+  }
+
+  private OrderStatus getStatus(long id) {
     return scenario
-        .awaitResult(observer.queryOrders(OrderQuery.ofOrderId(1, orderId)))
+        .awaitResult(observer.queryOrders(OrderQuery.ofOrderId(1, id)))
         .getFirst()
         .status();
   }

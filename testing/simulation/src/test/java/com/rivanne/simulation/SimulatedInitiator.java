@@ -158,7 +158,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         run.simulator().getClientPort(gateway.getId()),
         limits,
         gateway.getGateway()::findDayStartNs,
-        gateway.getGateway().getLogonTimesNs(),
         gateway.getGateway().getRateExemptions(),
         "USD");
   }

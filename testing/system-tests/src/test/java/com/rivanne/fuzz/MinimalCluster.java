@@ -104,7 +104,6 @@ final class MinimalCluster {
         simulator.getClientPort(GATEWAY_ID),
         new SharedLimits(16 << 20),
         gateway::findDayStartNs,
-        gateway.getLogonTimesNs(),
         gateway.getRateExemptions(),
         "USD");
   }

@@ -35,6 +35,7 @@ import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.QueryResponse;
@@ -191,7 +192,7 @@ class NodeProtocolFuzzTest {
       case CONTROLS -> ControlsNotice.readFrom(frame);
       case FENCE -> FenceMessage.readFrom(frame);
       case PRESENCE -> PresenceUpdate.readFrom(frame);
-      case LATER_LOGON -> PresenceUpdate.SessionEvent.readFrom(frame);
+      case PRESENCE_BARRIER -> PresenceBarrier.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
 

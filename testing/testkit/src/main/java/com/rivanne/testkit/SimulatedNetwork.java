@@ -57,6 +57,11 @@ public final class SimulatedNetwork {
     blockedChannels.add(new Channel(new Route(sourceHostId, targetHostId), serviceId));
   }
 
+  /** Stalls new connections to a host's services. The open ones keep working. */
+  public void blockNewConnections(int sourceHostId, int targetHostId) {
+    blockService(sourceHostId, targetHostId, NO_SERVICE);
+  }
+
   /** Stalls traffic between two hosts in both directions. */
   public void partitionHosts(int firstHostId, int secondHostId) {
     Route route = new Route(firstHostId, secondHostId);

@@ -95,14 +95,14 @@ public sealed interface ShardCommand {
     }
   }
 
-  /** Cancels the orders of cancel-on-disconnect sessions. The shard's own leader proposes it. */
-  record ExpireSessions(List<Long> sessionIds) implements ShardCommand {
+  /** Cancels the cancel-on-disconnect orders of these owners. The shard's leader proposes it. */
+  record ExpireSessions(List<Long> ownerIds) implements ShardCommand {
     static final int TYPE = 4;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
-      ListCodec.writeList(writer, sessionIds, (id, target) -> target.writeLong(id));
+      ListCodec.writeList(writer, ownerIds, (id, target) -> target.writeLong(id));
     }
   }
 

@@ -3,14 +3,14 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
-/** The time for which a cancel-on-disconnect session may have no connection. */
-public record GracePeriod(long sessionId, long periodMs) {
+/** What remains of the grace period of the cancel-on-disconnect orders with {@code ownerId}. */
+public record GracePeriod(long ownerId, long remainingMs) {
   public static GracePeriod readFrom(ByteReader reader) {
     return new GracePeriod(reader.readLong(), reader.readVarInt());
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeLong(sessionId);
-    writer.writeVarInt(Math.toIntExact(periodMs));
+    writer.writeLong(ownerId);
+    writer.writeVarInt(Math.toIntExact(remainingMs));
   }
 }

@@ -45,8 +45,8 @@ public enum ShardMessageType {
   FENCE,
   /** To the leader: {@link DayRequest}. */
   DAY_REQUEST,
-  /** To the gateway: {@link PresenceUpdate.SessionEvent#sendAsLaterLogon}. */
-  LATER_LOGON;
+  /** Either direction: {@link PresenceBarrier}. */
+  PRESENCE_BARRIER;
 
   private static final ShardMessageType[] BY_CODE = values();
 

@@ -21,7 +21,6 @@ public record LoopContext(
     GatewayLimits limits,
     Authenticator authenticator,
     EpochTracker epochs,
-    Map<Long, Long> logonTimesNs,
     Map<Long, Predicate<OrderRequest>> rateExemptions,
     MessageEncoder encoder,
     Activity activity) {

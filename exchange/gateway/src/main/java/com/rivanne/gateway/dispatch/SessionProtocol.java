@@ -298,11 +298,7 @@ public final class SessionProtocol {
         readOnly = credential.readOnly();
         session.acceptLogon(credential, usage, logon);
         if (session.cancelsOnDisconnect()) {
-          long timeNs =
-              context.logonTimesNs().getOrDefault(logon.streamId(), context.loop().getTimeNs());
-          router
-              .getPresence()
-              .addConnection(session.getSessionId(), session.getGracePeriodMs(), timeNs);
+          router.getPresence().addConnection(session.getSessionId());
         }
       }
       return usage != null;

@@ -14,7 +14,6 @@ import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
-import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ShardMessageType;
@@ -170,7 +169,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   }
 
   public void onTick() {
-    presence.onTick(getUnreachableShards().isEmpty());
+    presence.onTick();
     updateLinks();
     links.values().forEach(MatchingLink::onTick);
     for (Shard shard : shards) {
@@ -206,8 +205,6 @@ public final class ShardRouter implements MatchingLink.Listener {
       }
       case DAY -> applyDay(source, DayNotice.readFrom(frame));
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
-
-      case LATER_LOGON -> presence.onLaterLogon(SessionEvent.readFrom(frame));
       case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
       case CONTROLS -> applyControls(ControlsNotice.readFrom(frame));
       case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));

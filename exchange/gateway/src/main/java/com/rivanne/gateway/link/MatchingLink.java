@@ -1,6 +1,6 @@
 package com.rivanne.gateway.link;
 
-import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.ShardMessageType;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
@@ -10,32 +10,39 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.ReconnectingLink;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection to one matching loop. Only answered pings prove liveness, because feed frames keep
- * arriving across a one-way partition. Loop-owned.
+ * The connection to one matching loop, which is replaced if it answers no ping for 5 s. Loop-owned.
+ *
+ * <p>The replaced connection stays open, and carries pings and presence updates, until its
+ * successor works. A close would tell a matching loop that was merely paused or slow that this
+ * gateway's cancel-on-disconnect sessions have ended.
  */
 public final class MatchingLink {
-  private static final int PING_INTERVAL_TICKS = 2;
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 50;
+  // The second ping of a connection follows its first presence update.
+  private static final int MIN_SUCCESSOR_ANSWERS = 2;
+  private static final long MAX_REPLACED_QUEUED_BYTES = 128L << 20;
 
   private final EventLoop loop;
   private final Listener listener;
-  private final ReconnectingLink link;
+  private final Endpoint endpoint;
   // Copies of the frames that arrived after heldMessage.
   private final Queue<byte[]> heldFrames = new ArrayDeque<>();
   private @Nullable HeldMessage heldMessage;
-  private boolean pingUnanswered;
-  private boolean confirmed;
-  private int ticksSincePing;
+  private ReconnectingLink link;
+  private @Nullable MonitoredConnection current;
+  private @Nullable MonitoredConnection replaced;
 
   public MatchingLink(EventLoop loop, Endpoint endpoint, Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    this.endpoint = endpoint;
     link = new ReconnectingLink(loop, endpoint, new LinkHandler());
   }
 
@@ -46,15 +53,25 @@ public final class MatchingLink {
 
   public void close() {
     link.close();
+    closeReplacedConnection();
   }
 
   boolean isResponsive() {
-    return ticksSincePing < UNRESPONSIVE_TICKS;
+    return current != null && current.getTicksSincePing() < UNRESPONSIVE_TICKS;
   }
 
   /** Returns whether the connection is open, and answers its pings. */
   public boolean isReachable() {
-    return confirmed && isResponsive();
+    return current != null && current.getAnswerCount() > 0 && isResponsive();
+  }
+
+  void sendPresence(PresenceUpdate update) {
+    if (current != null) {
+      update.send(current.getConnection());
+    }
+    if (replaced != null) {
+      update.send(replaced.getConnection());
+    }
   }
 
   /** Delays {@code delivery} and all later frames while {@code mustWait}, for one tick at most. */
@@ -72,16 +89,44 @@ public final class MatchingLink {
     while (heldMessage != null) {
       deliverHeldFrames(heldMessage);
     }
-    Connection connection = link.getConnection();
-    if (connection == null) {
+    if (replaced != null) {
+      replaced.onTick();
+      if ((current != null && current.getAnswerCount() >= MIN_SUCCESSOR_ANSWERS)
+          || replaced.getConnection().getQueuedBytes() > MAX_REPLACED_QUEUED_BYTES) {
+        closeReplacedConnection();
+      }
+    }
+    if (current != null) {
+      current.onTick();
+      if (current.getTicksSincePing() >= RECONNECT_TICKS) {
+        replaceConnection();
+      }
+    }
+  }
+
+  private void replaceConnection() {
+    if (replaced != null) {
+      link.reconnect();
       return;
     }
-    ticksSincePing++;
-    if (!pingUnanswered && ticksSincePing >= PING_INTERVAL_TICKS) {
-      sendPing(connection);
-    } else if (ticksSincePing >= RECONNECT_TICKS) {
-      link.reconnect();
+    replaced = current;
+    link.stopReconnecting();
+    link = new ReconnectingLink(loop, endpoint, new LinkHandler());
+    onDisconnect();
+  }
+
+  private void closeReplacedConnection() {
+    if (replaced != null) {
+      replaced.getConnection().close();
+      replaced = null;
     }
+  }
+
+  private void onDisconnect() {
+    current = null;
+    heldMessage = null;
+    heldFrames.clear();
+    listener.onClose(this);
   }
 
   private void deliverHeldFrames(HeldMessage first) {
@@ -99,20 +144,9 @@ public final class MatchingLink {
 
   private void deliverFrame(ByteReader frame) {
     ShardMessageType messageType = ShardMessageType.readFrom(frame);
-    if (messageType == ShardMessageType.PING) {
-      Ping.checkVersion(frame);
-      pingUnanswered = false;
-      confirmed = true;
-      ticksSincePing = 0;
-    } else {
+    if (current != null && !current.tryHandleMessage(messageType, frame)) {
       listener.onMessage(this, messageType, frame);
     }
-  }
-
-  private void sendPing(Connection connection) {
-    Ping.send(connection, loop.getTimeNs());
-    pingUnanswered = true;
-    ticksSincePing = 0;
   }
 
   /** Receives the events of a link, except for pings. */
@@ -127,15 +161,20 @@ public final class MatchingLink {
   private record HeldMessage(BooleanSupplier mustWait, Runnable delivery) {}
 
   private final class LinkHandler implements ConnectionHandler {
+    private @Nullable MonitoredConnection opened;
+
     @Override
     public void onOpen(Connection connection) {
-      sendPing(connection);
+      opened = new MonitoredConnection(loop, connection);
+      current = opened;
       listener.onOpen(connection);
     }
 
     @Override
     public void onFrame(Connection connection, ByteReader frame) {
-      if (heldMessage == null) {
+      if (opened != current) {
+        Objects.requireNonNull(opened).tryHandleMessage(ShardMessageType.readFrom(frame), frame);
+      } else if (heldMessage == null) {
         deliverFrame(frame);
       } else {
         heldFrames.add(frame.readBytes(frame.getRemaining()));
@@ -144,10 +183,11 @@ public final class MatchingLink {
 
     @Override
     public void onClose(Connection connection, String reason) {
-      confirmed = false;
-      heldMessage = null;
-      heldFrames.clear();
-      listener.onClose(MatchingLink.this);
+      if (opened == current) {
+        onDisconnect();
+      } else if (opened == replaced) {
+        replaced = null;
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package com.rivanne.node.control;
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.matching.SessionTable;
+import com.rivanne.matching.SessionTable.Owner;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.replication.Replica;
 import java.util.ArrayList;
@@ -12,12 +13,12 @@ import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Proposes the expiry of each session that no gateway has reported for its grace period, during one
- * leader's term. It keeps the {@link SessionTable} at what remains of each period, from which the
- * next leader continues. Owned by the shard's event loop.
+ * Proposes the expiry of each {@link Owner} whose session no gateway has reported for the owner's
+ * grace period, during one leader's term. It keeps the {@link SessionTable} at what remains of each
+ * period, from which the next leader continues. Owned by the shard's event loop.
  */
 public final class DisconnectWatcher {
-  private static final int MAX_SESSIONS_PER_TICK = 4096;
+  private static final int MAX_OWNERS_PER_ENTRY = 4096;
   // A term records at each tick until this many have passed, so that short terms also count.
   private static final int TICKS_PER_RECORD = 10;
 
@@ -26,9 +27,9 @@ public final class DisconnectWatcher {
   private final SessionTable sessions;
   private final SessionPresence presence;
   private final long term;
-  // Holds each session that may be disconnected.
+  // By the ID of each owner whose session may be disconnected.
   private final Long2LongHashMap deadlineTicks = new Long2LongHashMap(0);
-  // The sessions whose periods in the table may be outdated.
+  // The owners whose remaining periods in the table may be outdated.
   private final LongHashSet unrecordedIds = new LongHashSet();
   private long tickCount;
 
@@ -39,9 +40,9 @@ public final class DisconnectWatcher {
     this.sessions = sessions;
     this.presence = presence;
     this.term = replica.getTerm();
-    sessions.visitSessions(this::watchSession);
+    sessions.visitOwners(this::watchOwner);
     // An order can be applied after its sender has disconnected, and a record after its return.
-    sessions.setChangeListener(this::watchSession);
+    sessions.setChangeListener(this::watchOwner);
     presence.addWatcher(this);
   }
 
@@ -51,30 +52,15 @@ public final class DisconnectWatcher {
   }
 
   void watchSession(long sessionId) {
-    long recordedMs = sessions.getGracePeriodMs(sessionId);
-    if (recordedMs == 0) {
-      deadlineTicks.remove(sessionId);
-    } else if (presence.getConnectedPeriodMs(sessionId) != 0) {
-      deadlineTicks.remove(sessionId);
-      unrecordedIds.add(sessionId);
-    } else if (!presence.mayBeConnectedWithPeriod(sessionId, recordedMs)) {
-      // An unconfirmed connection keeps a period from starting, but does not stop a running one.
-      // This loop may have seen a connection that no leader has recorded.
-      startPeriodIfAbsent(sessionId, Math.max(recordedMs, presence.computeRemainingMs(sessionId)));
-    }
+    sessions.getOwners(sessionId).forEach(this::watchOwner);
   }
 
-  void startPeriod(long sessionId, long periodMs) {
-    if (sessions.getGracePeriodMs(sessionId) != 0) {
-      deadlineTicks.put(sessionId, presence.computeDeadlineTick(periodMs));
-      unrecordedIds.add(sessionId);
-    }
+  void restartPeriods(long sessionId) {
+    sessions.getOwners(sessionId).forEach(owner -> startPeriod(owner, owner.getPeriodMs()));
   }
 
-  void startPeriodIfAbsent(long sessionId, long periodMs) {
-    if (!deadlineTicks.containsKey(sessionId)) {
-      startPeriod(sessionId, periodMs);
-    }
+  void startMissingPeriods(long sessionId) {
+    sessions.getOwners(sessionId).forEach(owner -> startPeriodIfAbsent(owner, owner.getPeriodMs()));
   }
 
   void onTick() {
@@ -82,45 +68,85 @@ public final class DisconnectWatcher {
     if ((deadlineTicks.isEmpty() && unrecordedIds.isEmpty()) || replica.getTerm() != term) {
       return;
     }
-    expireDueSessions();
+    expireDueOwners();
+    if (!listDueIds(presence.getTick()).isEmpty()) {
+      presence.sendBarriers();
+    }
     if (tickCount < TICKS_PER_RECORD || tickCount % TICKS_PER_RECORD == 0) {
-      deadlineTicks.forEachLong((sessionId, _) -> unrecordedIds.add(sessionId));
+      deadlineTicks.forEachLong((ownerId, _) -> unrecordedIds.add(ownerId));
     }
     recordPeriods();
   }
 
-  private void expireDueSessions() {
-    List<Long> dueIds = new ArrayList<>();
-    deadlineTicks.forEachLong(
-        (sessionId, deadlineTick) -> {
-          if (deadlineTick <= presence.getTick()
-              && dueIds.size() < MAX_SESSIONS_PER_TICK
-              && !presence.mayBeConnected(sessionId)) {
-            dueIds.add(sessionId);
-          }
-        });
-    List<Long> expiredIds =
-        dueIds.stream().filter(id -> sessions.getGracePeriodMs(id) != 0).toList();
+  /** Expires an owner only once every logon that was sent before its deadline has been read. */
+  void expireDueOwners() {
+    if (deadlineTicks.isEmpty() || replica.getTerm() != term) {
+      return;
+    }
+    List<Long> dueIds = listDueIds(presence.getDrainedTick());
+    List<Long> expiredIds = dueIds.stream().filter(id -> sessions.findOwner(id) != null).toList();
     if (expiredIds.isEmpty() || proposeExpiry(expiredIds)) {
       dueIds.forEach(deadlineTicks::remove);
     }
   }
 
-  private boolean proposeExpiry(List<Long> sessionIds) {
+  private void watchOwner(Owner owner) {
+    long sessionId = owner.getSessionId();
+    if (presence.isConnected(sessionId)) {
+      deadlineTicks.remove(owner.getId());
+      unrecordedIds.add(owner.getId());
+    } else if (owner.getRemainingMs() < owner.getPeriodMs()
+        || !presence.mayBeConnected(sessionId)) {
+      // An unconfirmed connection keeps a period from starting, but does not stop a running one.
+      // This loop may have seen a connection that no leader has recorded.
+      long observedMs = presence.computeRemainingMs(sessionId, owner.getPeriodMs());
+      startPeriodIfAbsent(owner, Math.max(owner.getRemainingMs(), observedMs));
+    }
+  }
+
+  private void startPeriod(Owner owner, long remainingMs) {
+    deadlineTicks.put(owner.getId(), presence.computeDeadlineTick(remainingMs));
+    unrecordedIds.add(owner.getId());
+  }
+
+  private void startPeriodIfAbsent(Owner owner, long remainingMs) {
+    if (!deadlineTicks.containsKey(owner.getId())) {
+      startPeriod(owner, remainingMs);
+    }
+  }
+
+  /** The result includes owners that have left the table since their periods started. */
+  private List<Long> listDueIds(long tick) {
+    List<Long> dueIds = new ArrayList<>();
+    deadlineTicks.forEachLong(
+        (ownerId, deadlineTick) -> {
+          if (deadlineTick <= tick && dueIds.size() < MAX_OWNERS_PER_ENTRY) {
+            Owner owner = sessions.findOwner(ownerId);
+            if (owner == null || !presence.mayBeConnected(owner.getSessionId())) {
+              dueIds.add(ownerId);
+            }
+          }
+        });
+    return dueIds;
+  }
+
+  private boolean proposeExpiry(List<Long> ownerIds) {
     byte[] payload =
-        ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, new ExpireSessions(sessionIds));
+        ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, new ExpireSessions(ownerIds));
     return replica.proposeEntry(ShardEntries.addTime(payload, stampClock.getAsLong()))
         != Replica.NOT_PROPOSED;
   }
 
   private void recordPeriods() {
-    List<Long> checkedIds = unrecordedIds.stream().limit(MAX_SESSIONS_PER_TICK).toList();
+    List<Long> checkedIds = unrecordedIds.stream().limit(MAX_OWNERS_PER_ENTRY).toList();
     List<GracePeriod> changes = new ArrayList<>();
-    for (long sessionId : checkedIds) {
-      long recordedMs = sessions.getGracePeriodMs(sessionId);
-      long remainingMs = computeRemainingMs(sessionId);
-      if (recordedMs != 0 && remainingMs > 0 && remainingMs != recordedMs) {
-        changes.add(new GracePeriod(sessionId, remainingMs));
+    for (long ownerId : checkedIds) {
+      Owner owner = sessions.findOwner(ownerId);
+      if (owner != null) {
+        long remainingMs = computeRemainingMs(owner);
+        if (remainingMs > 0 && remainingMs != owner.getRemainingMs()) {
+          changes.add(new GracePeriod(ownerId, remainingMs));
+        }
       }
     }
     if (changes.isEmpty()
@@ -130,12 +156,11 @@ public final class DisconnectWatcher {
     }
   }
 
-  /** Returns 0 or less for a session that is due or expired. */
-  private long computeRemainingMs(long sessionId) {
-    long connectedPeriodMs = presence.getConnectedPeriodMs(sessionId);
-    return connectedPeriodMs != 0
-        ? connectedPeriodMs
-        : (deadlineTicks.get(sessionId) - presence.getTick())
-            * SessionPresence.TICK_INTERVAL.toMillis();
+  /** Returns 0 or less for an owner that is due or expired. */
+  private long computeRemainingMs(Owner owner) {
+    long remainingTicks = deadlineTicks.get(owner.getId()) - presence.getTick();
+    return presence.isConnected(owner.getSessionId())
+        ? owner.getPeriodMs()
+        : Math.min(owner.getPeriodMs(), remainingTicks * SessionPresence.TICK_INTERVAL.toMillis());
   }
 }

@@ -28,9 +28,4 @@ final class GatewayClock {
   long convertTimeNs(long gatewayTimeNs, long nowNs) {
     return calibrated ? nowNs - Math.max(0, nowNs - gatewayTimeNs - offsetNs) : nowNs;
   }
-
-  /** Returns the time of the gateway's clock at {@code localTimeNs}. */
-  long convertToGatewayTimeNs(long localTimeNs) {
-    return localTimeNs - offsetNs;
-  }
 }

@@ -1,11 +1,9 @@
 package com.rivanne.node.control;
 
-import com.rivanne.cluster.shard.GracePeriod;
+import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
-import com.rivanne.node.control.SessionPresence.SessionLogon;
 import com.rivanne.transport.Connection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cancel-on-disconnect sessions that are connected through one gateway loop. They count only
- * while its link is open and pings. After a gap in the pings they are unconfirmed, because their
- * disconnects may still be unread. Owned by a matching loop.
+ * while its link is open and delivers frames. After a gap in the pings they are unconfirmed,
+ * because their disconnects may still be unread. Owned by a matching loop.
  */
 public final class LinkPresence {
   // 3 s, or 15 ping intervals.
@@ -27,17 +25,19 @@ public final class LinkPresence {
   // The first ping can be old, or precede the closes that a resumed gateway has yet to read.
   private static final int PINGS_PER_CONFIRMATION = 3;
 
-  private final Map<Long, SessionLogon> logons = new LinkedHashMap<>();
+  // By session ID, and by this loop's clock.
+  private final Map<Long, Long> logonTimesNs = new LinkedHashMap<>();
   private final Set<Long> unconfirmedIds = new HashSet<>();
   // The unconfirmed sessions that only an event of the gateway can confirm, and no ping.
   private final Set<Long> idsAwaitingEvent = new HashSet<>();
-  private final Map<Long, SessionLogon> closedLogons = new HashMap<>();
   private final SessionPresence allLinks;
   private final Connection connection;
   private final GatewayClock gatewayClock = new GatewayClock();
   // Null until the first update.
   private @Nullable GatewayLoop source;
+  // The ticks since the last frame.
   private int silentTicks;
+  private long drainedTick;
   // When the gateway sent its latest ping, by this loop's clock.
   private long pingTimeNs;
   private long pingCountSinceGap;
@@ -51,28 +51,32 @@ public final class LinkPresence {
     pingTimeNs = allLinks.getTimeNs();
   }
 
-  public void applyUpdate(int gatewayId, PresenceUpdate update) {
+  /** Call for every frame, since a ping can wait behind a backlog of others. */
+  public void onFrame() {
     silentTicks = 0;
+  }
+
+  public void applyUpdate(int gatewayId, PresenceUpdate update) {
     for (SessionEvent event : update.events()) {
-      GracePeriod session = event.period();
-      SessionLogon logon = convertEvent(event);
-      idsAwaitingEvent.remove(session.sessionId());
-      if (session.periodMs() == PresenceUpdate.DISCONNECTED) {
-        removeSession(session.sessionId(), logon.timeNs());
-      } else {
-        logons.put(session.sessionId(), logon);
-        unconfirmedIds.remove(session.sessionId());
-        allLinks.onConnect(session.sessionId(), logon);
+      long sessionId = event.sessionId();
+      long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
+      switch (event.state()) {
+        case CONNECTED -> addSession(sessionId, timeNs);
+        case UNCONFIRMED -> addUnconfirmedSession(sessionId, timeNs);
+        case DISCONNECTED -> removeSession(sessionId, timeNs);
       }
     }
-    update.unconfirmedLogons().forEach(this::addUnconfirmedLogon);
-    update.closedLogons().forEach(this::addClosedLogon);
     if (source == null) {
       source = new GatewayLoop(gatewayId, update.loopIndex());
       allLinks.getLinksBefore(this).stream()
           .filter(link -> Objects.equals(link.source, source))
           .forEach(LinkPresence::onReplaced);
     }
+  }
+
+  public void onBarrierEcho(PresenceBarrier barrier) {
+    drainedTick = Math.max(drainedTick, barrier.tick());
+    allLinks.onBarrierEcho();
   }
 
   /** Takes the time of the gateway's monotonic clock at which it sent the ping. */
@@ -88,7 +92,7 @@ public final class LinkPresence {
 
   public void onClose(boolean closedLocally) {
     closed = true;
-    // Either end closes a link whose peer does not answer, which says nothing of the clients.
+    // This node closes a link whose gateway does not answer, which says nothing of the clients.
     if (!closedLocally) {
       disconnectSessions();
     }
@@ -103,81 +107,70 @@ public final class LinkPresence {
   }
 
   boolean mayBeConnected(long sessionId) {
-    return isResponsive() && logons.containsKey(sessionId);
+    return isResponsive() && logonTimesNs.containsKey(sessionId);
   }
 
-  @Nullable SessionLogon findClosedLogon(long sessionId) {
-    return closedLogons.get(sessionId);
+  /** Returns the latest tick before which no logon can still wait in this link's input. */
+  long getDrainedTick() {
+    return closed || !isResponsive() ? allLinks.getTick() : drainedTick;
   }
 
-  long getPeriodMs(long sessionId) {
-    return Objects.requireNonNull(logons.get(sessionId)).periodMs();
-  }
-
-  /**
-   * Keeps a session's latest logon while this link is silent, in case it resumes. Sends a changed
-   * period to the gateway, which repeats it to nodes that restart.
-   */
-  void replaceLogon(long sessionId, SessionLogon logon) {
-    SessionLogon previous = logons.replace(sessionId, logon);
-    if (previous != null && previous.periodMs() != logon.periodMs() && !closed) {
-      var period = new GracePeriod(sessionId, logon.periodMs());
-      new SessionEvent(period, gatewayClock.convertToGatewayTimeNs(logon.timeNs()))
-          .sendAsLaterLogon(connection);
+  void sendBarrier(PresenceBarrier barrier) {
+    if (!closed && isResponsive()) {
+      barrier.send(connection);
     }
   }
 
+  /** Call before the tick of {@link SessionPresence} advances. */
   void onTick() {
     if (!isResponsive()) {
       return;
     }
-    silentTicks++;
+    if (silentTicks++ > 0) {
+      // The socket has been empty since the previous tick, so a silent gateway need not echo.
+      drainedTick = allLinks.getTick();
+    }
     // The time also covers a pause of this loop, in which no tick is counted.
     if (!isResponsive() || allLinks.getTimeNs() - pingTimeNs > MAX_SILENCE_NS) {
       markSessionsUnconfirmed();
     }
     if (!isResponsive()) {
       restartPeriodsAwaitingEvent();
-      logons.forEach(allLinks::onUnconfirmedDisconnect);
+      logonTimesNs.keySet().forEach(allLinks::onUnconfirmedDisconnect);
     }
   }
 
-  private SessionLogon convertEvent(SessionEvent event) {
-    return new SessionLogon(
-        event.period().periodMs(),
-        gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs()));
+  private void addSession(long sessionId, long logonTimeNs) {
+    logonTimesNs.put(sessionId, logonTimeNs);
+    idsAwaitingEvent.remove(sessionId);
+    unconfirmedIds.remove(sessionId);
+    allLinks.onConnect(sessionId);
   }
 
-  private void addUnconfirmedLogon(SessionEvent event) {
-    long sessionId = event.period().sessionId();
-    SessionLogon logon = convertEvent(event);
-    logons.put(sessionId, logon);
+  private void addUnconfirmedSession(long sessionId, long logonTimeNs) {
+    logonTimesNs.put(sessionId, logonTimeNs);
     idsAwaitingEvent.add(sessionId);
     if (unconfirmedIds.add(sessionId)) {
-      allLinks.recordConnectionEnd(sessionId, logon, logon.timeNs());
+      allLinks.recordConnectionEnd(sessionId, logonTimeNs);
     }
-    allLinks.onConnect(sessionId, logon);
+    allLinks.onConnect(sessionId);
   }
 
-  private void addClosedLogon(SessionEvent event) {
-    long sessionId = event.period().sessionId();
-    SessionLogon logon = convertEvent(event);
-    closedLogons.put(sessionId, logon);
-    if (allLinks.mayBeConnected(sessionId)) {
-      allLinks.onConnect(sessionId, logon);
+  private void removeSession(long sessionId, long timeNs) {
+    idsAwaitingEvent.remove(sessionId);
+    if (logonTimesNs.remove(sessionId) != null) {
+      reportDisconnect(sessionId, timeNs);
     }
   }
 
   private void recordPing(long timeNs) {
-    silentTicks = 0;
     pingTimeNs = timeNs;
     if (++pingCountSinceGap == PINGS_PER_CONFIRMATION) {
-      logons.forEach(
-          (sessionId, logon) -> {
-            if (!idsAwaitingEvent.contains(sessionId) && unconfirmedIds.remove(sessionId)) {
-              allLinks.onConnect(sessionId, logon);
-            }
-          });
+      for (long sessionId : logonTimesNs.keySet()) {
+        if (!idsAwaitingEvent.contains(sessionId) && unconfirmedIds.remove(sessionId)) {
+          allLinks.onConnect(sessionId);
+        }
+      }
     }
   }
 
@@ -185,26 +178,20 @@ public final class LinkPresence {
     pingCountSinceGap = 0;
     // A loop that was paused has not observed the silence after which a period starts.
     long timeNs = allLinks.wasPausedRecently() ? pingTimeNs : allLinks.getTimeNs();
-    logons.forEach(
-        (sessionId, logon) -> {
+    logonTimesNs.forEach(
+        (sessionId, logonTimeNs) -> {
           if (unconfirmedIds.add(sessionId)) {
-            allLinks.recordConnectionEnd(sessionId, logon, timeNs);
+            allLinks.recordConnectionEnd(
+                sessionId, SessionPresence.selectLaterTimeNs(timeNs, logonTimeNs));
           }
         });
   }
 
-  private void removeSession(long sessionId, long timeNs) {
-    SessionLogon logon = logons.remove(sessionId);
-    if (logon != null) {
-      reportDisconnect(sessionId, logon, timeNs);
-    }
-  }
-
-  private void reportDisconnect(long sessionId, SessionLogon logon, long timeNs) {
+  private void reportDisconnect(long sessionId, long timeNs) {
     if (unconfirmedIds.remove(sessionId)) {
-      allLinks.onUnconfirmedDisconnect(sessionId, logon);
+      allLinks.onUnconfirmedDisconnect(sessionId);
     } else {
-      allLinks.onDisconnect(sessionId, logon, timeNs);
+      allLinks.onDisconnect(sessionId, timeNs);
     }
   }
 
@@ -216,12 +203,12 @@ public final class LinkPresence {
   }
 
   private void disconnectSessions() {
-    // After a pause, a session may have moved to a gateway loop whose new link is not yet open.
+    // A loop that was paused cannot date the close, so it treats the link as silent.
     if (isResponsive() && !allLinks.wasPausedRecently()) {
       silentTicks = MAX_SILENT_TICKS;
       restartPeriodsAwaitingEvent();
       long nowNs = allLinks.getTimeNs();
-      logons.forEach((sessionId, logon) -> reportDisconnect(sessionId, logon, nowNs));
+      logonTimesNs.keySet().forEach(sessionId -> reportDisconnect(sessionId, nowNs));
     }
   }
 
@@ -230,12 +217,7 @@ public final class LinkPresence {
    * report which clients were alive, so each session gets a whole period for its failover.
    */
   private void restartPeriodsAwaitingEvent() {
-    logons.forEach(
-        (sessionId, logon) -> {
-          if (idsAwaitingEvent.contains(sessionId)) {
-            allLinks.onDisconnect(sessionId, logon, allLinks.getTimeNs());
-          }
-        });
+    idsAwaitingEvent.forEach(sessionId -> allLinks.onDisconnect(sessionId, allLinks.getTimeNs()));
   }
 
   private boolean isResponsive() {

@@ -1,13 +1,14 @@
 package com.rivanne.node.control;
 
+import com.rivanne.cluster.shard.PresenceBarrier;
+import com.rivanne.protocol.wire.Logon;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 
 /**
  * What one matching loop has seen of the cancel-on-disconnect sessions on all gateways, whether or
@@ -22,17 +23,16 @@ public final class SessionPresence {
 
   private final List<LinkPresence> links = new ArrayList<>();
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
-  // Of the sessions that have lost a connection within their grace periods.
-  private final Map<Long, ConnectionEnd> connectionEnds = new HashMap<>();
-  // Of the sessions that are connected or in connectionEnds.
-  private final Map<Long, SessionLogon> latestLogons = new HashMap<>();
+  // Of the sessions that have lost a connection within the longest grace period, oldest first.
+  private final SequencedMap<Long, ConnectionEnd> connectionEnds = new LinkedHashMap<>();
   private final EventLoop loop;
   private long tick;
   private long tickTimeNs;
   private long pauseExpiryTick;
-
-  /** A logon at {@code timeNs} of this loop's clock. */
-  record SessionLogon(long periodMs, long timeNs) {}
+  // Until this tick, a gateway that this loop has yet to hear from may still be connecting.
+  private long startupEndTick = Long.MAX_VALUE;
+  private long barrierTick;
+  private long announcedDrainedTick;
 
   /** The latest time at which a session was connected, which is kept until {@code evictionTick}. */
   private record ConnectionEnd(long timeNs, long evictionTick) {}
@@ -55,6 +55,10 @@ public final class SessionPresence {
       pauseExpiryTick = tick + LinkPresence.MAX_SILENT_TICKS;
     }
     tickTimeNs = nowNs;
+    // The first link or leadership shows that the node accepts connections.
+    if (startupEndTick == Long.MAX_VALUE && !(links.isEmpty() && watchers.isEmpty())) {
+      startupEndTick = tick + LinkPresence.MAX_SILENT_TICKS;
+    }
     links.forEach(LinkPresence::onTick);
     links.removeIf(LinkPresence::hasEnded);
     tick++;
@@ -71,29 +75,45 @@ public final class SessionPresence {
     return tick + 1 + Math.ceilDiv(periodMs, TICK_INTERVAL.toMillis());
   }
 
-  /** Returns what remains of the period after a session's latest connection, or 0 or less. */
-  long computeRemainingMs(long sessionId) {
+  /** Returns what remains of {@code periodMs} after a session's last connection, or 0 or less. */
+  long computeRemainingMs(long sessionId, long periodMs) {
     ConnectionEnd end = connectionEnds.get(sessionId);
-    return end == null
+    return end == null ? 0 : periodMs - Duration.ofNanos(getTimeNs() - end.timeNs()).toMillis();
+  }
+
+  /**
+   * Returns the latest tick before which this loop has read every logon that a gateway has sent. It
+   * is 0 while gateways may be connecting after this loop's start or pause.
+   */
+  long getDrainedTick() {
+    return tick < startupEndTick || wasPausedRecently()
         ? 0
-        : getLatestPeriodMs(sessionId) - Duration.ofNanos(getTimeNs() - end.timeNs()).toMillis();
+        : links.stream().mapToLong(LinkPresence::getDrainedTick).min().orElse(tick);
+  }
+
+  /** Asks every gateway loop for the echo that advances {@link #getDrainedTick} to this tick. */
+  void sendBarriers() {
+    if (barrierTick < tick) {
+      barrierTick = tick;
+      links.forEach(link -> link.sendBarrier(new PresenceBarrier(tick)));
+    }
+  }
+
+  void onBarrierEcho() {
+    long drainedTick = getDrainedTick();
+    if (drainedTick > announcedDrainedTick) {
+      announcedDrainedTick = drainedTick;
+      watchers.forEach(DisconnectWatcher::expireDueOwners);
+    }
+  }
+
+  boolean isConnected(long sessionId) {
+    return links.stream().anyMatch(link -> link.isConnected(sessionId));
   }
 
   /** Returns whether a session has a connection, even an unconfirmed one. */
   boolean mayBeConnected(long sessionId) {
     return links.stream().anyMatch(link -> link.mayBeConnected(sessionId));
-  }
-
-  /** As {@link #mayBeConnected}, for a connection whose period is at most {@code maxPeriodMs}. */
-  boolean mayBeConnectedWithPeriod(long sessionId, long maxPeriodMs) {
-    return links.stream()
-        .anyMatch(
-            link -> link.mayBeConnected(sessionId) && link.getPeriodMs(sessionId) <= maxPeriodMs);
-  }
-
-  /** Returns the grace period of a session's latest logon, or 0 if it is not connected. */
-  long getConnectedPeriodMs(long sessionId) {
-    return isConnected(sessionId) ? getLatestPeriodMs(sessionId) : 0;
   }
 
   void addWatcher(DisconnectWatcher watcher) {
@@ -118,79 +138,42 @@ public final class SessionPresence {
     return links.subList(0, links.indexOf(link));
   }
 
-  void onConnect(long sessionId, SessionLogon logon) {
-    // An earlier connection can outlast a later one, and a new link repeats its logon.
-    SessionLogon latest =
-        links.stream()
-            .map(link -> link.findClosedLogon(sessionId))
-            .filter(Objects::nonNull)
-            .reduce(
-                selectLaterLogon(latestLogons.getOrDefault(sessionId, logon), logon),
-                SessionPresence::selectLaterLogon);
-    latestLogons.put(sessionId, latest);
-    links.forEach(link -> link.replaceLogon(sessionId, latest));
+  void onConnect(long sessionId) {
     watchers.forEach(watcher -> watcher.watchSession(sessionId));
   }
 
-  void onDisconnect(long sessionId, SessionLogon logon, long timeNs) {
-    recordConnectionEnd(sessionId, logon, timeNs);
+  void onDisconnect(long sessionId, long timeNs) {
+    recordConnectionEnd(sessionId, timeNs);
     if (!isConnected(sessionId)) {
-      watchers.forEach(watcher -> watcher.startPeriod(sessionId, logon.periodMs()));
+      watchers.forEach(watcher -> watcher.restartPeriods(sessionId));
     }
   }
 
-  /** The connection may have ended long ago, so a running period continues. */
-  void onUnconfirmedDisconnect(long sessionId, SessionLogon logon) {
+  /** The connection may have ended long ago, so running periods continue. */
+  void onUnconfirmedDisconnect(long sessionId) {
     if (!mayBeConnected(sessionId)) {
-      watchers.forEach(watcher -> watcher.startPeriodIfAbsent(sessionId, logon.periodMs()));
+      watchers.forEach(watcher -> watcher.startMissingPeriods(sessionId));
     }
   }
 
-  /** Records that a session was connected until {@code timeNs} or its logon, whichever is later. */
-  void recordConnectionEnd(long sessionId, SessionLogon logon, long timeNs) {
+  /** Records that a session was connected until at least {@code timeNs}. */
+  void recordConnectionEnd(long sessionId, long timeNs) {
     ConnectionEnd known = connectionEnds.get(sessionId);
-    long endNs = selectLaterTimeNs(timeNs, logon.timeNs());
-    connectionEnds.put(
+    connectionEnds.putLast(
         sessionId,
         new ConnectionEnd(
-            known == null ? endNs : selectLaterTimeNs(endNs, known.timeNs()),
-            computeDeadlineTick(logon.periodMs())));
+            known == null ? timeNs : selectLaterTimeNs(timeNs, known.timeNs()),
+            computeDeadlineTick(Logon.MAX_GRACE_PERIOD_MS)));
   }
 
-  private static SessionLogon selectLaterLogon(SessionLogon known, SessionLogon added) {
-    return known.timeNs() - added.timeNs() > 0 ? known : added;
-  }
-
-  private static long selectLaterTimeNs(long firstNs, long secondNs) {
+  static long selectLaterTimeNs(long firstNs, long secondNs) {
     return firstNs - secondNs > 0 ? firstNs : secondNs;
   }
 
   private void evictConnectionEnds() {
-    for (var iterator = connectionEnds.entrySet().iterator(); iterator.hasNext(); ) {
-      Map.Entry<Long, ConnectionEnd> entry = iterator.next();
-      long sessionId = entry.getKey();
-      if (entry.getValue().evictionTick() > tick) {
-        continue;
-      }
-      if (isConnected(sessionId)) {
-        iterator.remove();
-      } else if (!mayBeConnected(sessionId)) {
-        iterator.remove();
-        latestLogons.remove(sessionId);
-      }
+    while (!connectionEnds.isEmpty()
+        && connectionEnds.firstEntry().getValue().evictionTick() <= tick) {
+      connectionEnds.pollFirstEntry();
     }
-  }
-
-  private boolean isConnected(long sessionId) {
-    for (LinkPresence link : links) {
-      if (link.isConnected(sessionId)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private long getLatestPeriodMs(long sessionId) {
-    return Objects.requireNonNull(latestLogons.get(sessionId)).periodMs();
   }
 }

@@ -10,6 +10,7 @@ import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.QueryRequest;
 import com.rivanne.cluster.shard.RequestBatch;
@@ -127,6 +128,7 @@ final class ShardService implements Acceptor {
         return;
       }
       ShardMessageType type = ShardMessageType.readFrom(frame);
+      presence.onFrame();
       switch (type) {
         case BATCH -> onBatch(frame);
         case PING -> onPing(frame);
@@ -136,6 +138,7 @@ final class ShardService implements Acceptor {
         case MARKET -> onMarketMessage(MarketMessage.readFrom(frame));
         case PRESENCE ->
             presence.applyUpdate(connection.getPeerNodeId(), PresenceUpdate.readFrom(frame));
+        case PRESENCE_BARRIER -> presence.onBarrierEcho(PresenceBarrier.readFrom(frame));
         case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
         case PAGE_REQUEST -> onPageRequest(PageRequest.readFrom(frame));
         case QUERY_REQUEST -> onQueryRequest(QueryRequest.readFrom(frame));

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets a led shard's time back if it is far ahead of the clocks of most nodes, but not below the
- * time of its last event, unless that time is from before cluster version 4. Loop-owned.
+ * time of its last event, unless the operator trusts the clocks. Loop-owned.
  */
 final class TimeCorrector {
   /** The operator's statement that the clocks are right, and that report times may fall. */
@@ -43,8 +43,7 @@ final class TimeCorrector {
         || !clock.isConfirmed(clockTimeUs, loop)) {
       return;
     }
-    boolean mayFall = clocksTrusted || state.hasInheritedTime();
-    long timeUs = mayFall ? clockTimeUs : Math.max(clockTimeUs, state.getLastUsedTimeUs());
+    long timeUs = clocksTrusted ? clockTimeUs : Math.max(clockTimeUs, state.getLastUsedTimeUs());
     if (!state.isFarAheadOf(timeUs)) {
       logClocksBehind(timeUs - clockTimeUs);
     } else if (replica.proposeEntry(encodeReset(timeUs)) != Replica.NOT_PROPOSED) {

@@ -47,7 +47,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.SetSystemProperty;
 
 class MatchingRoleTest extends MatchingRoleFixture {
@@ -429,16 +428,14 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
-  void shouldSetBackAFutureTimeFromBeforeVersion4() {
+  @SetSystemProperty(key = TimeCorrector.TRUST_CLOCKS_PROPERTY, value = "true")
+  void shouldSetBackAFutureTimeFromBeforeVersion4IfTheOperatorTrustsTheClocks() {
     upgradeWithATimeAheadOfTheClocks();
 
     assertReportAge(0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Slow clocks at the upgrade cannot be told from a false time of the earlier release",
-      withExceptions = AssertionError.class)
   void shouldKeepARightTimeIfTheClocksAreBehindAtTheUpgrade() {
     upgradeWithATimeAheadOfTheClocks();
 

@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.Ping;
+import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.cluster.shard.ReportReader;
 import com.rivanne.cluster.shard.ShardMessageType;
@@ -27,6 +28,7 @@ final class RecordingGateway implements ConnectionHandler {
   final List<MarketMessage> marketMessages = new ArrayList<>();
   Connection connection;
   boolean closed;
+  boolean echoesBarriers = true;
   long lastReportTimeUs;
 
   /** A refusal has no {@code reasons}. */
@@ -40,6 +42,11 @@ final class RecordingGateway implements ConnectionHandler {
     ShardMessageType type = ShardMessageType.readFrom(frame);
     switch (type) {
       case PING -> Ping.checkVersion(frame);
+      case PRESENCE_BARRIER -> {
+        if (echoesBarriers) {
+          PresenceBarrier.readFrom(frame).send(source);
+        }
+      }
       case LEADERSHIP -> notices.add(LeadershipNotice.readFrom(frame));
       case RESULTS, REFUSAL -> replies.add(readReply(frame));
       case FEED -> feedFrames.add(readReports(new ReportReader().wrapFeed(frame)));
