@@ -13,6 +13,7 @@
     <module>common/transport</module>
     <module>common/protocol</module>
     <module>common/client</module>
+    <module>common/order-fields</module>
     <module>common/collections</module>
     <module>common/console</module>
 
@@ -243,6 +244,11 @@
       <dependency>
         <groupId>com.rivanne</groupId>
         <artifactId>rivanne-verification</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rivanne</groupId>
+        <artifactId>rivanne-order-fields</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

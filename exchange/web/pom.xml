@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-order-fields</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
       <artifactId>rivanne-gateway</artifactId>
     </dependency>
     <dependency>

@@ -147,7 +147,8 @@ class ArchitectureTest {
           fix,            codec|protocol|transport|client
           gateway,        codec|protocol|transport|replicationapi|cluster
           operator,       codec|protocol|transport|replicationapi|cluster
-          web,            codec|protocol|transport|replicationapi|cluster|client|gateway|operator
+          web,            codec|protocol|transport|replicationapi|cluster|client|gateway|operator|orderfields
+          orderfields,    protocol|client
           audit,          codec|protocol|transport|replicationapi|cluster|operator
           recovery,       codec|protocol|transport|replicationapi|cluster|operator
           verification,   codec|protocol|transport|client

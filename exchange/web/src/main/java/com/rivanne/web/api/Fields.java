@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rivanne.orderfields.FieldSource;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.web.server.WebException;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * The members of a JSON object, or the parameters of a URL. A number may also be a string, and null
  * counts as absent. Every error is a {@link WebException} that names the field.
  */
-final class Fields {
+final class Fields implements FieldSource {
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -77,7 +78,8 @@ final class Fields {
     }
   }
 
-  boolean hasField(String name) {
+  @Override
+  public boolean hasField(String name) {
     return object.hasNonNull(name);
   }
 
@@ -90,7 +92,8 @@ final class Fields {
     return value.asText();
   }
 
-  String getClientOrderId(String name) {
+  @Override
+  public String getClientOrderId(String name) {
     String id = getString(name);
     if (!ClientOrderId.isValid(id)) {
       throw createError(
@@ -99,7 +102,8 @@ final class Fields {
     return id;
   }
 
-  BigDecimal getDecimal(String name) {
+  @Override
+  public BigDecimal getDecimal(String name) {
     JsonNode value = getValue(name);
     if (!DECIMAL_SYNTAX.matcher(value.asText()).matches()) {
       throw createError(name, "must be a number, found " + value);
@@ -116,8 +120,8 @@ final class Fields {
     return whole;
   }
 
-  /** Returns false for an absent field. */
-  boolean getFlag(String name) {
+  @Override
+  public boolean getFlag(String name) {
     if (hasField(name) && !getValue(name).isBoolean()) {
       throw createError(name, "must be true or false, found " + getValue(name));
     }
@@ -137,10 +141,9 @@ final class Fields {
         "must be one of " + choices.toString().toLowerCase(Locale.ROOT) + ", found '" + text + "'");
   }
 
-  <E extends Enum<E>> E getEnumOrDefault(String name, E defaultValue) {
-    return hasField(name)
-        ? getEnum(name, List.of(defaultValue.getDeclaringClass().getEnumConstants()))
-        : defaultValue;
+  @Override
+  public <E extends Enum<E>> E getEnum(String name, Class<E> type) {
+    return getEnum(name, List.of(type.getEnumConstants()));
   }
 
   List<Fields> getObjects(String name, int maxCount) {
@@ -155,7 +158,8 @@ final class Fields {
         .toList();
   }
 
-  WebException createError(String name, String problem) {
+  @Override
+  public WebException createError(String name, String problem) {
     return WebException.ofBadRequest(namePrefix + name + " " + problem);
   }
 

@@ -5,24 +5,24 @@ import com.rivanne.client.Request;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.CsvReader;
 import com.rivanne.console.input.IgnoredColumns;
+import com.rivanne.orderfields.FieldSource;
+import com.rivanne.orderfields.OrderTerm;
+import com.rivanne.orderfields.RequestFields;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.Limits;
-import com.rivanne.protocol.OrderType;
-import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** An order file that can be read more than once: first to validate it, and then to send it. */
 final class OrderFile {
+  // A new field is an optional column, so that existing files stay valid.
   private static final List<String> REQUIRED_COLUMNS =
       List.of(
           "firm",
@@ -36,7 +36,7 @@ final class OrderFile {
           "quantity",
           "original_client_order_id");
   private static final List<String> OPTIONAL_COLUMNS =
-      List.of("post_only", "self_trade_prevention");
+      RequestFields.NAMES.stream().filter(name -> !REQUIRED_COLUMNS.contains(name)).toList();
 
   private final Path file;
   private final String sourceName;
@@ -74,13 +74,16 @@ final class OrderFile {
       throws IOException {
     try (CsvReader reader =
         CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, ignoredColumns)) {
+      var fields = new RowFields(reader);
       while (reader.readRow()) {
         Action action = reader.getEnum("action", Action.class);
         checkRowIsComplete(reader, action);
         if (action == Action.MASS_CANCEL) {
-          massCancelConsumer.accept(parseMassCancel(reader));
+          massCancelConsumer.accept(parseMassCancel(reader, fields));
         } else {
-          consumer.accept(parseRequest(reader, action));
+          int firm = parseFirm(reader);
+          String instrument = reader.getRequiredText("instrument").strip();
+          consumer.accept(RequestFields.parseRequest(firm, action, instrument, fields));
         }
       }
     }
@@ -93,59 +96,30 @@ final class OrderFile {
       row.checkCellIsComplete("original_client_order_id");
     }
     if (action == Action.NEW || action == Action.REPLACE) {
-      List.of("price", "quantity").forEach(row::checkCellIsComplete);
-      checkKeywordsAreComplete(row, "type", "time_in_force", "post_only", "self_trade_prevention");
+      for (OrderTerm term : OrderTerm.values()) {
+        checkTermIsComplete(row, term);
+      }
     } else if (action == Action.MASS_CANCEL) {
-      checkKeywordsAreComplete(row, "side");
+      checkTermIsComplete(row, OrderTerm.SIDE);
     }
   }
 
-  /** No keyword starts with another of a different meaning, so only an empty cell is in doubt. */
-  private static void checkKeywordsAreComplete(CsvReader row, String... columns) {
-    Stream.of(columns).filter(column -> !row.hasValue(column)).forEach(row::checkCellIsComplete);
+  private static void checkTermIsComplete(CsvReader row, OrderTerm term) {
+    // No keyword starts with another of a different meaning, so only an empty one is in doubt.
+    boolean isKeyword = term.getValueType().isEnum() || term.getValueType() == Boolean.class;
+    if (!isKeyword || !row.hasValue(term.getFieldName())) {
+      row.checkCellIsComplete(term.getFieldName());
+    }
   }
 
-  /** Checks only syntax. A number outside the venue's limits is sent, and the venue rejects it. */
-  private static Request parseRequest(CsvReader row, Action action) {
-    int firm = parseFirm(row);
-    String id = parseId(row, "client_order_id");
-    String instrument = row.getRequiredText("instrument").strip();
-    if (action == Action.CANCEL) {
-      return Request.createCancel(firm, id, instrument, parseId(row, "original_client_order_id"));
-    }
-    if (action == Action.NEW && row.hasValue("original_client_order_id")) {
-      // Most likely an unquoted decimal comma has shifted the quantity into this column.
-      throw row.createError("original_client_order_id", "is not allowed in a new order");
-    }
-    Side side = row.getEnum("side", Side.class);
-    OrderType type = row.hasValue("type") ? row.getEnum("type", OrderType.class) : OrderType.LIMIT;
-    return new Request(
-        firm,
-        id,
-        action,
-        instrument,
-        side,
-        type,
-        row.hasValue("time_in_force")
-            ? row.getEnum("time_in_force", TimeInForce.class)
-            : type.getDefaultTimeInForce(),
-        type == OrderType.LIMIT || row.hasValue("price") ? row.getDecimal("price") : null,
-        Limits.toExactLong(row.getCount("quantity")),
-        action == Action.REPLACE ? parseId(row, "original_client_order_id") : null,
-        row.getBoolean("post_only"),
-        row.hasValue("self_trade_prevention")
-            ? row.getEnum("self_trade_prevention", SelfTradePrevention.class)
-            : SelfTradePrevention.NONE);
-  }
-
-  private static MassCancel parseMassCancel(CsvReader row) {
+  private static MassCancel parseMassCancel(CsvReader row, FieldSource fields) {
     for (String column : List.of("price", "quantity", "original_client_order_id")) {
       if (row.hasValue(column)) {
         // Ignoring what looks like a filter would cancel more than its author meant.
         throw row.createError(column, "is not allowed in a mass cancel");
       }
     }
-    return MassCancel.forFirm(parseFirm(row), parseId(row, "client_order_id"))
+    return MassCancel.forFirm(parseFirm(row), fields.getClientOrderId("client_order_id"))
         .withInstrument(row.hasValue("instrument") ? row.getText("instrument").strip() : null)
         .withSide(row.hasValue("side") ? row.getEnum("side", Side.class) : null);
   }
@@ -158,12 +132,46 @@ final class OrderFile {
     }
   }
 
-  private static String parseId(CsvReader row, String column) {
-    String id = row.getRequiredText(column);
-    if (!ClientOrderId.isValid(id)) {
-      throw row.createError(
-          column, "is not 1 to " + ClientOrderId.MAX_LENGTH + " printable ASCII characters");
+  /** The cells of the current row. */
+  private record RowFields(CsvReader row) implements FieldSource {
+    @Override
+    public boolean hasField(String name) {
+      return row.hasValue(name);
     }
-    return id;
+
+    @Override
+    public BigDecimal getDecimal(String name) {
+      return row.getDecimal(name);
+    }
+
+    @Override
+    public BigDecimal getCount(String name) {
+      return row.getCount(name);
+    }
+
+    @Override
+    public boolean getFlag(String name) {
+      return row.getBoolean(name);
+    }
+
+    @Override
+    public <E extends Enum<E>> E getEnum(String name, Class<E> type) {
+      return row.getEnum(name, type);
+    }
+
+    @Override
+    public String getClientOrderId(String name) {
+      String id = row.getRequiredText(name);
+      if (!ClientOrderId.isValid(id)) {
+        throw createError(
+            name, "is not 1 to " + ClientOrderId.MAX_LENGTH + " printable ASCII characters");
+      }
+      return id;
+    }
+
+    @Override
+    public InputException createError(String name, String problem) {
+      return row.createError(name, problem);
+    }
   }
 }
