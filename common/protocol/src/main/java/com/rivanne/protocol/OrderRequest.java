@@ -35,6 +35,7 @@ public final class OrderRequest {
   private static final long[] EMPTY_EXTENSION = new long[ExtensionField.COUNT];
 
   private static final int DAY_SOURCE_SHIFT = 16;
+  private static final int TRANSACT_TIME_SOURCE = DaySource.TRANSACT_TIME.getCode();
   private static final int DAY_MASK = (1 << DAY_SOURCE_SHIFT) - 1;
 
   private final ClientOrderId clientOrderId = new ClientOrderId();
@@ -87,6 +88,11 @@ public final class OrderRequest {
     return DaySource.fromCode(dayStamp >>> DAY_SOURCE_SHIFT);
   }
 
+  /** Returns whether the day's source is {@link DaySource#TRANSACT_TIME}. */
+  public boolean isDatedByTransactTime() {
+    return dayStamp >>> DAY_SOURCE_SHIFT == TRANSACT_TIME_SOURCE;
+  }
+
   /** Names the day on which the request was first sent. With 0, the session supplies the day. */
   public OrderRequest setTradingDay(int day) {
     return setTradingDay(day, day == 0 ? DaySource.SESSION : DaySource.CALLER);
@@ -131,6 +137,11 @@ public final class OrderRequest {
   public boolean hasTerms() {
     // Both kinds of cancel have an odd code.
     return (attributes & 1) == 0;
+  }
+
+  /** Returns whether the request can trade or rest, and so is subject to back-pressure. */
+  public boolean mayEnterOrder() {
+    return hasTerms() && !isResolveOnly();
   }
 
   /** Returns {@link #hasOriginalId} as 0 or 1, without a branch. */

@@ -6,7 +6,9 @@ import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
 
 /**
  * Decides exactly whether a shard's applied state has seen a client order ID, without blocking its
@@ -76,6 +78,10 @@ final class DuplicateDetector {
     return recentResults;
   }
 
+  DayEnds getDayEnds() {
+    return dayEnds;
+  }
+
   void setDayEnds(DayEnds value) {
     dayEnds = value;
     searches.setDayEnds(value);
@@ -120,6 +126,10 @@ final class DuplicateDetector {
     Lookup lookup = findId(request, request.getClientOrderId(), caller);
     if (lookup == Lookup.FOUND) {
       verdict.setRepeat(request, foundUse, shard);
+      if (dayEnds.isAmbiguous(request, foundUse)) {
+        verdict.reason = Reason.TRADING_DAY_REQUIRED;
+        verdict.resultValue = OrderIds.NONE;
+      }
     } else if (verdict.ownUse != OwnUse.NEW) {
       verdict.ownUse = OwnUse.NEW;
     }
@@ -144,7 +154,7 @@ final class DuplicateDetector {
         lookup = findId(undatedRequest, id, caller);
       } else if (caller == Caller.PREFETCH) {
         searches.queueFallbackSearch(
-            hashId(request, id), request, id, dayEnds.getScope(undatedRequest));
+            hashId(request, id), request, id, dayEnds.getScope(undatedRequest, id));
       }
     }
     return switch (lookup) {

@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
@@ -103,6 +104,8 @@ final class Event {
     return getReason() != Reason.NONE
         && originalUnused
         && request.getAction() == Action.CANCEL
+        // The order with that ID exists already, so it cannot be in transit.
+        && request.getExpectedOrderId() == OrderIds.NONE
         && !request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 

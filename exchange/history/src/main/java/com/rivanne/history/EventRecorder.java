@@ -295,7 +295,7 @@ final class EventRecorder {
     event.request.copyFrom(request);
     if (!request.getClientOrderId().isEmpty()) {
       duplicates.addOwnId(request);
-      int requestDay = Math.max(1, request.getTradingDay());
+      int requestDay = duplicates.getDayEnds().getRequestDay(request);
       event.lateRequestDay = requestDay < lateBeforeDay ? requestDay : 0;
     }
   }

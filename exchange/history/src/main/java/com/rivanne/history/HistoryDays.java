@@ -31,6 +31,8 @@ public final class HistoryDays {
   private final ArchivedIds archivedIds = new ArchivedIds();
   private final List<String> obsoleteFileNames = new ArrayList<>();
   private DayEnds dayEnds = DayEnds.NONE;
+  private final TransactTimes transactTimes =
+      new TransactTimes(bounds -> setDayEnds(dayEnds.withTransactTimeBounds(bounds)));
   private boolean idReuseEnabled;
 
   HistoryDays(
@@ -77,6 +79,17 @@ public final class HistoryDays {
     return archivedIds.mightContain(request.getFirm(), id)
         && (ReferenceData.getWildcardShard(request) >= 0
             || getInstrumentIdBounds().mightHaveArchivedId(request.getFirm(), id));
+  }
+
+  public TransactTimes getTransactTimes() {
+    return transactTimes;
+  }
+
+  /**
+   * Returns whether an archived day may have received {@code request}, and have used {@code id}.
+   */
+  public boolean mightBeOfArchivedDay(OrderRequest request, ClientOrderId id) {
+    return dayEnds.getRequestDay(request) <= getArchivedDay() && mightHaveArchivedId(request, id);
   }
 
   public InstrumentIdBounds getInstrumentIdBounds() {
@@ -131,6 +144,7 @@ public final class HistoryDays {
     }
     setDayEnds(
         dayEnds.withEnd(new DayEnd(day, closeEpoch, lastReportSequence, log.getOpenBlockNumber())));
+    transactTimes.endDay(day);
   }
 
   /** Forgets the ended days through {@code day}. */
@@ -139,6 +153,7 @@ public final class HistoryDays {
     if (remaining.getArchivedEnd().day() > getArchivedDay()) {
       setDayEnds(remaining);
       applyArchivedDay();
+      transactTimes.archiveThrough(getArchivedDay());
       dropArchivedFiles();
     }
   }
@@ -177,7 +192,7 @@ public final class HistoryDays {
 
   void restoreState(ByteReader state, boolean hasIdReuse) {
     idReuseEnabled = hasIdReuse;
-    setDayEnds(new DayEnds(ListCodec.readList(state, DayEnd::readFrom)));
+    setDayEnds(dayEnds.withEnds(ListCodec.readList(state, DayEnd::readFrom)));
     if (hasIdReuse) {
       archivedIds.restoreState(state);
     }

@@ -136,7 +136,7 @@ final class IdSearches {
     boolean found =
         cache.findUse(cacheOwnerId, hash, cachedUse)
             && cachedUse.matchesKey(request, id)
-            && dayEnds.getScope(request).isDecidedBy(cachedUse);
+            && dayEnds.getScope(request, id).isDecidedBy(cachedUse);
     return found ? cachedUse : null;
   }
 
@@ -199,7 +199,7 @@ final class IdSearches {
 
   private Search getSearch(long hash, OrderRequest request, ClientOrderId id) {
     return getSearch(
-        hash, request.getFirm(), request.getInstrumentId(), id, dayEnds.getScope(request));
+        hash, request.getFirm(), request.getInstrumentId(), id, dayEnds.getScope(request, id));
   }
 
   private Search getSearch(

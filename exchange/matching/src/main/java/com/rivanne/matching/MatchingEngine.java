@@ -107,9 +107,25 @@ final class MatchingEngine implements FillListener {
     return decided;
   }
 
-  /** Uses up the unused ID of {@code cancel}, which names itself, for every later request. */
-  void useUpOwnId(OrderRequest cancel, ResultListener results) {
-    rejectRequest(cancel, Reason.CANCELLED_BEFORE_ARRIVAL, results);
+  /**
+   * Finds whether {@code request}, which is dated by its transact time, may mean either the live
+   * order under its original ID or an order of an earlier day.
+   */
+  Lookup findAmbiguousOriginal(OrderRequest request) {
+    if (!request.hasOriginalId() || request.getExpectedOrderId() != OrderIds.NONE) {
+      return Lookup.ABSENT;
+    }
+    if (history.getDays().mightBeOfArchivedDay(request, request.getOriginalClientOrderId())) {
+      return Lookup.FOUND;
+    }
+    return markets.findOriginalOrder(request) == OrderStore.NONE
+        ? Lookup.ABSENT
+        : history.findClosedOriginal(request);
+  }
+
+  /** Uses up the unused ID of {@code request} for every later request, and executes nothing. */
+  void useUpOwnId(OrderRequest request, ResultListener results) {
+    rejectRequest(request, Reason.CANCELLED_BEFORE_ARRIVAL, results);
   }
 
   private boolean decideOrderRequest(OrderRequest request, OrderBook book, ResultListener results) {
@@ -133,12 +149,16 @@ final class MatchingEngine implements FillListener {
     if (order == OrderStore.NONE) {
       return rejectMissingOrder(request, results);
     }
-    Lookup closedOriginal = history.findClosedOriginal(request);
+    // Unlike a client order ID, an order ID names one order on every day.
+    boolean isExpected = request.getExpectedOrderId() == orders.getOrderId(order);
+    Lookup closedOriginal = isExpected ? Lookup.ABSENT : history.findClosedOriginal(request);
     if (closedOriginal == Lookup.PENDING) {
       return false;
     }
     if (closedOriginal == Lookup.FOUND) {
       rejectRequest(request, Reason.ORDER_NOT_LIVE, results);
+    } else if (!isExpected && request.getExpectedOrderId() != OrderIds.NONE) {
+      rejectRequest(request, Reason.ORDER_ID_MISMATCH, results);
     } else if (action == Action.CANCEL) {
       cancelOrder(request, order, results);
     } else {

@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.history.TransactTimes;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
@@ -21,6 +22,7 @@ final class RequestAdmission implements Admission {
   private final CommandProcessor commands;
   private final SessionTable sessions;
   private final TradingDays days;
+  private final TransactTimes transactTimes;
   private boolean diskFull;
 
   RequestAdmission(ShardComponents shard) {
@@ -32,6 +34,7 @@ final class RequestAdmission implements Admission {
     commands = shard.commands;
     sessions = commands.getSessions();
     days = shard.days;
+    transactTimes = history.getDays().getTransactTimes();
   }
 
   @Override
@@ -50,7 +53,16 @@ final class RequestAdmission implements Admission {
     if (lookup == Lookup.PENDING) {
       return lookup;
     }
-    return reportDecision(request, lookup, results) ? Lookup.FOUND : Lookup.ABSENT;
+    return !needsLogEntry(request) && reportDecision(request, lookup, results)
+        ? Lookup.FOUND
+        : Lookup.ABSENT;
+  }
+
+  /** See {@link ShardState#needsLogEntry}. */
+  boolean needsLogEntry(OrderRequest request) {
+    return transactTimes.isAboveHighest(request)
+        && markets.validateReferences(request, history.getShard()) == Reason.NONE
+        && history.findResultOutsideLog(request) == Lookup.FOUND;
   }
 
   /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
@@ -62,6 +74,9 @@ final class RequestAdmission implements Admission {
     Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return false;
+    }
+    if (referenceError == Reason.NONE) {
+      transactTimes.addRequest(request);
     }
     Reason refusal = findRefusal(request, inOrder);
     if (reportDecision(request, lookup, results)) {
@@ -90,10 +105,19 @@ final class RequestAdmission implements Admission {
       return true;
     } else if (isPremature(request)) {
       rejectFutureRequest(request, lookup, results);
-    } else if (isSelfNamingCancel(request)) {
+    } else if (request.isResolveOnly() || isSelfNamingCancel(request)) {
       engine.useUpOwnId(request, results);
-    } else if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
-      return false;
+    } else {
+      Lookup ambiguous =
+          request.isDatedByTransactTime() ? engine.findAmbiguousOriginal(request) : Lookup.ABSENT;
+      if (ambiguous == Lookup.FOUND) {
+        results.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
+        return true;
+      }
+      if (ambiguous == Lookup.PENDING
+          || !engine.decideRequest(request, sessions.registerSession(record), results)) {
+        return false;
+      }
     }
     advanceStream(record, inOrder);
     return true;
@@ -137,7 +161,7 @@ final class RequestAdmission implements Admission {
   }
 
   private boolean isPremature(OrderRequest request) {
-    return days.isFuture(request.getTradingDay());
+    return days.isFuture(request.getTradingDay()) && !request.isDatedByTransactTime();
   }
 
   private boolean isSelfNamingCancel(OrderRequest request) {
@@ -159,7 +183,7 @@ final class RequestAdmission implements Admission {
   }
 
   private Reason findRefusal(OrderRequest request, boolean inOrder) {
-    if (request.hasTerms()) {
+    if (request.mayEnterOrder()) {
       if (epochs.isWindowFull()) {
         return Reason.SETTLEMENT_LAG;
       }

@@ -1,6 +1,7 @@
 package com.rivanne.matching;
 
 import com.rivanne.history.ShardHistory;
+import com.rivanne.history.TransactTimes;
 import com.rivanne.settlement.ShardEpochs;
 
 /**
@@ -59,6 +60,12 @@ final class ShardComponents {
     }
     if (rules.hasVersion2State()) {
       history.enableVersion2();
+    }
+    if (previousRules.hasLegacyAdmission()
+        && !rules.hasLegacyAdmission()
+        && history.getLastSequence() > 0) {
+      TransactTimes transactTimes = history.getDays().getTransactTimes();
+      transactTimes.startAfterUpgrade(days.getOpenDay(), history.getTimeUs());
     }
   }
 }

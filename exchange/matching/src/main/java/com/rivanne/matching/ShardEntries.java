@@ -25,7 +25,7 @@ import java.util.List;
  *       | 6 clusterVersion:varint
  *       | 7 byteCount:varint verdicts entry, which has requests
  *       | 8 timeUs:varint entry
- *       | 9 clusterVersion:varint hashKey
+ *       | 9 clusterVersion:varint hashKey [openDay:varint openTimeUs:varint, from version 5 on]
  *       | 10 throughEpoch:varint
  *       | 11 timeUs:varint
  *       | 12 count:varint gracePeriod*
@@ -160,11 +160,16 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
-  /** As above, and gives the shard's index {@code hashKey}, unless it has one. */
-  public static byte[] encodeRaiseVersion(int clusterVersion, HashKey hashKey) {
+  /**
+   * As above, and gives the shard's index {@code hashKey}, unless it has one. Adds the time of the
+   * open in the leader's {@code days}, because replicas that restored an old snapshot differ in it.
+   */
+  public static byte[] encodeRaiseVersion(int clusterVersion, HashKey hashKey, TradingDays days) {
     ByteWriter entry = beginEntry(Type.RAISE_VERSION_WITH_KEY, 0);
     entry.writeVarInt(clusterVersion);
     hashKey.writeTo(entry);
+    entry.writeVarInt(days.getOpenDay());
+    entry.writeVarLong(days.getOpenTimeUs());
     return entry.toByteArray();
   }
 

@@ -40,6 +40,7 @@ final class ShardSnapshotCodec {
     var bands = shard.commands.getBands();
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
+    var transactTimes = shard.history.getDays().getTransactTimes();
     var idReuseDays = days.getIdReuseDays();
     var premature = days.getPrematureRequests();
     var usedIds = days.getUsedIdRejections();
@@ -59,6 +60,7 @@ final class ShardSnapshotCodec {
         new Section("scan-limiter", scanLimiter::captureState, scanLimiter::restoreState),
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),
+        new Section("transact-times", transactTimes::captureState, transactTimes::restoreState),
         new Section("clock", shard.clock::captureState, shard.clock::restoreState),
         createEagerSection("hash-key", shard.history::writeHashKey, shard.history::restoreHashKey),
         createEagerSection(

@@ -10,6 +10,7 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.history.TransactTimes;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
@@ -148,6 +149,8 @@ public final class ShardState {
   /** As above. A suspended entry must stay at its position in its array. */
   public boolean applyEntry(ByteReader entry, ResultListener results) {
     shard.history.advanceTime(ShardEntries.readTime(entry));
+    TransactTimes transactTimes = shard.history.getDays().getTransactTimes();
+    transactTimes.limitUpgradeBounds(shard.history.getTimeUs());
     ShardEntries.readVerdicts(entry, verdicts);
     switch (ShardEntries.readType(entry)) {
       case VERDICTS, TIME, CONFIRMED_TIME ->
@@ -157,6 +160,9 @@ public final class ShardState {
       case RAISE_VERSION_WITH_KEY -> {
         shard.raiseVersion(entry.readVarInt());
         shard.history.setHashKey(HashKey.readFrom(entry));
+        if (entry.hasRemaining()) {
+          transactTimes.limitBoundBefore(entry.readVarInt(), entry.readVarLong());
+        }
       }
       case REQUIRE_SEAL -> {
         if (!shard.days.requireSeal(entry.readVarLong())) {
@@ -207,6 +213,14 @@ public final class ShardState {
    */
   public Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
     return admission.reportRecordedResult(request, results);
+  }
+
+  /**
+   * Returns whether {@code request} has a used ID, and yet only a log entry may answer it. Without
+   * its transact time in the log, its repeat would count as new on the next day.
+   */
+  public boolean needsLogEntry(OrderRequest request) {
+    return admission.needsLogEntry(request);
   }
 
   /** Captures the state between two entries, without copying the orders. */

@@ -103,6 +103,9 @@ public final class TradingDays {
    * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    if (request.isDatedByTransactTime()) {
+      return mayRepeatUnknownRequest(request, lookup) ? Reason.TRADING_DAY_REQUIRED : Reason.NONE;
+    }
     return firstRetainedDay == 0
         ? Reason.NONE
         : checkArchivedIds(request, lookup, request.getDaySource() != DaySource.CALLER);
@@ -111,6 +114,12 @@ public final class TradingDays {
   /** As {@link #checkArchivedDays}, under cluster versions 1 to 3. */
   Reason checkArchivedDaysOfVersion3(OrderRequest request, Lookup lookup) {
     return firstRetainedDay == 0 ? Reason.NONE : checkArchivedIds(request, lookup, false);
+  }
+
+  private boolean mayRepeatUnknownRequest(OrderRequest request, Lookup lookup) {
+    return lookup == Lookup.FOUND
+        ? history.getFoundReason() == Reason.TRADING_DAY_REQUIRED
+        : history.getDays().mightBeOfArchivedDay(request, request.getClientOrderId());
   }
 
   private Reason checkArchivedIds(OrderRequest request, Lookup lookup, boolean isDayInferred) {
@@ -164,6 +173,7 @@ public final class TradingDays {
   void trackIdReuse(OrderRequest request) {
     // Any other request uses an ID only if neither a retained nor an archived day had it.
     if (request.getDaySource() == DaySource.CALLER
+        || request.isDatedByTransactTime()
         || (firstRetainedDay > 0
             && request.hasOriginalId()
             && history
@@ -182,6 +192,7 @@ public final class TradingDays {
     if (lookup != Lookup.FOUND
         || isFirstResult(lookup)
         || request.getDaySource() == DaySource.CALLER
+        || request.isDatedByTransactTime()
         || history.getFoundDay() <= 1) {
       return;
     }

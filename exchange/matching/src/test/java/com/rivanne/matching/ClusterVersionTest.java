@@ -24,10 +24,14 @@ class ClusterVersionTest {
         new ArrayList<>(shard.submitRequests(requests.subList(0, 300)));
     long orderId = results.getFirst().orderId();
 
-    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V4, new HashKey(1, 2)));
+    shard.applyEntry(
+        ShardEntries.encodeRaiseVersion(
+            ClusterVersions.V4, new HashKey(1, 2), shard.getState().getDays()));
     assertThat(shard.queryOrder(1, orderId).getFirst().status()).isEqualTo(OrderStatus.LIVE);
     results.addAll(shard.submitRequests(requests.subList(300, 600)));
-    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V4, new HashKey(3, 4)));
+    shard.applyEntry(
+        ShardEntries.encodeRaiseVersion(
+            ClusterVersions.V4, new HashKey(3, 4), shard.getState().getDays()));
     shard.restartFromSnapshot();
 
     assertThat(results).containsOnly(results.getFirst());

@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -210,6 +211,13 @@ final class TestShard implements ReportSink {
 
   void sealEpochs(long throughEpoch, long settledEpoch) {
     applyEntry(ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch));
+  }
+
+  /** Closes and archives days, of which each has one epoch. */
+  void announceDays(int closedDay, int archivedDay, long timeUs) {
+    var schedule = new DaySchedule(closedDay, closedDay, archivedDay);
+    byte[] seal = ShardEntries.encodeSealEpoch(closedDay, Math.max(0, closedDay - 1), schedule);
+    applyEntry(ShardEntries.addTime(seal, timeUs));
   }
 
   /** Applies an entry to its end. */

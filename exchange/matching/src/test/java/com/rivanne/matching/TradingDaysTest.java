@@ -6,7 +6,6 @@ import static com.rivanne.matching.Requests.createMassCancel;
 import static com.rivanne.matching.Requests.createReplace;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.DaySource;
@@ -14,6 +13,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ResultStatus;
+import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.List;
@@ -558,13 +558,7 @@ class TradingDaysTest {
     announceSchedule();
   }
 
-  /** Each day has one epoch. */
   private void announceSchedule() {
-    int closedDay = openDay - 1;
-    shard.applyEntry(
-        ShardEntries.encodeSealEpoch(
-            closedDay,
-            Math.max(0, closedDay - 1),
-            new DaySchedule(closedDay, closedDay, archivedDay)));
+    shard.announceDays(openDay - 1, archivedDay, Timestamps.NONE);
   }
 }

@@ -40,6 +40,8 @@ class VerdictEquivalenceTest {
   private final ByteWriter openRecords = new ByteWriter();
   private final Queue<LogEntry> unappliedEntries = new ArrayDeque<>();
   private SplittableRandom random;
+  private boolean drawsExtensions;
+  private final List<Long> resultValues = new ArrayList<>(List.of(1L));
   private int closedDay;
   private int archivedDay;
 
@@ -59,6 +61,19 @@ class VerdictEquivalenceTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldGiveTheResultsOfALogWithoutVerdicts(int seed) {
+    runSteps(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldGiveTheSameResultsToRequestsWithExtensions(int seed) {
+    drawsExtensions = true;
+    proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
+    applyEntries(1);
+    runSteps(seed);
+  }
+
+  private void runSteps(int seed) {
     random = new SplittableRandom(seed);
     for (int step = 0; step < STEP_COUNT; step++) {
       Channel channel = channels.get(random.nextInt(channels.size()));
@@ -85,8 +100,23 @@ class VerdictEquivalenceTest {
       int day = Math.max(0, closedDay + (random.nextInt(3) == 0 ? random.nextInt(-1, 3) : 1));
       request.setTradingDay(day, DaySource.fromCode(random.nextInt(3)));
     }
+    if (drawsExtensions && random.nextInt(4) < (isRetry ? 1 : 3)) {
+      drawExtension(request);
+    }
     sentRequests.add(request);
     channel.records.add(leader.encodeRecords(List.of(request)).toByteArray());
+  }
+
+  private void drawExtension(OrderRequest request) {
+    int valueIndex = Math.max(0, resultValues.size() - 1 - random.nextInt(8));
+    request
+        .setTransactTimeUs(1 + drawSentIndex() / 4)
+        .setResolveOnly(random.nextInt(10) == 0)
+        .setExpectedOrderId(random.nextBoolean() ? resultValues.get(valueIndex) : 0)
+        .clearIgnoredFields();
+    if (random.nextInt(4) > 0) {
+      request.setTradingDay(request.getTradingDay(), DaySource.TRANSACT_TIME);
+    }
   }
 
   private OrderRequest drawRequest() {
@@ -172,6 +202,7 @@ class VerdictEquivalenceTest {
       LogEntry entry = unappliedEntries.remove();
       boolean hasRequests = entry.withVerdicts() != null;
       List<Result> expected = oracle.applyEntry(entry.withoutVerdicts());
+      expected.forEach(result -> resultValues.add(result.orderId()));
       for (TestShard shard : List.of(leader, follower)) {
         assertThat(shard.applyEntry(hasRequests ? entry.withVerdicts() : entry.withoutVerdicts()))
             .isEqualTo(expected);

@@ -156,10 +156,8 @@ public final class MessageDecoder {
     }
     // Throws for an unassigned code.
     request.getTimeInForce();
-    if (request.getDaySource() == DaySource.TRANSACT_TIME || request.hasExtension()) {
-      long minTimeUs = request.getDaySource() == DaySource.TRANSACT_TIME ? 1 : 0;
-      checkMinimum("transactTime", request.getTransactTimeUs(), minTimeUs);
-    }
+    checkMinimum(
+        "transactTime", request.getTransactTimeUs(), request.isDatedByTransactTime() ? 1 : 0);
     request.clearIgnoredFields();
     return checkMinimum("sequence", sequence, 1);
   }

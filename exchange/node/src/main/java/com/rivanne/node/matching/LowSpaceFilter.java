@@ -73,15 +73,15 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
     if (loggedCount + skippedCount
         >= Objects.requireNonNull(channel).getRecords().getQueuedConfirmedCount()) {
       // A cancel need not wait, because the log can answer it too.
-      return logBlocked || request.hasTerms() ? awaitRead() : logRequest();
+      return logBlocked || request.mayEnterOrder() ? awaitRead() : logRequest();
     }
     Lookup lookup = state.reportRecordedResult(request, this);
     if (lookup == Lookup.PENDING) {
       return Decision.WAIT;
     }
     if (lookup == Lookup.ABSENT) {
-      boolean mayExecute = idInFlight || hasUnknownEntries;
-      if (!logBlocked && (mayExecute || !request.hasTerms())) {
+      boolean mayExecute = idInFlight || hasUnknownEntries || state.needsLogEntry(request);
+      if (!logBlocked && (mayExecute || !request.mayEnterOrder())) {
         return logRequest();
       }
       onResult(mayExecute ? Reason.TIMEOUT : Reason.DISK_FULL, OrderIds.NONE, 0);

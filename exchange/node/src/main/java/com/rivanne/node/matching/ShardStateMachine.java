@@ -117,7 +117,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     return version < ClusterVersions.V4
         ? ShardEntries.encodeRaiseVersion(version)
         : ShardEntries.encodeRaiseVersion(
-            version, HashKey.generateKey(context.loop().getSecureRandom()));
+            version, HashKey.generateKey(context.loop().getSecureRandom()), state.getDays());
   }
 
   @Override

@@ -1,0 +1,262 @@
+package com.rivanne.matching;
+
+import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.createMassCancel;
+import static com.rivanne.matching.Requests.createReplace;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.Lookup;
+import com.rivanne.history.index.HashKey;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shard's rules for the transact time, the expected order ID and resolve-only requests. */
+class TransactTimeTest {
+  private static final Answer DAY_REQUIRED = new Answer(Reason.TRADING_DAY_REQUIRED, 0, 0);
+  private static final long HOUR_US = TimeUnit.HOURS.toMicros(1);
+  private static final long CLOCK_LEAD_US = TimeUnit.SECONDS.toMicros(240);
+
+  private TestShard shard = new TestShard();
+  private int openDay = 1;
+  private int archivedDay;
+  private long shardTimeUs;
+
+  private record Answer(Reason reason, long value, int day) {}
+
+  @Test
+  void repeatGetsItsOwnResultAfterLaterDaysReusedTheId() {
+    Answer first = assertAccepted(submitTimed(createOrder("1"), 100));
+    closeDay();
+    Answer second = assertAccepted(submitTimed(createOrder("1"), 101));
+    closeDay();
+    Answer third = assertAccepted(submitTimed(createOrder("1"), 102));
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("1"), 100)).isEqualTo(first);
+    assertThat(submitTimed(createOrder("1"), 101)).isEqualTo(second);
+    assertThat(submitTimed(createOrder("1"), 102)).isEqualTo(third);
+    assertThat(submitTimed(createOrder("1"), 103)).isEqualTo(third);
+    assertThat(submitTimed(createOrder("1"), 99)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitRequest(createOrder("1").setTransactTimeUs(100), DaySource.SESSION, 3))
+        .isEqualTo(first);
+  }
+
+  @Test
+  void requestWithoutAnEventIsNotExecutedOnTheNextDay() {
+    submitTimed(createOrder("1"), 100);
+    assertThat(submitTimed(createOrder("1").setQuantity(9), 200).reason())
+        .isEqualTo(Reason.DUPLICATE_CLIENT_ORDER_ID);
+    shard.restartFromSnapshot();
+    closeDay();
+
+    assertThat(submitTimed(createOrder("1").setQuantity(9), 200)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void repeatOfAnArchivedDayIsNotExecuted() {
+    submitTimed(createOrder("5"), 100);
+    submitTimed(createMassCancel("5"), 100);
+    closeDay();
+    closeDay();
+    archiveThrough(2);
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("5"), 100)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createMassCancel("5"), 100)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("6"), 100));
+    assertAccepted(submitTimed(createOrder("5").setFirm(2), 100));
+    assertAccepted(submitTimed(createOrder("5"), 101));
+    assertThat(submitTimed(createOrder("5"), 100)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void orderInFlightAtACloseIgnoresTheDaysBefore(int lastArchivedDay) {
+    submitTimed(createOrder("2"), 100);
+    closeDay();
+    archiveThrough(lastArchivedDay);
+    submitTimed(createOrder("1"), 200);
+    closeDay();
+
+    assertAccepted(
+        submitRequest(createOrder("2").setTransactTimeUs(200), DaySource.TRANSACT_TIME, 2));
+  }
+
+  @Test
+  void delayedOrderIsNotExecutedAfterItsRetryOnAnotherInterface() {
+    assertAccepted(submitRequest(createOrder("1"), DaySource.UNKNOWN, 1));
+    closeDay();
+
+    assertThat(submitRequest(createOrder("1").setTransactTimeUs(100), DaySource.TRANSACT_TIME, 1))
+        .isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void dayAboveTheOpenOneIsClamped() {
+    assertAccepted(
+        submitRequest(createOrder("1").setTransactTimeUs(1), DaySource.TRANSACT_TIME, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lateCancelNeedsTheOrderIdIfItMayMeanTwoOrders(int lastArchivedDay) {
+    long oldOrderId = submitTimed(createOrder("1"), 100).value();
+    closeDay();
+    archiveThrough(lastArchivedDay);
+    Answer order = submitTimed(createOrder("1"), 200);
+
+    assertThat(submitTimed(createCancel("2", "1"), 100)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createCancel("3", "1").setExpectedOrderId(oldOrderId), 100).reason())
+        .isEqualTo(lastArchivedDay == 0 ? Reason.ORDER_NOT_LIVE : Reason.ORDER_ID_MISMATCH);
+    assertThat(submitTimed(createCancel("2", "1").setExpectedOrderId(order.value()), 100))
+        .isEqualTo(order);
+  }
+
+  @Test
+  void clockStepBackDoesNotPreventACancel() {
+    submitTimed(createOrder("1"), 100);
+    closeDay();
+    Answer order = submitTimed(createOrder("2"), 200);
+
+    assertThat(submitTimed(createCancel("3", "2"), 50)).isEqualTo(order);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRANSACT_TIME", "SESSION"})
+  void rejectionForTheOrderIdOutlastsTheOrdersDayAndAReuse(DaySource repeatSource) {
+    long oldOrderId = submitTimed(createOrder("1"), 100).value();
+    closeDay();
+    submitTimed(createOrder("1"), 200);
+    OrderRequest replace = createReplace("1", createOrder("2")).setExpectedOrderId(oldOrderId);
+    Answer rejection = submitTimed(replace, 201);
+    closeDay();
+    archiveThrough(1);
+    submitTimed(createOrder("1"), 300);
+    submitTimed(createOrder("2"), 301);
+    shard.restartFromSnapshot();
+
+    assertThat(rejection).isEqualTo(new Answer(Reason.ORDER_ID_MISMATCH, OrderIds.NONE, 2));
+    assertThat(submitRequest(replace, repeatSource, openDay)).isEqualTo(rejection);
+  }
+
+  @Test
+  void cancelWithAnOrderIdDoesNotUseUpItsOriginalId() {
+    OrderRequest cancel = createCancel("2", "1").setExpectedOrderId(Long.MAX_VALUE);
+    Answer rejection = submitTimed(cancel, 100);
+
+    assertThat(rejection.reason()).isEqualTo(Reason.UNKNOWN_ORDER);
+    Answer order = assertAccepted(submitTimed(createOrder("1"), 101));
+    assertThat(submitTimed(createOrder("1"), 101)).isEqualTo(order);
+    assertThat(submitTimed(cancel, 100)).isEqualTo(rejection);
+    assertThat(submitTimed(cancel.setExpectedOrderId(order.value()), 100).reason())
+        .isEqualTo(Reason.DUPLICATE_CLIENT_ORDER_ID);
+  }
+
+  @Test
+  void resolveOnlyRequestGetsItsFirstResultOrUsesItsIdUp() {
+    Answer order = submitTimed(createOrder("1"), 100);
+    OrderRequest lost = createOrder("2").setTransactTimeUs(101).setResolveOnly(true);
+    byte[] entry = ShardEntries.encodeRequests(shard.encodeRecords(List.of(lost)), 0, true);
+    Answer stale = new Answer(Reason.CANCELLED_BEFORE_ARRIVAL, OrderIds.NONE, 1);
+
+    assertThat(shard.applyEntry(entry).getFirst().reason()).isEqualTo(stale.reason());
+    assertThat(submitTimed(createOrder("1").setResolveOnly(true), 100)).isEqualTo(order);
+    closeDay();
+    assertThat(submitTimed(createOrder("2"), 101)).isEqualTo(stale);
+  }
+
+  @Test
+  void duplicateWithAHigherTimeIsAnsweredOnlyByTheLog() {
+    OrderRequest order = createOrder("1");
+    submitTimed(order, 100);
+
+    assertThat(findRecordedResult(order)).isEqualTo(Lookup.FOUND);
+    assertThat(findRecordedResult(order.setTransactTimeUs(101))).isEqualTo(Lookup.ABSENT);
+    assertThat(shard.getState().needsLogEntry(order)).isTrue();
+    assertThat(shard.getState().needsLogEntry(createOrder("2").setTransactTimeUs(101))).isFalse();
+  }
+
+  @Test
+  void daysOfAnEarlierReleaseAreBoundedByTheShardsTime() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V4);
+    submitRequest(createOrder("1"), DaySource.CALLER, 1);
+    shardTimeUs = HOUR_US;
+    closeDay();
+    submitRequest(createOrder("2"), DaySource.CALLER, 2);
+    shardTimeUs = 2 * HOUR_US;
+    archiveThrough(0);
+    HashKey key = HashKey.generateKey(new SplittableRandom(1));
+    shard.applyEntry(
+        ShardEntries.encodeRaiseVersion(ClusterVersions.V5, key, shard.getState().getDays()));
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US + 1));
+    closeDay();
+    assertThat(submitTimed(createOrder("2"), 2 * HOUR_US + CLOCK_LEAD_US)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("2"), 2 * HOUR_US + CLOCK_LEAD_US + 1));
+  }
+
+  @Test
+  void upgradeWithoutATimeIsBoundedByTheNextEntry() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V4);
+    submitRequest(createOrder("1"), DaySource.CALLER, 1);
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V5));
+    shardTimeUs = HOUR_US;
+    closeDay();
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US + 1));
+  }
+
+  private static OrderRequest createOrder(String id) {
+    return createBuy(id, 1, 100);
+  }
+
+  private Answer assertAccepted(Answer answer) {
+    assertThat(answer).isEqualTo(new Answer(Reason.NONE, answer.value(), openDay));
+    return answer;
+  }
+
+  private Lookup findRecordedResult(OrderRequest request) {
+    Lookup lookup;
+    do {
+      shard.runSearches();
+      lookup = shard.getState().reportRecordedResult(request, ResultListener.DISCARD);
+    } while (lookup == Lookup.PENDING);
+    return lookup;
+  }
+
+  private Answer submitTimed(OrderRequest request, long transactTimeUs) {
+    return submitRequest(
+        request.setTransactTimeUs(transactTimeUs), DaySource.TRANSACT_TIME, openDay);
+  }
+
+  private Answer submitRequest(OrderRequest request, DaySource source, int day) {
+    TestShard.Result result = shard.submitRequest(request.setTradingDay(day, source));
+    return new Answer(result.reason(), result.orderId(), shard.getLastResultDay());
+  }
+
+  private void closeDay() {
+    openDay++;
+    archiveThrough(archivedDay);
+  }
+
+  private void archiveThrough(int day) {
+    archivedDay = day;
+    shard.announceDays(openDay - 1, archivedDay, shardTimeUs);
+  }
+}
