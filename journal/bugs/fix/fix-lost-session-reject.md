@@ -7,7 +7,10 @@ Nothing executes, but the order stays pending in the engine.
 **Cause.** The stored inbound sequence number stays behind pending requests and unconfirmed application answers only. A session-level Reject uses up the request's
 `MsgSeqNum` without a confirmation, so any such Reject that a disconnect loses has this effect.
 
-**Still open.** No fix was tried. One would hold the inbound number back until the Reject is confirmed. It must also keep the resend of a rejected cancel from executing, and
-keep a message that causes a Logout from being requested after every Logon.
+**Fix.** The save that advances the inbound number also stores the unconfirmed Rejects, and the next connection repeats them. The same holds for the BusinessMessageRejects that QuickFIX/J
+creates, and for a Reject that a gap fill covers within one connection. A rejected cancel counts as refused, so a resend cannot execute it.
 
-**Test.** `FixResendTest.shouldAnswerOrderWhoseSessionRejectWasLost` is expected to fail.
+Holding the inbound number back needs no new format, but lost: a message that causes a Logout would be requested after every Logon. It remains as the overflow beyond 16 stored
+Rejects, where each connection still advances by 16.
+
+**Test.** `FixResendTest`.

@@ -1,7 +1,32 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.ClientSession;
-import com.rivanne.fix.SessionState.SentReport;
+import com.rivanne.fix.message.Fields;
+import com.rivanne.fix.message.FixFrameDecoder;
+import com.rivanne.fix.message.FixRequest;
+import com.rivanne.fix.message.InvalidFieldException;
+import com.rivanne.fix.message.MessageParser;
+import com.rivanne.fix.orders.Answers;
+import com.rivanne.fix.orders.ListingBarrier;
+import com.rivanne.fix.orders.OrderContext;
+import com.rivanne.fix.orders.OrderEntry;
+import com.rivanne.fix.reports.ReportRelay;
+import com.rivanne.fix.reports.SentReport;
+import com.rivanne.fix.session.DeliveryTracker;
+import com.rivanne.fix.session.FixEngine;
+import com.rivanne.fix.session.GapBudget;
+import com.rivanne.fix.session.InboundGap;
+import com.rivanne.fix.session.InputQuarantine;
+import com.rivanne.fix.session.PossDupTracker;
+import com.rivanne.fix.session.RecentMessages;
+import com.rivanne.fix.session.RefusalTracker;
+import com.rivanne.fix.session.RejectTracker;
+import com.rivanne.fix.session.RequestDays;
+import com.rivanne.fix.session.ResendRange;
+import com.rivanne.fix.session.SessionOptions;
+import com.rivanne.fix.session.SessionState;
+import com.rivanne.fix.session.StateStore;
+import com.rivanne.fix.venue.FixCounters;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -22,11 +47,6 @@ import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
 final class ActiveSession implements FixEngine.Listener {
-  /** How many MsgSeqNums a save reserves, and so how far they jump after a gateway has failed. */
-  static final int RESERVED_SEQUENCES = 1_000_000;
-
-  static final int MAX_SEQUENCE = 2_000_000_000;
-
   // Each ResendRequest adds a probe to the RecentMessages.
   private static final int MAX_CHUNKED_GAP = 256;
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -38,7 +58,7 @@ final class ActiveSession implements FixEngine.Listener {
       Pattern.compile("MsgSeqNum too low, expecting (\\d{1,10})\\b");
 
   /** A Logon with ResetSeqNumFlag within the session. */
-  record Reset(Message logon, SessionOptions options, long arrivalTimeNs) {}
+  record Reset(Message logon, SessionOptions options) {}
 
   private final EventLoop loop;
   private final Message logon;
@@ -58,7 +78,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final InputQuarantine quarantine;
   private final ListingBarrier listingBarrier;
   private final FixCounters counters;
-  private final InitiatorClock clock;
+  private final RejectTracker rejects;
   private final InboundGap inboundGap = new InboundGap();
   private final PossDupTracker possDups;
   private final ClientSession client;
@@ -93,15 +113,18 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this, loop::getTimeNs);
-    long nowUs = TimeUnit.NANOSECONDS.toMicros(loop.getTimeNs());
-    clock =
-        new InitiatorClock(
-            initialState.clockHistory().convertClock(loop.getWallTimeUs(), nowUs),
-            engine::sendTestRequest);
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
-    refusals = new RefusalTracker(venue, engine, messages, delivery);
+    refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
-        new OrderEntry(venue, Fields.getText(logon, Password.FIELD, ""), delivery, refusals, clock);
+        new OrderEntry(
+            new OrderContext(venue.getVenue(), venue.getClient(), venue.getSubmitter(), relay),
+            options,
+            venue.getFirms(),
+            initialState,
+            Fields.getText(logon, Password.FIELD, ""),
+            delivery,
+            refusals);
+    rejects = new RejectTracker(engine, delivery, refusals, initialState.unconfirmedRejects());
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     quarantine = new InputQuarantine(loop, engine);
     listingBarrier = venue.getListingBarrier();
@@ -109,7 +132,7 @@ final class ActiveSession implements FixEngine.Listener {
     counters = venue.getLimits().getCounters();
     requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
     advanceTradingDay();
-    // The state of the takeover lacks this connection's clock offset.
+    // The state of the takeover does not count the Logon.
     progressUnsaved = true;
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
@@ -117,20 +140,14 @@ final class ActiveSession implements FixEngine.Listener {
     possDups = new PossDupTracker(options.logonSequence(), possibleRefusalCount > 0);
   }
 
-  void answerLogon(long arrivalTimeNs) {
+  void answerLogon() {
     if (options.nextExpectedSequence() > 0) {
       delivery.applyNextExpectedSequence(options.nextExpectedSequence());
-    }
-    try {
-      clock.addLogon(logon, arrivalTimeNs, loop.getTimeNs());
-    } catch (FieldNotFound e) {
-      throw new IllegalStateException("the validated Logon has no SendingTime", e);
     }
     engine.acceptLogon(logon, options.heartbeatSeconds());
     if (closed || !engine.isLoggedOn()) {
       closeHandler.run();
     } else if (options.resetsSequences()) {
-      measureClockOffset();
       startReports();
     } else {
       // Reports wait for the answer, which shows what the initiator has missed.
@@ -145,11 +162,6 @@ final class ActiveSession implements FixEngine.Listener {
   /** Returns Integer.MAX_VALUE if every request is accepted or answered. */
   int getOldestPendingSequence() {
     return orderEntry.getOldestPendingSequence();
-  }
-
-  /** Notes that no further message can arrive. */
-  void endInput() {
-    orderEntry.getDayStamper().endInput();
   }
 
   /** Ends a wait for pending requests or the listing early, with the effect of its timeout. */
@@ -167,43 +179,6 @@ final class ActiveSession implements FixEngine.Listener {
         && deferredLogout == null
         && !orderEntry.isFull()
         && !listingBarrier.isPausingInput();
-  }
-
-  /** Returns whether input is paused until a Heartbeat is found in it, which dates the requests. */
-  boolean needsLookahead() {
-    return orderEntry.getDayStamper().needsLookahead();
-  }
-
-  /** Resumes the input without that Heartbeat. */
-  void endLookahead() {
-    orderEntry.getDayStamper().endLookahead();
-  }
-
-  /** Shows a held message to the clock only. Call in arrival order, before {@link #onMessage}. */
-  void inspectMessage(String text) {
-    try {
-      if (text.equals(FixFrameDecoder.GARBLED_INPUT)) {
-        endLookahead();
-        return;
-      }
-      Message message = MessageParser.parseMessage(text);
-      switch (Fields.getMessageType(message)) {
-        // The initiator may send no Heartbeat until these are answered.
-        case MsgType.LOGON, MsgType.LOGOUT, MsgType.RESEND_REQUEST -> endLookahead();
-        case MsgType.HEARTBEAT -> {
-          if (delivery.isProbeAnswer(message)) {
-            clock.addRoundTrip(message, delivery.getProbeStartNs(), loop.getTimeNs());
-          } else {
-            clock.applyHeartbeat(message, loop.getTimeNs());
-          }
-          orderEntry.onTick();
-        }
-        default -> clock.addMessage(message, loop.getTimeNs());
-      }
-    } catch (InvalidMessage | FieldNotFound | FieldException _) {
-      // What follows may be text within one of its fields.
-      endLookahead();
-    }
   }
 
   /** Returns the requested reset once every earlier request has been answered, or null. */
@@ -224,8 +199,8 @@ final class ActiveSession implements FixEngine.Listener {
       }
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
       possDups.addMessage(message, sequence, messages.getNextTargetMsgSeqNum());
-      if (sequence > MAX_SEQUENCE) {
-        logOut("MsgSeqNum exceeds " + MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
+      if (sequence > SessionState.MAX_SEQUENCE) {
+        logOut("MsgSeqNum exceeds " + SessionState.MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
       } else if (sequence <= messages.getNextTargetMsgSeqNum()) {
         dispatchMessage(message);
       } else if (gapBudget.tryAddMessage(text.length(), message.isAdmin())) {
@@ -267,15 +242,14 @@ final class ActiveSession implements FixEngine.Listener {
       orderEntry.answerDuplicates();
       orderEntry.continueMassStatus();
     }
-    orderEntry.onTick();
-    if (advanceTradingDay()) {
-      progressUnsaved = true;
-      measureClockOffset();
-    }
+    progressUnsaved |= advanceTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
       saveProgress();
     }
-    delivery.onTick();
+    if (relay.isStarted() && deferredResendRequest == null) {
+      rejects.sendLostRejects();
+    }
+    delivery.onTick(rejects.hasSentRejects());
     quarantine.onTick();
     engine.onTick();
     processDeferredLogout();
@@ -353,6 +327,11 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   @Override
+  public void onReject(Message reject) {
+    rejects.addReject(reject);
+  }
+
+  @Override
   public void onDisconnect() {
     closeHandler.run();
   }
@@ -365,27 +344,15 @@ final class ActiveSession implements FixEngine.Listener {
         logoutExpectedSequence = parseExpectedSequence(message);
         deferredLogout = message;
         logoutArrivalTimeNs = loop.getTimeNs();
-        orderEntry.getDayStamper().endInput();
         processDeferredLogout();
       }
       case MsgType.HEARTBEAT -> {
-        long probeStartNs = delivery.getProbeStartNs();
         if (delivery.applyHeartbeat(message)) {
-          clock.addRoundTrip(message, probeStartNs, loop.getTimeNs());
           onConfirmation();
-        } else if (clock.applyHeartbeat(message, loop.getTimeNs())) {
-          orderEntry.onTick();
         }
         engine.processMessage(message);
       }
       default -> engine.processMessage(message);
-    }
-  }
-
-  /** Starts a round trip before a request needs it, which a burst or a disconnect can prevent. */
-  private void measureClockOffset() {
-    if (client.getLogon().tradingDay() > 1) {
-      clock.verifyOffset(loop.getTimeNs(), loop.getTimeNs());
     }
   }
 
@@ -409,13 +376,12 @@ final class ActiveSession implements FixEngine.Listener {
   private static int parseExpectedSequence(Message logout) {
     Matcher matcher = LOW_SEQUENCE_TEXT.matcher(Fields.getText(logout, Text.FIELD, ""));
     long sequence = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
-    return sequence <= MAX_SEQUENCE ? (int) sequence : 0;
+    return sequence <= SessionState.MAX_SEQUENCE ? (int) sequence : 0;
   }
 
   private void requestReset(Message resetLogon) {
     try {
-      requestedReset =
-          new Reset(resetLogon, options.parseReset(resetLogon, logon), loop.getTimeNs());
+      requestedReset = new Reset(resetLogon, options.parseReset(resetLogon, logon));
     } catch (InvalidFieldException e) {
       logOut(String.valueOf(e.getMessage()));
     }
@@ -436,6 +402,7 @@ final class ActiveSession implements FixEngine.Listener {
     if (jumpEndSequence - range.lastSequence() > MAX_CHUNKED_GAP) {
       request.setInt(EndSeqNo.FIELD, jumpEndSequence);
     }
+    rejects.applyResendRequest(range);
     switch (delivery.applyResendRequest(range)) {
       case RESEND -> answerResendRequest(request);
       case SAVE_AND_RESEND -> {
@@ -475,6 +442,7 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   private void onConfirmation() {
+    rejects.removeConfirmedRejects();
     progressUnsaved = true;
     if (!relay.isStarted()) {
       if (hasCountedRefusals()) {
@@ -504,7 +472,8 @@ final class ActiveSession implements FixEngine.Listener {
     progressUnsaved = false;
     savedAtNs = loop.getTimeNs();
     int reservedSequence =
-        Math.min(messages.getNextSenderMsgSeqNum(), MAX_SEQUENCE) + RESERVED_SEQUENCES;
+        Math.min(messages.getNextSenderMsgSeqNum(), SessionState.MAX_SEQUENCE)
+            + SessionState.RESERVED_SEQUENCES;
     store.saveState(createState(reservedSequence, null));
   }
 
@@ -520,7 +489,7 @@ final class ActiveSession implements FixEngine.Listener {
         Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),
         historyId,
         options.firm(),
-        clock.captureHistory(loop.getTimeNs(), loop.getWallTimeUs(), closed),
+        rejects.listUnconfirmedRejects(),
         refusals.captureRefusals(closed),
         orderEntry.listFailedReplaces(),
         delivery.getConfirmedPoints(),

@@ -1,5 +1,8 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.message.FixFrameDecoder;
+import com.rivanne.fix.venue.FixCounters;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.netty.StreamPort;
 import io.netty.buffer.ByteBuf;

@@ -1,7 +1,10 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.SessionGroup;
-import com.rivanne.protocol.OrderRequest;
+import com.rivanne.fix.message.FixFrameDecoder;
+import com.rivanne.fix.venue.FixCounters;
+import com.rivanne.fix.venue.SharedLimits;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.netty.NodeCredential;
@@ -12,10 +15,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,8 +36,6 @@ public final class FixServer {
   public static FixServer startServer(
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
-      DayStartSource dayStarts,
-      ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions,
       String currency,
       int loopCount,
       Supplier<NodeCredential> certificate)
@@ -47,16 +46,7 @@ public final class FixServer {
         (loop, channel) -> {
           Venue venue =
               venuesByLoop.computeIfAbsent(
-                  loop,
-                  _ ->
-                      new Venue(
-                          loop,
-                          new SessionGroup(loop),
-                          gateway,
-                          limits,
-                          dayStarts,
-                          rateExemptions,
-                          currency));
+                  loop, _ -> new Venue(loop, new SessionGroup(loop), gateway, limits, currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

@@ -1,6 +1,13 @@
 package com.rivanne.fix;
 
-import com.rivanne.fix.FixCounters.Counter;
+import com.rivanne.fix.message.Fields;
+import com.rivanne.fix.message.InvalidFieldException;
+import com.rivanne.fix.message.MessageParser;
+import com.rivanne.fix.session.FixEngine;
+import com.rivanne.fix.session.SessionOptions;
+import com.rivanne.fix.session.SessionState;
+import com.rivanne.fix.venue.FixCounters.Counter;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;
@@ -28,9 +35,8 @@ public final class FixSession {
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
   // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
-  private final HeldInput heldMessages;
+  private final HeldInput heldMessages = new HeldInput();
   private Message logon = new Message();
-  private long logonArrivalTimeNs;
   // The connection's first message, until it is answered.
   private @Nullable String firstMessage;
   private @Nullable VenueSession venueSession;
@@ -45,7 +51,6 @@ public final class FixSession {
 
   public FixSession(Venue venue, FixLink link) {
     this.venue = venue;
-    heldMessages = new HeldInput(venue.limits().getInputBlockPermits());
     this.link = new DetachableLink(venue.loop(), link, this::onWritable);
     resumeTask = new DeferredTask(venue.loop(), this::processHeldMessages);
     timer = venue.loop().scheduleRepeating(TICK_NS, this::onTick);
@@ -57,12 +62,10 @@ public final class FixSession {
     }
     if (venueSession == null) {
       firstMessage = text;
-      logonArrivalTimeNs = venue.loop().getTimeNs();
       startLogon(text);
     } else {
       heldMessages.addMessage(text);
-      if (active != null
-          && (active.needsLookahead() || !active.canAcceptMessage() || !link.isWritable())) {
+      if (active != null && (!active.canAcceptMessage() || !link.isWritable())) {
         active.restartHeartbeatTimeout();
       }
     }
@@ -127,11 +130,12 @@ public final class FixSession {
   }
 
   private void closeSessionIfDrained() {
-    if (link.isDetached() && !closed && active != null && heldMessages.isEmpty()) {
-      active.endInput();
-      if (active.getOldestPendingSequence() == Integer.MAX_VALUE) {
-        closeSession();
-      }
+    if (link.isDetached()
+        && !closed
+        && active != null
+        && heldMessages.isEmpty()
+        && active.getOldestPendingSequence() == Integer.MAX_VALUE) {
+      closeSession();
     }
   }
 
@@ -156,7 +160,6 @@ public final class FixSession {
     while (active != null
         && venueSession != null
         && !closed
-        && tryFinishLookahead(active)
         && active.canAcceptMessage()
         && !heldMessages.isEmpty()
         && link.isWritable()
@@ -170,17 +173,6 @@ public final class FixSession {
     updateReading();
   }
 
-  /** Returns false if the session is closed, or needs a Heartbeat that may still arrive. */
-  private boolean tryFinishLookahead(ActiveSession session) {
-    while (session.needsLookahead() && heldMessages.hasUninspectedMessages()) {
-      session.inspectMessage(heldMessages.inspectNextMessage());
-    }
-    if (session.needsLookahead() && (link.isDetached() || !heldMessages.tryReserveCapacity())) {
-      session.endLookahead();
-    }
-    return !closed && !session.needsLookahead();
-  }
-
   /** Ends the active session. The save of the reset state starts the next, as after any Logon. */
   private void startRequestedReset() {
     if (closed || active == null || venueSession == null) {
@@ -191,7 +183,6 @@ public final class FixSession {
       SessionState state = active.stopSession();
       active = null;
       logon = reset.logon();
-      logonArrivalTimeNs = reset.arrivalTimeNs();
       remainingTicks = LOGON_TIMEOUT_TICKS;
       venueSession.resetSequences(reset.options(), state);
     }
@@ -231,7 +222,6 @@ public final class FixSession {
       if (venue.limits().isStopping()) {
         closeSession();
       } else if (venue.limits().tryAddSession(token)) {
-        heldMessages.setToken(token);
         venueSession = new VenueSession(venue, options, token, new VenueListener());
       } else {
         logOut("the credential has too many FIX sessions on this gateway");
@@ -291,14 +281,13 @@ public final class FixSession {
   /** Applies back-pressure in both directions. */
   private void updateReading() {
     if (venueSession != null) {
-      link.setReadingEnabled(active != null && (!heldMessages.isFull() || active.needsLookahead()));
+      link.setReadingEnabled(active != null && !heldMessages.isFull());
       venueSession.setReportsEnabled(!closed && link.isWritable());
     }
   }
 
   private void releaseResources() {
     timer.cancel();
-    heldMessages.releasePermits();
     if (venueSession != null) {
       venueSession.close();
     }
@@ -318,7 +307,7 @@ public final class FixSession {
         active.onSave(state);
         firstMessage = null;
         recordLogon();
-        active.answerLogon(logonArrivalTimeNs);
+        active.answerLogon();
         processHeldMessages();
       }
     }

@@ -5,6 +5,17 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
+import com.rivanne.fix.message.CustomTags;
+import com.rivanne.fix.orders.ListingBarrier;
+import com.rivanne.fix.orders.OrderSubmitter;
+import com.rivanne.fix.reports.ReportRelay;
+import com.rivanne.fix.session.RefusalTracker;
+import com.rivanne.fix.session.Refusals;
+import com.rivanne.fix.session.SessionOptions;
+import com.rivanne.fix.session.SessionState;
+import com.rivanne.fix.session.StateStore;
+import com.rivanne.fix.venue.SharedLimits;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
@@ -24,16 +35,11 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class VenueSession implements StateStore.Listener {
-  interface Listener {
+  interface Listener extends ReportRelay.Listener {
     /** The first call means that the Logon can be answered. */
     void onSave(VenueSession source, SessionState state);
 
-    /** The number of pending requests or of queued reports may have changed. */
-    void onBacklogChange();
-
     void onConflict();
-
-    void onFailure(String cause);
   }
 
   private static final int SEQUENCES_SKIPPED_AFTER_RESTORE = 100_000_000;
@@ -64,7 +70,6 @@ final class VenueSession implements StateStore.Listener {
     requests = venue.openSession(token, ClientOptions.DEFAULT, events);
     reports = venue.openSession(token, ClientOptions.DEFAULT, events);
     submitter = new OrderSubmitter(venue, requests);
-    venue.rateExemptions().put(requests.getStreamId(), submitter::isReadingFirstResult);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
     store = new StateStore(venue.loop(), requests, options.name(), this);
   }
@@ -151,7 +156,6 @@ final class VenueSession implements StateStore.Listener {
     venue.limits().removeSession(token);
     requests.close();
     reports.close();
-    venue.rateExemptions().remove(requests.getStreamId());
     if (relay != null) {
       relay.close();
     }
@@ -164,7 +168,7 @@ final class VenueSession implements StateStore.Listener {
         && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
       // The abandoned history may have used MsgSeqNums beyond the restored one.
       int raisedSequence =
-          Math.min(state.nextOutboundSequence(), ActiveSession.MAX_SEQUENCE)
+          Math.min(state.nextOutboundSequence(), SessionState.MAX_SEQUENCE)
               + SEQUENCES_SKIPPED_AFTER_RESTORE;
       loadedState =
           loadedState.withSequences(
@@ -240,11 +244,11 @@ final class VenueSession implements StateStore.Listener {
         new SessionState(
             loadedState.nextInboundSequence(),
             loadedState.resolveInboundDay(requests.getLogon().tradingDay()),
-            options.chooseOutboundSequence(loadedState) + ActiveSession.RESERVED_SEQUENCES,
+            options.chooseOutboundSequence(loadedState) + SessionState.RESERVED_SEQUENCES,
             loadedState.highestFillEpoch(),
             getHistoryId(),
             options.firm(),
-            loadedState.clockHistory(),
+            loadedState.unconfirmedRejects(),
             RefusalTracker.createInitialRefusals(loadedState, options),
             loadedState.failedReplaces(),
             loadedState.resumePoints(),

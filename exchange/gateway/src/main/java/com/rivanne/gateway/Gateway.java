@@ -19,7 +19,6 @@ import com.rivanne.gateway.peer.Connectivity;
 import com.rivanne.gateway.peer.ConnectivityMonitor;
 import com.rivanne.gateway.peer.RateUsageExchange;
 import com.rivanne.gateway.session.SessionRegistry;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.EventLoop;
@@ -27,15 +26,11 @@ import com.rivanne.transport.Host;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -53,8 +48,6 @@ public final class Gateway {
   private final AtomicIntegerArray connectedShardCounts;
   private volatile Connectivity connectivity = Connectivity.NORMAL;
   private final EpochTracker epochs = new EpochTracker();
-  private final ConcurrentMap<Long, Predicate<OrderRequest>> rateExemptions =
-      new ConcurrentHashMap<>();
   private final Authenticator authenticator;
   private final Map<Integer, ShardListing> listingsByShard = new TreeMap<>();
   private Consumer<ShardListing> listingConsumer = _ -> {};
@@ -94,7 +87,6 @@ public final class Gateway {
               limits,
               authenticator,
               gateway.epochs,
-              gateway.rateExemptions,
               new MessageEncoder(),
               new Activity(cluster.getShardCount()));
       gateway.listings[loopIndex] = context.listing();
@@ -144,30 +136,6 @@ public final class Gateway {
   /** Returns the latest trading day that any loop has announced. Thread-safe. */
   public int getLatestTradingDay() {
     return Arrays.stream(listings).mapToInt(VenueListing::getTradingDay).max().orElseThrow();
-  }
-
-  /**
-   * Returns the earliest {@link EventLoop#getTimeNs} at which {@code shard} is known to have opened
-   * {@code day}, if this gateway ran on that day and it is recent. Thread-safe.
-   */
-  public OptionalLong findDayStartNs(int shard, int day) {
-    return findDayStartNs(shard, day, /* earliest= */ false);
-  }
-
-  /** As above, or with {@code earliest} the first time at which it may have opened {@code day}. */
-  public OptionalLong findDayStartNs(int shard, int day, boolean earliest) {
-    return Arrays.stream(listings)
-        .flatMapToLong(listing -> listing.getDayStarts().listStartsNs(shard, day, earliest))
-        .min();
-  }
-
-  /**
-   * Returns the modifiable map from the stream ID of a client in this process to the requests that
-   * are admitted beyond their firm's order rate. Each predicate must be thread-safe, and match only
-   * requests that cannot execute. Thread-safe.
-   */
-  public ConcurrentMap<Long, Predicate<OrderRequest>> getRateExemptions() {
-    return rateExemptions;
   }
 
   public Authenticator getAuthenticator() {

@@ -128,8 +128,7 @@ final class FakeMatchingNode {
           shards.get(request.shard()).answerQuery(request.query()).send(connection);
         }
         case CHECKPOINT_REQUEST -> swapOwners.add(CheckpointRequest.readFrom(frame).owner());
-        // The notices of this node have no delay to correct.
-        case DAY_REQUEST -> {}
+
         case MARKET -> {
           if (MarketMessage.readFrom(frame) instanceof MarketMessage.PageQuery query) {
             marketPageSequences.add(query.afterSequence());

@@ -43,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -100,7 +99,6 @@ final class GatewayBenchmark {
             GatewayLimits.DEFAULT,
             new Authenticator(List.of(credential)),
             new EpochTracker(),
-            Map.of(),
             new MessageEncoder(),
             new Activity(SHARD_COUNT));
     SessionRegistry registry = new SessionRegistry(context);

@@ -108,7 +108,7 @@ class SubscriptionStartTest {
     fixture.shards.get(0).maxPageSequence = 0;
     TestClient client = subscribeFromOldest();
     fixture.runForMs(200);
-    fixture.matchingNodes.get(0).broadcastMessage(new DayNotice(0, 2, 1, 0, 2, 0, 0)::send);
+    fixture.matchingNodes.get(0).broadcastMessage(new DayNotice(0, 2, 1)::send);
     fixture.runForMs(200);
 
     assertThat(client.errorCode).isEqualTo(SessionError.Code.INVALID_CURSOR);

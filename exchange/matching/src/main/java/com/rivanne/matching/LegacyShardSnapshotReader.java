@@ -45,7 +45,8 @@ final class LegacyShardSnapshotReader {
       days.getIdReuseDays().restoreState(snapshot);
     }
     if (version >= 6) {
-      days.setOpenShift(days.getOpenDay(), snapshot.readLong());
+      // The shift of the open's time, which no rule reads.
+      snapshot.skipBytes(Long.BYTES);
     }
     if (version >= 7) {
       days.getUsedIdRejections().restoreState(snapshot);

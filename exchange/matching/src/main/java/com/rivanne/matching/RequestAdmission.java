@@ -173,7 +173,7 @@ final class RequestAdmission implements Admission {
   private boolean mustAwaitAddition(OrderRequest request, Reason referenceError, boolean inOrder) {
     // A FIX session's reports wait for a cancel's result. Only a refused predecessor can be its
     // order.
-    if (request.getAction() == Action.CANCEL && inOrder) {
+    if ((request.getAction() == Action.CANCEL || request.isResolveOnly()) && inOrder) {
       return false;
     }
     return referenceError == Reason.UNKNOWN_INSTRUMENT

@@ -55,7 +55,6 @@ final class ShardClock {
         && days.getOpenDay() == expectedDay
         && isFarAheadOf(timeUs)) {
       history.resetTime(timeUs);
-      days.invalidateOpenAge();
     }
   }
 

@@ -69,6 +69,7 @@ public final class ShardEntries {
     FENCE_CUTS,
     // Equals TIME. Only earlier builds write it.
     CONFIRMED_TIME,
+    // Has no effect. Only release 0.3.0 writes it.
     SET_OPEN_SHIFT,
     RESET_UNUSED_TIME
   }
@@ -196,14 +197,6 @@ public final class ShardEntries {
     entry.writeVarLong(timeUs);
     entry.writeVarLong(state.getLastEventSequence());
     entry.writeVarInt(state.getDays().getOpenDay());
-    return entry.toByteArray();
-  }
-
-  /** Encodes the entry that sets {@link TradingDays#getOpenShiftUs}, if {@code day} is open. */
-  public static byte[] encodeSetOpenShift(int day, long shiftUs) {
-    ByteWriter entry = beginEntry(Type.SET_OPEN_SHIFT, 0);
-    entry.writeVarInt(day);
-    entry.writeLong(shiftUs);
     return entry.toByteArray();
   }
 

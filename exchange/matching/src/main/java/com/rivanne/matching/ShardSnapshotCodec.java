@@ -66,11 +66,7 @@ final class ShardSnapshotCodec {
         createEagerSection(
             "required-seal",
             writer -> writer.writeVarLong(days.getRequiredSealEpoch()),
-            reader -> days.setRequiredSealEpoch(reader.readVarLong())),
-        createEagerSection(
-            "open-shift",
-            writer -> writer.writeLong(days.getOpenShiftUs()),
-            reader -> days.setOpenShift(days.getOpenDay(), reader.readLong())));
+            reader -> days.setRequiredSealEpoch(reader.readVarLong())));
   }
 
   /** Captures the state between two entries, without copying the orders. */

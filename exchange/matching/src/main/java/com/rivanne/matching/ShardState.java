@@ -172,7 +172,10 @@ public final class ShardState {
       case RESET_TIME -> shard.clock.resetTime(entry.readVarLong());
       case RESET_UNUSED_TIME ->
           shard.clock.resetUnusedTime(entry.readVarLong(), entry.readVarLong(), entry.readVarInt());
-      case SET_OPEN_SHIFT -> shard.days.setOpenShift(entry.readVarInt(), entry.readLong());
+      case SET_OPEN_SHIFT -> {
+        entry.readVarInt();
+        entry.skipBytes(Long.BYTES);
+      }
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom)
               .forEach(shard.commands.getSessions()::updateSession);

@@ -12,7 +12,6 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.settlement.ShardEpochs;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -25,7 +24,6 @@ import java.util.function.Consumer;
 public final class TradingDays {
   // Precedes the times of the open in a snapshot. The format without them starts with openDay.
   private static final int FORMAT_WITH_OPEN_TIMES = 0;
-  private static final long UNBOUNDED_SHIFT_US = -TimeUnit.DAYS.toMicros(36_500);
 
   private final ShardEpochs epochs;
   private final ShardHistory history;
@@ -43,7 +41,6 @@ public final class TradingDays {
   // The shard's time when it opened openDay, and when it learned that the venue's day was open.
   private long openTimeUs;
   private long venueOpenTimeUs;
-  private long openShiftUs;
   private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
@@ -67,28 +64,6 @@ public final class TradingDays {
   /** Returns the time after which no request was applied on a day before {@link #getOpenDay}. */
   public long getOpenTimeUs() {
     return openTimeUs;
-  }
-
-  /** Returns what a leader's monotonic clock adds to {@link #getOpenTimeUs} after a clock fault. */
-  public long getOpenShiftUs() {
-    return openShiftUs;
-  }
-
-  void setOpenShift(int day, long shiftUs) {
-    if (day == openDay) {
-      openShiftUs = shiftUs;
-    }
-  }
-
-  /**
-   * Call when the clocks have stepped back by an unknown amount. The open then has no maximum age,
-   * until a leader that saw it stores the step. A stored step forward stays, as the minimum's
-   * bound.
-   */
-  void invalidateOpenAge() {
-    if (openDay > 1 && openShiftUs <= 0) {
-      openShiftUs = UNBOUNDED_SHIFT_US;
-    }
   }
 
   /** Returns a time at which every shard had opened {@link #getVenueDay}. */
@@ -349,7 +324,6 @@ public final class TradingDays {
     }
     history.getDays().endDay(schedule.closingDay(), schedule.closeEpoch());
     openDay = schedule.closingDay() + 1;
-    openShiftUs = 0;
     openTimeUs = history.getTimeUs();
     return true;
   }

@@ -1,11 +1,10 @@
 package com.rivanne.server;
 
 import com.rivanne.configuration.Listener;
-import com.rivanne.fix.FixCounters;
 import com.rivanne.fix.FixServer;
+import com.rivanne.fix.venue.FixCounters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Objects;
 
 /** Starts the servers of a node's optional ports. They run until the process ends. */
 final class NodeListeners {
@@ -24,8 +23,6 @@ final class NodeListeners {
             : FixServer.startServer(
                 fixAddress,
                 context.getClientPort(),
-                Objects.requireNonNull(context.gateway())::findDayStartNs,
-                context.gateway().getRateExemptions(),
                 context.deployment().currency(),
                 context.node().eventLoopCount(),
                 context.certificate());

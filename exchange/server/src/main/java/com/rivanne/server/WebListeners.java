@@ -1,8 +1,8 @@
 package com.rivanne.server;
 
 import com.rivanne.console.FatalErrors;
-import com.rivanne.fix.FixCounters;
-import com.rivanne.fix.FixCounters.Counter;
+import com.rivanne.fix.venue.FixCounters;
+import com.rivanne.fix.venue.FixCounters.Counter;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.web.api.ApiServer;
 import com.rivanne.web.monitoring.FixMetrics;

@@ -3,7 +3,7 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.fix.CustomTags;
+import com.rivanne.fix.message.CustomTags;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;

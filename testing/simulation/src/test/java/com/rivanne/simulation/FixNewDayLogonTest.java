@@ -3,8 +3,9 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
-import com.rivanne.fix.SharedLimits;
+import com.rivanne.fix.venue.SharedLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -13,21 +14,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Requests under the previous day's IDs that precede the connection's next round trip. */
+/** Requests under the previous day's IDs directly after a Logon or an expiry. */
 class FixNewDayLogonTest extends FixScenario {
   private static final String ORDER = "35=D|55=SIM0|54=1|40=2|44=10|38=1|11=";
   private static final String MASS_CANCEL = "35=q|11=m|530=7";
 
   private SimulatedInitiator observer;
+  private String firstOrder;
 
   @BeforeEach
   void useIdsOnFirstDay() {
-    buyer.clockError = Duration.ZERO;
     buyer.sendsBeforeLogonAnswer = true;
     assertAnswers(buyer, MASS_CANCEL, "35=r");
-    assertAnswers(buyer, ORDER + "a", "150=0");
+    firstOrder = buyer.addTransactTime(ORDER + "a");
+    assertAnswers(buyer, firstOrder, "150=0");
     observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
   }
 
@@ -57,18 +58,17 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
-  void shouldAnswerUndecidedRequestBeforeLogout() {
+  void shouldAnswerDelayedRepeatBeforeLogout() {
     disconnectBuyer();
     proposeDayCommand(DayCommand.Type.CLOSE);
     buyer.setOutputDelay(Duration.ofSeconds(4));
     logOnWithReset(true);
-    buyer.requestAge = Duration.ofMillis(500);
-    buyer.sendMessage(ORDER + "a");
+    buyer.sendMessage(firstOrder.replace("38=1", "38=2"));
 
     buyer.endConnection(true);
     runFor(8);
 
-    assertThat(countMessages("379=a|58=unknown: trading_day_required")).isOne();
+    assertThat(countMessages("11=a|103=6")).isOne();
     assertMessages(observer.received, "11=a|150=C");
   }
 
@@ -86,10 +86,8 @@ class FixNewDayLogonTest extends FixScenario {
     assertThat(countMessages("379=a|58=unknown: trading_day_required")).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldReadHeartbeatBehindBurstWithinMemoryLimit(boolean exceedsLimit) {
-    buyer.limits = new SharedLimits(exceedsLimit ? 4 << 20 : 1 << 30);
+  @Test
+  void shouldExecuteReusedIdBeforeLongBurst() {
     closeDayWhileDisconnected();
     logOnWithReset(true);
 
@@ -97,30 +95,7 @@ class FixNewDayLogonTest extends FixScenario {
     sendBurst(5000);
     runFor(5);
 
-    assertThat(countMessages("11=a|150=0")).isEqualTo(exceedsLimit ? 0 : 1);
-    assertThat(countMessages("379=a|58=unknown: trading_day_required"))
-        .isEqualTo(exceedsLimit ? 1 : 0);
-  }
-
-  @Test
-  void shouldNotTimeOutSendingInitiatorDuringLookahead() {
-    buyer.limits = new SharedLimits(1 << 30);
-    closeDayWhileDisconnected();
-    buyer.session.setHeartBeatInterval(1);
-    logOnWithReset(true);
-    buyer.dropInput();
-    buyer.setConnecting(false);
-    int earlierCloseCount = buyer.gatewayCloseCount;
-    sendBurst(1030);
-    // The initiator gets no input, and must not time out itself.
-    buyer.session.setHeartBeatInterval(600);
-
-    for (int index = 0; index < 30; index++) {
-      buyer.sendMessage(ORDER + "later" + index);
-      run.simulator().runFor(Duration.ofMillis(100));
-    }
-
-    assertThat(buyer.gatewayCloseCount).isEqualTo(earlierCloseCount);
+    assertThat(countMessages("11=a|150=0")).isOne();
   }
 
   @Test
@@ -162,18 +137,16 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the resent repeat has the same bytes as a new order that the engine had stored",
-      withExceptions = AssertionError.class)
   void shouldNotExecuteFlaggedRepeatThatIsLostInGap() throws IOException {
     closeDayWhileDisconnected();
     buyer.setConnecting(true);
     runFor(3);
-    buyer.storeWithPossDup(ORDER + "a");
+    buyer.storeWithPossDup(firstOrder);
     buyer.sendMessage(ORDER + "b");
     runFor(3);
 
     assertThat(countMessages("11=a|150=0")).isZero();
+    assertThat(countMessages("11=a|150=I|39=C")).isOne();
   }
 
   @Test
@@ -252,7 +225,6 @@ class FixNewDayLogonTest extends FixScenario {
   @ValueSource(ints = {0, 1100})
   void shouldNotExecuteRepeatBehindDelayedLogon(int burstSize) {
     assertDelayedRepeatIsNotExecuted(Duration.ZERO, burstSize, true);
-    assertThat(countMessages("379=b|58=unknown: trading_day_required")).isOne();
   }
 
   @Test
@@ -268,34 +240,45 @@ class FixNewDayLogonTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a stored clock offset, the delay has the same bytes as a slow clock",
-      withExceptions = AssertionError.class)
   void shouldNotRepeatMassCancelBehindDelayedFirstLogon() {
     var other = createInitiator("OTHER", "RIVANNE", Map.of(7001, "1"));
-    other.clockError = Duration.ZERO;
+
     other.sendsBeforeLogonAnswer = true;
 
     assertDelayedMassCancelIsNotRepeated(other);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a session stores no answers, and a reset discards the request's resend",
-      withExceptions = AssertionError.class)
-  void shouldAnswerRequestThatWasUndecidedAtDisconnectAfterReset() {
+  void shouldExecuteRequestOnceIfItIsSentAgainAfterReset() {
     closeDayWhileDisconnected();
     logOnWithReset(true);
-    buyer.sendMessage(ORDER + "a");
+    String order = buyer.addTransactTime(ORDER + "a");
+    buyer.sendMessage(order);
     buyer.endConnection(false);
     runFor(3);
-
     logOnWithReset(false);
+
+    buyer.sendMessage(order);
     runFor(3);
 
-    assertThat(buyer.received)
-        .map(message -> selectFields(message, "11=|150=|379="))
-        .containsAnyOf("11=a|150=0|379=", "11=|150=|379=a");
+    assertMessages(observer.received, "11=a|150=C", "11=a|150=0");
+  }
+
+  @Test
+  void shouldSubmitRequestBetweenExpiryAndDisconnectWithoutAnnouncementOfDay() {
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    waitUntil(() -> countMessages("150=C") == 1);
+    // The announcement needs the settlement of the day's last epoch.
+    cluster.getNodes(Role.LEDGER).forEach(node -> node.getHost().pauseProcess());
+
+    buyer.sendMessage("35=F|11=c|41=unseen|55=SIM0|54=1");
+    buyer.endConnection(false);
+    runFor(2);
+    assertThat(buyer.getGateway().getGateway().getLatestTradingDay()).isOne();
+    cluster.getNodes(Role.LEDGER).forEach(node -> node.getHost().resumeProcess());
+    runFor(5);
+
+    assertAnswers(observer, ORDER + "unseen", "150=8|58=cancelled_before_arrival");
   }
 
   /** A mass cancel executes on another session, and its copy arrives after the close. */
@@ -357,7 +340,7 @@ class FixNewDayLogonTest extends FixScenario {
     buyer = new SimulatedInitiator(run, cluster, "OTHER", "RIVANNE", "EnableNextExpectedMsgSeqNum");
     initiators.add(buyer);
     buyer.logonFields.put(7001, "1");
-    buyer.clockError = Duration.ZERO;
+    buyer.transactTimeEqualsSendingTime = true;
     waitUntil(buyer.session::isLoggedOn);
     closeFirstDay(false);
     disconnectBuyer();

@@ -3,7 +3,6 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.operator.OperatorSession;
@@ -45,7 +44,7 @@ class FixOrderRateTest extends FixScenario {
   }
 
   @Test
-  void shouldEndExemptionWithResultAndRemoveItWithSession() {
+  void shouldExemptOnlyFlaggedRepeatsFromOrderRate() {
     enterOrdersAndLimitRate();
     assertAnswers(buyer, "35=D|97=Y|11=a0" + TERMS, "150=I");
     runFor(2);
@@ -56,12 +55,6 @@ class FixOrderRateTest extends FixScenario {
     runFor(2);
 
     assertThat(buyer.received).map(message -> getField(message, 58)).contains("busy: rate_limited");
-    disconnectBuyer();
-    runFor(10);
-    // Only the seller's session remains.
-    assertThat(cluster.getNodes(Role.GATEWAY))
-        .flatMap(node -> node.getGateway().getRateExemptions().keySet())
-        .hasSize(1);
   }
 
   private long countMessages(String idPrefix, int tag, String value) {

@@ -389,7 +389,7 @@ class FixOrderTest extends FixScenario {
   @Test
   void shouldAcceptFieldsThatInstructNothing() {
     String instrument = "|167=CS|460=5|461=ESVUFR|207=XNYS|48=US0000000001|22=4|107=Share|231=1.0";
-    String terms = "|15=USD|21=1|63=0|75=20990101|100=RIVANNE|528=A|854=0|58=note|5001=x";
+    String terms = "|15=USD|21=1|63=0|75=20250601|100=RIVANNE|528=A|854=0|58=note|5001=x";
     assertAnswers(buyer, ORDER + instrument + terms, "150=0");
     assertAnswers(buyer, "35=G|11=b|41=a|" + TERMS + instrument + terms, "150=5");
     assertAnswers(buyer, "35=F|11=c|41=b|37=NONE|38=7|" + BUY + instrument, "150=4");

@@ -5,29 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
-import com.rivanne.fix.SharedLimits;
+import com.rivanne.fix.venue.SharedLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An engine that restarts its ClOrdIDs daily sends, repeats and reconnects around a close. */
+/**
+ * An engine that restarts its ClOrdIDs daily sends, repeats and reconnects around closes and an
+ * archiving, while its clock and those of the nodes step.
+ */
 class FixRandomizedCloseTest {
   private static final int REUSABLE_ID_COUNT = 200;
   // The simulated gateway may refuse further requests as busy.
   private static final int WINDOW_SIZE = 20;
   private static final int BURST_SIZE = 1100;
   private static final long OVERLOAD_NS = Duration.ofSeconds(2).toNanos();
+
+  private static final long TRANSACT_TIME_RESOLUTION_NS = Duration.ofSeconds(1).toNanos();
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("fix.seeds", 24));
@@ -41,6 +43,8 @@ class FixRandomizedCloseTest {
       scenario.startCluster();
       scenario.startEngine();
       scenario.runAcrossClose();
+      scenario.checkOrders();
+      scenario.repeatAcrossLaterDays();
       scenario.checkOrders();
     } finally {
       scenario.closeInitiators();
@@ -59,6 +63,8 @@ class FixRandomizedCloseTest {
     private final String id;
     private final int quantity;
     private final long creationTimeNs;
+    // The same in every repeat.
+    private String fields = "";
     private final int firstAnswerIndex;
     private Expectation expectation = Expectation.EXECUTION_OR_ANSWER;
 
@@ -69,8 +75,13 @@ class FixRandomizedCloseTest {
       this.firstAnswerIndex = firstAnswerIndex;
     }
 
-    String formatFields() {
-      return "35=D|55=SIM0|54=1|40=2|44=10|59=3|11=%s|38=%d".formatted(id, quantity);
+    String formatFields(SimulatedInitiator engine) {
+      if (fields.isEmpty()) {
+        fields =
+            engine.addTransactTime(
+                "35=D|55=SIM0|54=1|40=2|44=10|59=3|11=%s|38=%d".formatted(id, quantity));
+      }
+      return fields;
     }
   }
 
@@ -86,7 +97,9 @@ class FixRandomizedCloseTest {
     // Until then, the connection's messages may wait behind a gap.
     private long resendEndNs;
     private long overloadEndNs;
-    private int firstOrderIndexOfConnection;
+    // The highest value of the engine's clock in a request that day 1 may have logged.
+    private long maxFirstDayClockNs = Long.MIN_VALUE;
+    private long openTimeNs = Long.MAX_VALUE;
     private boolean storesBurst;
 
     CloseScenario(long seed) {
@@ -107,19 +120,39 @@ class FixRandomizedCloseTest {
         sendNewOrders(WINDOW_SIZE);
         waitUntil(() -> engine.received.size() == 2 * orders.size());
       }
-      // Requests that follow its expiry wait for the announcement of the day.
+      maxFirstDayClockNs = run.getTimeNs() + engine.clockError.toNanos();
+      // Requests that follow its expiry wait for a query of its day.
       engine.sendMessage("35=D|55=SIM0|54=1|40=2|44=10|11=resting|38=9999");
       waitUntil(() -> engine.received.size() > 2 * REUSABLE_ID_COUNT);
+    }
+
+    /** Repeats any order, also behind a delayed Logon, after a further close and an archiving. */
+    void repeatAcrossLaterDays() {
+      for (DayCommand.Type type : List.of(DayCommand.Type.CLOSE, DayCommand.Type.ARCHIVE)) {
+        stepClock();
+        proposeDayCommand(type, type == DayCommand.Type.CLOSE ? 2 : 1);
+        var other = createInitiator("OTHER" + type, "RIVANNE", Map.of(7001, "1"));
+        other.sendsBeforeLogonAnswer = true;
+        other.setOutputDelay(choices.drawDuration(1, 6000));
+        waitUntil(other.session::isLogonSent);
+        for (int count = 0; count < 40; count++) {
+          SentOrder order = orders.get(random.nextInt(orders.size()));
+          (random.nextBoolean() ? other : engine).sendMessage(order.fields);
+          run.simulator().runFor(choices.drawDuration(1, 300));
+        }
+        runFor(8);
+      }
     }
 
     void runAcrossClose() {
       proposeDayCommand(DayCommand.Type.CLOSE);
       long endNs = run.getTimeNs() + Duration.ofSeconds(10).toNanos();
       while (run.getTimeNs() < endNs) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
           case 0, 1 -> sendNewOrders(1);
           case 2, 3 -> sendOrder(orders.get(orders.size() - 1 - random.nextInt(4)));
           case 4 -> reconnectEngine();
+          case 5 -> stepClock();
           default -> run.simulator().runFor(choices.drawDuration(1, 500));
         }
       }
@@ -139,9 +172,9 @@ class FixRandomizedCloseTest {
         if (order.expectation != Expectation.NONE
             && !acceptedQuantities.contains(Integer.toString(order.quantity))) {
           List<String> answers = listAnswers(order);
-          assertThat(answers).as("answers to %s", order.formatFields()).isNotEmpty();
+          assertThat(answers).as("answers to %s", order.fields).isNotEmpty();
           assertThat(order.expectation)
-              .as("%s, which got %s", order.formatFields(), answers)
+              .as("%s, which got %s", order.fields, answers)
               .isNotEqualTo(Expectation.EXECUTION);
         }
       }
@@ -164,7 +197,6 @@ class FixRandomizedCloseTest {
         long lossStartNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
         allowAnswers(orders.stream().filter(order -> order.creationTimeNs >= lossStartNs));
       }
-      allowAnswersWithoutRoundTrip();
       engine.setConnecting(false);
       if (losesMessages) {
         engine.dropConnection(true);
@@ -175,18 +207,6 @@ class FixRandomizedCloseTest {
       run.simulator().runFor(choices.drawDuration(1, 1000));
       sendNewOrders(random.nextInt(2));
       logOnEngine(choices.drawPercent(resetPercent));
-    }
-
-    /** Call when the engine ends its connection. */
-    private void allowAnswersWithoutRoundTrip() {
-      if (!engine.hasCompletedRoundTrip()) {
-        long startNs = run.getTimeNs() - Duration.ofMillis(1500).toNanos();
-        allowAnswers(
-            orders.stream()
-                .skip(firstOrderIndexOfConnection)
-                .filter(order -> order.creationTimeNs >= startNs)
-                .filter(order -> Integer.parseInt(order.id) < REUSABLE_ID_COUNT));
-      }
     }
 
     private static void allowAnswers(Stream<SentOrder> selectedOrders) {
@@ -206,7 +226,7 @@ class FixRandomizedCloseTest {
       engine.setConnecting(true);
       waitUntil(
           engine.sendsBeforeLogonAnswer ? engine.session::isLogonSent : engine.session::isLoggedOn);
-      firstOrderIndexOfConnection = orders.size();
+
       if (storesBurst) {
         overloadEndNs = run.getTimeNs() + OVERLOAD_NS;
       }
@@ -228,13 +248,17 @@ class FixRandomizedCloseTest {
             index < WINDOW_SIZE && reusedIdCount < REUSABLE_ID_COUNT && isAfterOpen(creationTimeNs);
         String id = Integer.toString(reusesId ? reusedIdCount++ : orders.size());
         var order = new SentOrder(id, orders.size() + 1, creationTimeNs, engine.received.size());
+        long clockNs = creationTimeNs + engine.clockError.toNanos();
+        if (!isAfterOpen(creationTimeNs)) {
+          maxFirstDayClockNs = Math.max(maxFirstDayClockNs, clockNs);
+        }
         if (index >= WINDOW_SIZE) {
           storesBurst = true;
           overloadEndNs = run.getTimeNs() + OVERLOAD_NS;
         }
         if (engine.session.isLogonSent()
             && run.getTimeNs() >= overloadEndNs
-            && (!reusesId || isClearlyAfterOpen(creationTimeNs))) {
+            && (!reusesId || clockNs - TRANSACT_TIME_RESOLUTION_NS > maxFirstDayClockNs)) {
           order.expectation = Expectation.EXECUTION;
         }
         orders.add(order);
@@ -244,29 +268,31 @@ class FixRandomizedCloseTest {
 
     private void sendOrder(SentOrder order) {
       engine.requestAge = Duration.ofNanos(run.getTimeNs() - order.creationTimeNs);
-      engine.sendMessage(order.formatFields());
+      engine.sendMessage(order.formatFields(engine));
     }
 
-    private boolean isClearlyAfterOpen(long timeNs) {
-      // The round trip, the delay of the day's notice, and the resolution of two timestamps.
-      long uncertaintyNs = outputDelay.plusMillis(hasFraction ? 100 : 2100).toNanos();
-      return isAfterOpen(timeNs - uncertaintyNs - measureGatewaySkewNs());
-    }
-
-    /** A change of gateway looks like a step of the engine's clock by up to this difference. */
-    private long measureGatewaySkewNs() {
-      LongSummaryStatistics wallTimesUs =
-          cluster.getNodes(Role.GATEWAY).stream()
-              .mapToLong(gateway -> gateway.getHost().getEventLoop(0).getWallTimeUs())
-              .summaryStatistics();
-      return TimeUnit.MICROSECONDS.toNanos(wallTimesUs.getMax() - wallTimesUs.getMin());
-    }
-
+    /** Returns whether every gateway had announced day 2 by {@code timeNs}. */
     private boolean isAfterOpen(long timeNs) {
-      SimulatedNode node = buyer.getGateway();
-      long originNs = run.getTimeNs() - node.getHost().getEventLoop(0).getTimeNs();
-      OptionalLong openNs = node.getGateway().findDayStartNs(0, 2);
-      return openNs.isPresent() && timeNs > originNs + openNs.getAsLong();
+      if (openTimeNs == Long.MAX_VALUE
+          && cluster.getNodes(Role.GATEWAY).stream()
+              .allMatch(node -> node.getGateway().getLatestTradingDay() > 1)) {
+        // The sessions learn of the day a little later.
+        openTimeNs = run.getTimeNs() + Duration.ofMillis(20).toNanos();
+      }
+      return timeNs > openTimeNs;
+    }
+
+    private void stepClock() {
+      Duration error = Duration.ofMillis(random.nextInt(-30_000, 30_000));
+      if (random.nextBoolean()) {
+        engine.clockError = engine.clockError.plus(error.dividedBy(10)).dividedBy(2);
+      } else if (random.nextBoolean()) {
+        choices.pickOne(cluster.getNodes()).getHost().setWallClockError(error.multipliedBy(10));
+      } else {
+        cluster
+            .getNodes()
+            .forEach(node -> node.getHost().setWallClockError(error.multipliedBy(10)));
+      }
     }
   }
 }

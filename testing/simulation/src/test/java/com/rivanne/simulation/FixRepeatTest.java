@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent and repeated FIX requests: across connections, and across the close of a day. */
 class FixRepeatTest extends FixScenario {
   private static final String BUY = "|55=SIM0|54=1";
   private static final String TERMS = BUY + "|40=2|44=10|38=10";
   private static final String ORDER = "35=D|11=a" + TERMS;
+  private static final String UNKNOWN = "35=j|58=unknown: trading_day_required";
   private static final String OLD_TIME = "|60=20200101-00:00:00";
 
   @ParameterizedTest
@@ -73,7 +73,7 @@ class FixRepeatTest extends FixScenario {
     assertAnswers(
         buyer,
         fields + "|97=Y|11=c|41=a|37=" + laterOrderId,
-        "35=9|58=cancelled_before_arrival|39=0|37=" + laterOrderId);
+        "35=9|58=duplicate_client_order_id|39=0|37=" + laterOrderId);
   }
 
   @ParameterizedTest
@@ -89,28 +89,22 @@ class FixRepeatTest extends FixScenario {
       String fields, boolean hasOrderId, String expectedFields) {
     String orderIdField = "|37=" + enterOrder();
     assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
-    String request = fields + "|11=c" + (hasOrderId ? orderIdField : "");
+    String request = buyer.addTransactTime(fields + "|11=c" + (hasOrderId ? orderIdField : ""));
     String rejection = "35=9|11=c|" + expectedFields + orderIdField;
     assertAnswers(buyer, request, rejection);
     closeFirstDay(false);
     enterOrder();
     assertAnswers(buyer, "35=D|11=x" + TERMS, "150=0");
 
-    // shouldStateFirstDaysOrderInFlaggedRepeatWithoutOrderId covers the other case.
-    if (hasOrderId) {
-      assertAnswers(buyer, request + "|97=Y", rejection);
-    }
-    assertAnswers(buyer, request + OLD_TIME, rejection);
+    assertAnswers(buyer, request + "|97=Y", rejection);
+    assertAnswers(buyer, request, rejection);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a repeat with PossResend and without OrderID equals a request for the later order",
-      withExceptions = AssertionError.class)
   void shouldStateFirstDaysOrderInFlaggedRepeatWithoutOrderId() {
     String rejection = "35=9|11=c|39=4|102=0|58=order_not_live|37=" + enterOrder();
     assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
-    String request = "35=F|11=c|41=a" + BUY;
+    String request = buyer.addTransactTime("35=F|11=c|41=a" + BUY);
     assertAnswers(buyer, request, rejection);
     closeFirstDay(false);
     enterOrder();
@@ -125,28 +119,28 @@ class FixRepeatTest extends FixScenario {
     "35=F" + BUY + ", 35=F|11=b|41=c" + BUY + ", 35=9",
     "35=G" + TERMS + ", 35=F|11=b|41=c" + BUY + ", 35=9"
   })
-  void shouldStateLiveOrderIfClosedDayUsedUpTheId(
+  void shouldAnswerUnknownIfClosedDayUsedUpTheIdOfRequestForLiveOrder(
       String fields, String earlierRequest, String earlierAnswer) {
     enterOrder();
     assertAnswers(buyer, earlierRequest, earlierAnswer);
     closeFirstDay(false);
-    String rejection = "35=9|58=cancelled_before_arrival|39=0|37=" + enterOrder();
+    enterOrder();
 
-    assertAnswers(buyer, fields + "|97=Y|11=c|41=a", rejection);
-    assertAnswers(buyer, fields + "|11=c|41=a" + OLD_TIME, rejection);
+    assertAnswers(buyer, fields + "|97=Y|11=c|41=a", UNKNOWN);
+    assertAnswers(buyer, fields + "|11=c|41=a" + OLD_TIME, UNKNOWN);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"35=G" + TERMS, "35=F" + BUY})
-  void shouldStateLiveOrderIfClosedDayRejectedEqualRequest(String fields) {
+  void shouldAnswerUnknownIfClosedDayRejectedEqualRequestWithOtherTransactTime(String fields) {
     enterOrder();
     assertAnswers(buyer, "35=F|11=b|41=a" + BUY, "150=4");
     String request = fields + "|11=c|41=a";
     assertAnswers(buyer, request, "35=9|39=4");
     closeFirstDay(false);
-    String laterOrderId = enterOrder();
+    enterOrder();
 
-    assertAnswers(buyer, request + "|97=Y", "35=9|39=0|37=" + laterOrderId);
+    assertAnswers(buyer, request + "|97=Y", UNKNOWN);
   }
 
   @Test
@@ -160,12 +154,9 @@ class FixRepeatTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a lookup finds only orders behind a reused ClOrdID, not rejected requests",
-      withExceptions = AssertionError.class)
   void shouldRepeatRejectionAfterReuseOfIdOfRejectedOrder() {
     assertAnswers(buyer, ORDER + "|97=Y", "150=8|103=8");
-    String request = "35=F|11=c|41=a" + BUY;
+    String request = buyer.addTransactTime("35=F|11=c|41=a" + BUY);
     String rejection = "35=9|11=c|37=NONE";
     assertAnswers(buyer, request, rejection);
     closeFirstDay(false);
@@ -182,13 +173,10 @@ class FixRepeatTest extends FixScenario {
     assertAnswers(buyer, request, rejection);
     closeFirstDay(false);
 
-    assertAnswers(buyer, request + "|97=Y", rejection + "; trading_day 1");
+    assertAnswers(buyer, request + "|97=Y", rejection);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shard stores that the ClOrdID is used up, but not the cause",
-      withExceptions = AssertionError.class)
   void shouldRepeatRejectionOfOrderIdAfterItsDayIsArchived() {
     String request = "35=F|11=c|41=a|37=" + enterOrder() + BUY;
     closeFirstDay(false);

@@ -1,5 +1,6 @@
 package com.rivanne.simulation;
 
+import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.InstrumentConfig;
@@ -14,8 +15,8 @@ import com.rivanne.protocol.FirmSet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
 class FixResendTest extends FixScenario {
@@ -62,15 +63,12 @@ class FixResendTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a session-level Reject uses up the request's MsgSeqNum without a confirmation",
-      withExceptions = AssertionError.class)
   void shouldAnswerOrderWhoseSessionRejectWasLost() {
     runFor(2);
     buyer.dropInput();
     buyer.clockError = Duration.ofMinutes(10);
     buyer.sendMessage("35=D|55=SIM0|11=a" + TERMS);
-    buyer.clockError = null;
+    buyer.clockError = Duration.ZERO;
     runFor(3);
 
     buyer.dropConnection(true);
@@ -78,6 +76,47 @@ class FixResendTest extends FixScenario {
     runFor(5);
 
     assertThat(buyer.received).as("answers to the order").isNotEmpty();
+    assertMessages(buyer.received, "35=3|372=D|373=10|97=Y");
+    expectMessages(buyer, () -> buyer.dropConnection(true));
+  }
+
+  @Test
+  void shouldRepeatMoreLostRejectsThanSessionStores() {
+    runFor(2);
+    buyer.dropInput();
+    int firstSequence = buyer.session.getExpectedSenderNum();
+    for (int index = 0; index < ORDER_COUNT; index++) {
+      // The first lacks Side, and the second OrderQty.
+      buyer.sendMessage("35=D|55=SIM0|40=2|44=10|11=a" + (index % 2 == 0 ? "|38=1" : "|54=1"));
+    }
+    runFor(6);
+
+    buyer.dropConnection(true);
+    runFor(5);
+
+    assertThat(buyer.received)
+        .map(message -> Integer.parseInt(getField(message, 45)) - firstSequence)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, ORDER_COUNT).boxed().toList());
+  }
+
+  @Test
+  void shouldNotExecuteResendOfCancelThatSessionRejected() {
+    assertAnswers(buyer, "35=D|55=SIM0|11=a" + TERMS, "150=0");
+    buyer.dropInput();
+    // Its unconfirmed answer makes the next Logon ask for the cancel too.
+    buyer.sendMessage("35=H|11=a|55=SIM0|54=1");
+    buyer.clockError = Duration.ofMinutes(-10);
+    buyer.sendMessage("35=F|11=c|41=a|55=SIM0|54=1");
+    buyer.clockError = Duration.ZERO;
+    runFor(3);
+
+    buyer.dropConnection(true);
+    runFor(5);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "35=|372="))
+        .contains("35=3|372=F");
+    assertAnswers(buyer, "35=H|11=a|55=SIM0|54=1", "150=I|39=0");
   }
 
   private void assertCancelIsReportedBehindRepeats(int repeatCount) {

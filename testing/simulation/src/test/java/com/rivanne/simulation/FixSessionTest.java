@@ -320,7 +320,7 @@ class FixSessionTest extends FixScenario {
     buyer.logonFields.put(7003, "NOW");
 
     expectMessages(
-        buyer, () -> buyer.setConnecting(true), "35=j|379=a|58=unknown: trading_day_archived");
+        buyer, () -> buyer.setConnecting(true), "35=j|379=a|58=unknown: trading_day_required");
     assertAnswers(other, "35=H|11=today|55=SIM0|54=1", "150=I|39=0");
   }
 

@@ -7,8 +7,8 @@ import com.rivanne.client.SessionGroup;
 import com.rivanne.cluster.Role;
 import com.rivanne.fix.FixLink;
 import com.rivanne.fix.FixSession;
-import com.rivanne.fix.SharedLimits;
-import com.rivanne.fix.Venue;
+import com.rivanne.fix.venue.SharedLimits;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.testkit.FixText;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.transport.EventLoop;
@@ -31,6 +31,7 @@ import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.UtcTimestampPrecision;
 import quickfix.field.BeginString;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
@@ -42,17 +43,20 @@ import quickfix.field.PossResend;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
-import quickfix.field.TestReqID;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
+import quickfix.field.converter.UtcTimestampConverter;
 
 /**
  * A stock QuickFIX/J initiator session with dictionary validation, connected to a {@link
  * FixSession} on a simulated gateway. It reconnects to a random gateway.
  */
 final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseable {
-  /** Follows every SendingTime, so that a request is of the current day. */
-  static final String TRANSACT_TIME = "20990101-00:00:00";
+  /** The default of {@link #parseFields}, which an engine replaces with its own time. */
+  static final String TRANSACT_TIME = "20250101-00:00:00";
+
+  // SendingTime must follow the real clock, but TransactTime can follow the simulated one.
+  private static final LocalDateTime TRANSACT_TIME_ORIGIN = LocalDateTime.of(2025, 6, 1, 0, 0);
 
   // The gateway accepts a SendingTime only within 120 s of the real time.
   private static final Duration MAX_CLOCK_DEVIATION = Duration.ofSeconds(80);
@@ -68,10 +72,11 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   List<SimulatedNode> gateways;
   // Null gives each connection its own limits.
   SharedLimits limits;
-  // Unless null, TransactTime is this long before SendingTime.
-  Duration requestAge;
-  // Unless null, SendingTime and TransactTime are this far ahead of the simulated time.
-  Duration clockError;
+  // How long before it is sent a request is created.
+  Duration requestAge = Duration.ZERO;
+  boolean transactTimeEqualsSendingTime;
+  // SendingTime and TransactTime are this far ahead of the simulated time.
+  Duration clockError = Duration.ZERO;
   boolean sendingTimeHasFraction = true;
   boolean transactTimeHasFraction = true;
   boolean sendsBeforeLogonAnswer;
@@ -90,7 +95,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   private int logonSequence;
   private int gapFilledCount;
   private boolean connecting = true;
-  private boolean roundTripCompleted;
 
   /** {@code enabledSettings} are names of QuickFIX/J's boolean settings. */
   SimulatedInitiator(
@@ -157,9 +161,12 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         new SessionGroup(loop),
         run.simulator().getClientPort(gateway.getId()),
         limits,
-        gateway.getGateway()::findDayStartNs,
-        gateway.getGateway().getRateExemptions(),
         "USD");
+  }
+
+  /** Adds the current TransactTime, so that sending the result again is a repeat. */
+  String addTransactTime(String fields) {
+    return fields + "|60=" + readTransactTime();
   }
 
   /** While there is no connection, the engine stores the message for a resend. */
@@ -263,7 +270,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     int sequence = Integer.parseInt(getField(message, MsgSeqNum.FIELD));
     if (getField(message, MsgType.FIELD).equals(MsgType.LOGON)) {
       logonSequence = sequence;
-      roundTripCompleted = false;
     }
     switch (getField(message, MsgType.FIELD)) {
       case MsgType.LOGON ->
@@ -281,7 +287,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
           message.getHeader().removeField(OrigSendingTime.FIELD);
         }
       }
-      case MsgType.HEARTBEAT -> roundTripCompleted |= message.isSetField(TestReqID.FIELD);
       case MsgType.REJECT -> sentRejects.add(message);
       default -> {}
     }
@@ -299,9 +304,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       header.setUtcTimeStamp(OrigSendingTime.FIELD, now.minusNanos(ageNs), sendingTimeHasFraction);
     } else {
       sendTimesNs.put(sequence, nowNs);
-      if (requestAge != null) {
-        message.setUtcTimeStamp(TransactTime.FIELD, now.minus(requestAge), transactTimeHasFraction);
-      }
     }
   }
 
@@ -330,11 +332,6 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     return gapFilledCount;
   }
 
-  /** Returns whether the engine has answered a TestRequest since its last Logon. */
-  boolean hasCompletedRoundTrip() {
-    return roundTripCompleted;
-  }
-
   SimulatedNode getGateway() {
     return cluster.getNodes().get(link.gatewayId);
   }
@@ -346,9 +343,19 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     header.setUtcTimeStamp(SendingTime.FIELD, now, sendingTimeHasFraction);
     if (header.isSetField(OrigSendingTime.FIELD)) {
       header.setUtcTimeStamp(OrigSendingTime.FIELD, now, sendingTimeHasFraction);
-    } else if (clockError != null && message.isSetField(TransactTime.FIELD)) {
-      message.setUtcTimeStamp(TransactTime.FIELD, now, true);
+    } else if (getField(message, TransactTime.FIELD).equals(TRANSACT_TIME)) {
+      message.setString(TransactTime.FIELD, readTransactTime());
     }
+  }
+
+  private String readTransactTime() {
+    LocalDateTime now =
+        transactTimeEqualsSendingTime
+            ? readClock()
+            : TRANSACT_TIME_ORIGIN.plusNanos(run.getTimeNs()).plus(clockError);
+    return UtcTimestampConverter.convert(
+        now.minus(requestAge),
+        transactTimeHasFraction ? UtcTimestampPrecision.MILLIS : UtcTimestampPrecision.SECONDS);
   }
 
   private LocalDateTime readClock() {
@@ -358,7 +365,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
       clockOrigin = clockOrigin.minus(deviation);
       now = now.minus(deviation);
     }
-    return clockError == null ? now : now.plus(clockError);
+    return now.plus(clockError);
   }
 
   private void runTick() {

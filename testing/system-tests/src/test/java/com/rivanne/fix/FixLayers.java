@@ -1,5 +1,12 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.message.FixFrameDecoder;
+import com.rivanne.fix.message.InvalidFieldException;
+import com.rivanne.fix.message.MessageParser;
+import com.rivanne.fix.session.FixEngine;
+import com.rivanne.fix.session.RecentMessages;
+import com.rivanne.fix.session.SessionOptions;
+import com.rivanne.fix.session.SessionState;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import quickfix.InvalidMessage;
@@ -41,6 +48,9 @@ public final class FixLayers implements FixEngine.Listener {
 
   @Override
   public void onOutput(String message) {}
+
+  @Override
+  public void onReject(Message reject) {}
 
   @Override
   public void onDisconnect() {

@@ -8,7 +8,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.rivanne.fix.FixLayers;
 import com.rivanne.fix.FixLink;
 import com.rivanne.fix.FixSession;
-import com.rivanne.fix.Venue;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.testkit.FixText;
 import io.netty.buffer.Unpooled;

@@ -11,8 +11,8 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
-import com.rivanne.fix.SharedLimits;
-import com.rivanne.fix.Venue;
+import com.rivanne.fix.venue.SharedLimits;
+import com.rivanne.fix.venue.Venue;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
@@ -103,8 +103,6 @@ final class MinimalCluster {
         new SessionGroup(clientLoop),
         simulator.getClientPort(GATEWAY_ID),
         new SharedLimits(16 << 20),
-        gateway::findDayStartNs,
-        gateway.getRateExemptions(),
         "USD");
   }
 

@@ -28,7 +28,6 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
-import com.rivanne.cluster.shard.DayRequest;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -197,7 +196,7 @@ class NodeProtocolFuzzTest {
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
 
       case DAY -> DayNotice.readFrom(frame);
-      case DAY_REQUEST -> DayRequest.readFrom(frame);
+
       case BATCH -> new RequestBatch().readFrom(frame);
       case RESULTS, REFUSAL -> new BatchReply().readFrom(frame).readResult(frame);
       case FEED_UPDATE -> FeedUpdate.readFrom(frame);

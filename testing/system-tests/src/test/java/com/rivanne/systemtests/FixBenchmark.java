@@ -3,7 +3,7 @@ package com.rivanne.systemtests;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.configuration.Address;
-import com.rivanne.fix.CustomTags;
+import com.rivanne.fix.message.CustomTags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -10,28 +10,10 @@ import com.rivanne.transport.Connection;
  *
  * @param tradingDay a day that every shard has opened
  * @param archivedSequence reports through this sequence can no longer be read
- * @param ageUs how long ago every shard had opened {@code tradingDay}, at least
- * @param shardDay the day that this shard has opened
- * @param shardAgeUs how long ago it opened that day, at least
- * @param uncertaintyUs by how much that age may exceed {@code shardAgeUs}; omitted on the wire if 0
  */
-public record DayNotice(
-    int shard,
-    int tradingDay,
-    long archivedSequence,
-    long ageUs,
-    int shardDay,
-    long shardAgeUs,
-    long uncertaintyUs) {
+public record DayNotice(int shard, int tradingDay, long archivedSequence) {
   public static DayNotice readFrom(ByteReader frame) {
-    return new DayNotice(
-        frame.readVarInt(),
-        frame.readVarInt(),
-        frame.readVarLong(),
-        frame.readVarLong(),
-        frame.readVarInt(),
-        frame.readVarLong(),
-        frame.hasRemaining() ? frame.readVarLong() : 0);
+    return new DayNotice(frame.readVarInt(), frame.readVarInt(), frame.readVarLong());
   }
 
   public void send(Connection connection) {
@@ -39,12 +21,6 @@ public record DayNotice(
     frame.writeVarInt(shard);
     frame.writeVarInt(tradingDay);
     frame.writeVarLong(archivedSequence);
-    frame.writeVarLong(ageUs);
-    frame.writeVarInt(shardDay);
-    frame.writeVarLong(shardAgeUs);
-    if (uncertaintyUs != 0) {
-      frame.writeVarLong(uncertaintyUs);
-    }
     connection.endFrame();
   }
 }

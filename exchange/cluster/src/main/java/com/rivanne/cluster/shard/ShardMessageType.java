@@ -43,8 +43,6 @@ public enum ShardMessageType {
   PRESENCE,
   /** Either direction: {@link FenceMessage}. */
   FENCE,
-  /** To the leader: {@link DayRequest}. */
-  DAY_REQUEST,
   /** Either direction: {@link PresenceBarrier}. */
   PRESENCE_BARRIER;
 

@@ -4,13 +4,10 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.limits.FirmThrottle;
 import com.rivanne.gateway.limits.GatewayLimits;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.transport.EventLoop;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /** What the components of one gateway event loop have in common. */
 public record LoopContext(
@@ -21,7 +18,6 @@ public record LoopContext(
     GatewayLimits limits,
     Authenticator authenticator,
     EpochTracker epochs,
-    Map<Long, Predicate<OrderRequest>> rateExemptions,
     MessageEncoder encoder,
     Activity activity) {
   /**

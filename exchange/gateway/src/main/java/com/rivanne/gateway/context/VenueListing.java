@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 public final class VenueListing {
   private final Consumer<ShardListing> publisher;
   private final ListingReconciler reconciler;
-  private final DayStarts dayStarts = new DayStarts();
+
   private ClusterConfig config;
   private ReferenceData referenceData;
   private Listener listener = (_, _) -> {};
@@ -58,11 +58,6 @@ public final class VenueListing {
   /** Thread-safe. */
   public int getTradingDay() {
     return tradingDay;
-  }
-
-  /** Thread-safe. */
-  public DayStarts getDayStarts() {
-    return dayStarts;
   }
 
   public void setDayListener(Runnable value) {

@@ -34,7 +34,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Decodes, authorizes and dispatches the messages of all clients of one loop. Loop-owned. */
 public final class SessionProtocol {
@@ -366,9 +365,7 @@ public final class SessionProtocol {
         // The firm can be added. The shard's rejection advances the stream past earlier attempts.
         refusal = Reason.NONE;
       }
-      if (refusal == Reason.NONE
-          && !permits.tryAdmitRequest(shard, request)
-          && !isRateExempt(request)) {
+      if (refusal == Reason.NONE && !permits.tryAdmitRequest(shard, request)) {
         refusal = Reason.RATE_LIMITED;
       }
       if (refusal == Reason.NONE) {
@@ -379,12 +376,6 @@ public final class SessionProtocol {
       if (refusal != Reason.NONE) {
         refuseRequest(shard, sequence, refusal);
       }
-    }
-
-    private boolean isRateExempt(OrderRequest request) {
-      Predicate<OrderRequest> exemption =
-          context.rateExemptions().get(session.getLogon().streamId());
-      return exemption != null && exemption.test(request);
     }
 
     private void refuseRequest(int shard, long sequence, Reason reason) {

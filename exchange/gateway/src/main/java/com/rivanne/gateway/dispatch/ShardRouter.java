@@ -9,7 +9,6 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
-import com.rivanne.cluster.shard.DayRequest;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -203,7 +202,7 @@ public final class ShardRouter implements MatchingLink.Listener {
         MarketMessage message = MarketMessage.readFrom(frame);
         getMarketFeed(message.shard()).onMessage(source, message);
       }
-      case DAY -> applyDay(source, DayNotice.readFrom(frame));
+      case DAY -> applyDay(DayNotice.readFrom(frame));
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
       case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
       case CONTROLS -> applyControls(ControlsNotice.readFrom(frame));
@@ -253,13 +252,8 @@ public final class ShardRouter implements MatchingLink.Listener {
     }
   }
 
-  private void applyDay(MatchingLink source, DayNotice notice) {
+  private void applyDay(DayNotice notice) {
     getShard(notice.shard()).feed().setArchivedSequence(notice.archivedSequence());
-    Connection connection = source.getConnection();
-    if (listing.getDayStarts().addNotice(notice, loop.getTimeNs()) && connection != null) {
-      // A pause or a partition may have delayed this notice, which would make the open later.
-      new DayRequest(notice.shard()).send(connection);
-    }
     listing.advanceTradingDay(notice.tradingDay());
   }
 

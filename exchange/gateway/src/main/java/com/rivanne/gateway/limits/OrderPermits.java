@@ -23,12 +23,13 @@ public final class OrderPermits {
   }
 
   /**
-   * Counts {@code request}, or returns false if it exceeds its firm's rate. Cancels always pass.
+   * Counts {@code request}, or returns false if it exceeds its firm's rate. A request that cannot
+   * create or replace an order always passes.
    */
   @SuppressWarnings("ReferenceEquality") // Each notice brings a new object.
   public boolean tryAdmitRequest(int shard, OrderRequest request) {
     List<FirmValues> currentRates = throttle.getMaxRates();
-    if (currentRates.isEmpty() || !request.hasTerms()) {
+    if (currentRates.isEmpty() || !request.mayEnterOrder()) {
       return true;
     }
     int firm = request.getFirm();

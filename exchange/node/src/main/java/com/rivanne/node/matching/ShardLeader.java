@@ -45,7 +45,6 @@ final class ShardLeader {
       Replica replica,
       long tenure,
       ShardState state,
-      OpenTracker opens,
       ShardConfig shardConfig) {
     EventLoop loop = context.loop();
     MatchingConfig config = context.config();
@@ -82,7 +81,7 @@ final class ShardLeader {
     this.timeCorrector = new TimeCorrector(loop, context.clock(), replica, state);
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
-    this.dayPublisher = new DayPublisher(context, opens, shard, state);
+    this.dayPublisher = new DayPublisher(shard, state);
     state.getHistory().setLiveSink(feeds);
     timeCorrector.checkTime();
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
@@ -117,10 +116,6 @@ final class ShardLeader {
     return commands;
   }
 
-  DayPublisher getDayPublisher() {
-    return dayPublisher;
-  }
-
   CheckpointProposer getCheckpoints() {
     return checkpoints;
   }
@@ -136,7 +131,6 @@ final class ShardLeader {
   void checkTime() {
     if (isCurrent()) {
       timeCorrector.checkTime();
-      dayPublisher.proposeOpenShift(replica);
     }
   }
 
@@ -174,7 +168,7 @@ final class ShardLeader {
       commands.onEntryApplied(index, entryTerm);
     }
     if (!awaited) {
-      dayPublisher.publishChanges(entryTerm == term);
+      dayPublisher.publishChanges();
       // A close of the day discards the searches that held requests wait for.
       pipeline.getAdmission().requestResume();
     }

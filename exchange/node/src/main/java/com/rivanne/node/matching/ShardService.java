@@ -4,7 +4,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
-import com.rivanne.cluster.shard.DayRequest;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
@@ -134,7 +133,7 @@ final class ShardService implements Acceptor {
         case PING -> onPing(frame);
         case FENCE -> onFenceMessage(FenceMessage.readFrom(frame));
         case CHECKPOINT_REQUEST -> onCheckpointRequest(CheckpointRequest.readFrom(frame));
-        case DAY_REQUEST -> onDayRequest(DayRequest.readFrom(frame));
+
         case MARKET -> onMarketMessage(MarketMessage.readFrom(frame));
         case PRESENCE ->
             presence.applyUpdate(connection.getPeerNodeId(), PresenceUpdate.readFrom(frame));
@@ -206,13 +205,6 @@ final class ShardService implements Acceptor {
       GatewayChannel channel = findChannel(request.shard());
       if (channel != null) {
         channel.getLeader().getCheckpoints().proposeSwap(connection, request);
-      }
-    }
-
-    private void onDayRequest(DayRequest request) {
-      GatewayChannel channel = findChannel(request.shard());
-      if (channel != null) {
-        channel.getLeader().getDayPublisher().sendNotice(connection);
       }
     }
 

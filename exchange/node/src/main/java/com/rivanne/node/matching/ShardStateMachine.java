@@ -31,7 +31,6 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   private final MovableExecutor executor;
   private final Replica replica;
   private final ShardState state;
-  private final OpenTracker opens;
   // The context of the event loop that owns this shard now.
   private MatchingContext context;
   private @Nullable ShardLeader leader;
@@ -44,7 +43,6 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     this.executor = executor;
     this.replica = replica;
     this.state = state;
-    opens = new OpenTracker(state, context.loop().getTimeNs());
   }
 
   /** Gateways see a move as a change of leader, and send their unanswered batches again. */
@@ -81,7 +79,6 @@ final class ShardStateMachine implements StateMachine, SealableShard {
         leader == null
             ? state.applyEntry(payload, ResultListener.DISCARD)
             : leader.applyEntry(index, term, payload);
-    opens.recordOpens(context, /* isOwnProposal= */ false);
     if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
       context.sealer().onShardChange(this);
     }
@@ -97,7 +94,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
       ShardConfig shardConfig =
           ShardConfig.forShard(context.cluster(), replica.getGroupId(), context.config().limits());
       lastTenure = LeadershipNotice.getNextTenure(replica.getTerm(), lastTenure);
-      leader = new ShardLeader(context, replica, lastTenure, state, opens, shardConfig);
+      leader = new ShardLeader(context, replica, lastTenure, state, shardConfig);
       context.shardService().addLeader(leader);
       context
           .operatorServices()

@@ -1,0 +1,140 @@
+package com.rivanne.fix.session;
+
+import com.rivanne.client.ClientSession;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.wire.Checkpoint;
+import com.rivanne.protocol.wire.SwapCheckpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link SessionState} in a checkpoint of the cluster. Each save is a compare-and-set, so
+ * the connection that logged on last owns the session, and an earlier one fails its next save. One
+ * operation is in flight at a time, and is repeated until it is answered. Owned by the event loop.
+ */
+public final class StateStore {
+  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  public interface Listener {
+    void onLoad(SessionState state);
+
+    void onSave(SessionState state);
+
+    /** Another connection has saved the session since this one loaded or saved it. */
+    void onConflict();
+
+    void onStoreFailure(String cause);
+  }
+
+  private final EventLoop loop;
+  private final String name;
+  private final Listener listener;
+  private ClientSession client;
+  private long version = SwapCheckpoint.READ_ONLY;
+  private @Nullable SwapCheckpoint operation;
+  private long sentAtNs;
+  private @Nullable SessionState savingState;
+  private @Nullable SessionState queuedState;
+
+  public StateStore(EventLoop loop, ClientSession client, String name, Listener listener) {
+    this.loop = loop;
+    this.client = client;
+    this.name = name;
+    this.listener = listener;
+  }
+
+  /** Continues on {@code newClient}, which repeats the operation in flight. */
+  public void setClient(ClientSession newClient) {
+    client = newClient;
+    if (operation != null) {
+      sendOperation(operation);
+    }
+  }
+
+  public boolean isIdle() {
+    return operation == null;
+  }
+
+  public void loadState() {
+    sendOperation(new SwapCheckpoint(name, SwapCheckpoint.READ_ONLY, new byte[0]));
+  }
+
+  public void saveState(SessionState state) {
+    if (operation != null) {
+      queuedState = state;
+      return;
+    }
+    ByteWriter value = new ByteWriter();
+    // A nonce, by which the answer to a repeated operation shows whether the first one succeeded.
+    value.writeLong(loop.getRandom().nextLong());
+    state.writeTo(value);
+    SessionState shorterState =
+        value.getLength() > SwapCheckpoint.MAX_VALUE_BYTES ? state.shrinkState() : null;
+    if (shorterState != null) {
+      saveState(shorterState);
+    } else {
+      savingState = state;
+      queuedState = null;
+      sendOperation(new SwapCheckpoint(name, version, value.toByteArray()));
+    }
+  }
+
+  public void onTick() {
+    if (operation != null && loop.getTimeNs() - sentAtNs >= RETRY_INTERVAL_NS) {
+      sendOperation(operation);
+    }
+  }
+
+  public void onCheckpoint(Checkpoint current) {
+    SwapCheckpoint answered = operation;
+    if (answered == null || (current.version() <= version && !current.limitReached())) {
+      return;
+    }
+    SessionState state = savingState;
+    operation = null;
+    savingState = null;
+    if (current.limitReached()) {
+      listener.onStoreFailure(
+          "too many sessions are stored; log on with a SenderCompID that was used before");
+    } else if (state == null) {
+      version = current.version();
+      decodeValue(current.value());
+    } else if (Arrays.equals(current.value(), answered.value())) {
+      version = current.version();
+      if (queuedState != null) {
+        saveState(queuedState);
+      }
+      listener.onSave(state);
+    } else {
+      // The version stays stale, so that every later save fails too.
+      listener.onConflict();
+    }
+  }
+
+  private void decodeValue(byte[] value) {
+    SessionState state = SessionState.INITIAL;
+    try {
+      if (value.length > 0) {
+        ByteReader reader = new ByteReader(value);
+        reader.skipBytes(Long.BYTES);
+        state = SessionState.readFrom(reader);
+        state.validateFields(client.getLogon().referenceData().getShardCount());
+      }
+    } catch (MalformedDataException e) {
+      listener.onStoreFailure(
+          "checkpoint '" + name + "' is not that of a FIX session: " + e.getMessage());
+      return;
+    }
+    listener.onLoad(state);
+  }
+
+  private void sendOperation(SwapCheckpoint swap) {
+    operation = swap;
+    sentAtNs = loop.getTimeNs();
+    client.swapCheckpoint(swap);
+  }
+}

@@ -1,0 +1,35 @@
+package com.rivanne.fix.venue;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ClientSession;
+import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** How the FIX sessions of one event loop reach their gateway. */
+public record Venue(
+    EventLoop loop,
+    SessionGroup sessions,
+    Endpoint.ClientPort gateway,
+    SharedLimits limits,
+    String currency) {
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  public ClientSession openSession(String token, ClientOptions options, SessionListener listener) {
+    return sessions.openSession(List.of(gateway), token, options, listener);
+  }
+
+  /** Runs {@code attempt} after a short delay, unless {@code session} has been closed by then. */
+  public void scheduleRetry(ClientSession session, Runnable attempt) {
+    loop.schedule(
+        RETRY_DELAY_NS,
+        () -> {
+          if (!session.isClosed()) {
+            attempt.run();
+          }
+        });
+  }
+}
