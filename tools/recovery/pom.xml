@@ -16,5 +16,9 @@
       <groupId>com.rivanne</groupId>
       <artifactId>rivanne-operator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-settlement</artifactId>
+    </dependency>
   </dependencies>
 </project>

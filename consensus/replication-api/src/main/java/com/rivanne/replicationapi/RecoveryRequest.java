@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * One step of the recovery from a lost majority, answered with a {@link RecoveryResponse}.
  *
- * @param round for the last three steps, a number above that of every earlier recovery of the group
+ * @param round from {@link Step#FENCE} to {@link Step#FORCE_LEADERSHIP}, a number above that of every earlier recovery of the group
  * @param lastLogTerm for {@link Step#FORCE_LEADERSHIP}, the end of the log that was examined, with
  *     {@code lastLogIndex}
  * @param encodedTarget for {@link Step#FORCE_LEADERSHIP}, how far the state machine must advance
@@ -28,7 +28,7 @@ public record RecoveryRequest(
     long keptIndex,
     long keptOutputCount,
     List<Integer> voterIds) {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   // More elections than the lost replicas can have held without the others noticing.
   private static final long TERMS_PER_ROUND = 1_000_000;
 
@@ -36,7 +36,7 @@ public record RecoveryRequest(
   public enum Step {
     /** Has no effect. */
     DESCRIBE_LOG,
-    /** Reads a leader's applied position. */
+    /** Reads a leader's applied position; that of its whole log if it takes {@link #APPEND}. */
     READ_POSITION,
     /** Makes a leader resign, and so forget what it has not proposed. */
     RESIGN,
@@ -53,10 +53,21 @@ public record RecoveryRequest(
      */
     FENCE_CUTS,
     /** Makes a leaderless replica the leader, so that its log becomes the group's history. */
-    FORCE_LEADERSHIP
+    FORCE_LEADERSHIP,
+    /**
+     * Has a leader that needs them propose the entries that {@code encodedTarget} lists, if its log
+     * ends at {@code lastLogTerm} and {@code lastLogIndex}.
+     */
+    APPEND
   }
 
-  /** Creates the request for any step but {@link Step#FORCE_LEADERSHIP}. */
+  public static RecoveryRequest forAppend(
+      int groupId, long lastLogTerm, long lastLogIndex, byte[] encodedEntries) {
+    return new RecoveryRequest(
+        Step.APPEND, groupId, 0, lastLogTerm, lastLogIndex, encodedEntries, 0, 0, List.of());
+  }
+
+  /** Creates the request for a step before {@link Step#FORCE_LEADERSHIP}. */
   public RecoveryRequest(Step step, int groupId, long round) {
     this(step, groupId, round, 0, 0, new byte[0], 0, 0, List.of());
   }

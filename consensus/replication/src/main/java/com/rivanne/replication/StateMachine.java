@@ -122,6 +122,11 @@ public interface StateMachine {
     return List.of();
   }
 
+  /** Returns whether a forced recovery is unfinished, and its operator supplies the next entries. */
+  default boolean needsOperatorEntries() {
+    return false;
+  }
+
   /**
    * Has this leader, and every later one, ignore cuts that were announced before {@code minTerm} of
    * the announcing group.

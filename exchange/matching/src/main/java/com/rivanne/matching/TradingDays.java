@@ -266,6 +266,11 @@ public final class TradingDays {
         usedIdRejections.removeArchivedRequests(schedule.archivedDay());
       }
       firstRetainedDay = schedule.archivedDay() + 1;
+      if (schedule.archivedDay() > history.getDays().getArchivedDay()) {
+        history.getDays().listCloses().stream()
+            .filter(close -> close.closingDay() <= schedule.archivedDay())
+            .forEach(epochs::archiveDay);
+      }
       history.getDays().archiveThrough(schedule.archivedDay());
     }
     return true;

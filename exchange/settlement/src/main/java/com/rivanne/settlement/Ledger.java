@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * range, or whose rows differ from the shards' digests.
  */
 public final class Ledger {
-  private static final int SNAPSHOT_VERSION = 4;
+  private static final int SNAPSHOT_VERSION = 5;
 
   private final Consumer<SettledEpoch> epochConsumer;
   private final NavigableMap<Integer, FillTotals> totalsByShard = new TreeMap<>();
@@ -43,6 +43,7 @@ public final class Ledger {
   private long digest;
   private ClientAccess access = ClientAccess.INITIAL;
   private long settledEpoch;
+  private long rebuildEpoch;
   private EpochHash hash = EpochHash.INITIAL;
   private StagedEpoch staged = new StagedEpoch(0, 0);
 
@@ -63,6 +64,11 @@ public final class Ledger {
 
   public long getSettledEpoch() {
     return settledEpoch;
+  }
+
+  /** Returns whether the ledger lacks epochs that have settled; see {@link LedgerEntry.Rebuild}. */
+  public boolean isRebuilding() {
+    return settledEpoch < rebuildEpoch;
   }
 
   /** Returns the hash of the last settled epoch with fills. */
@@ -98,7 +104,7 @@ public final class Ledger {
     totalsByShard.forEach(
         (shard, totals) -> listed.add(totals.toPositionTotals(shard, settledEpoch)));
     return new SettlementPosition(
-        settledEpoch, settledEpoch, listed, getCalendar(), calendar.getNextSchedule());
+        settledEpoch, settledEpoch, listed, getCalendar(), calendar.getNextSchedule(), List.of(), List.of(), rebuildEpoch);
   }
 
   /** Returns the totals of the settled fills of {@code shard}. */
@@ -149,6 +155,11 @@ public final class Ledger {
         access = access.applyChange(change.change());
         yield null;
       }
+      case LedgerEntry.Rebuild rebuild -> {
+        rebuildEpoch = rebuild.lastEpoch();
+        staged = new StagedEpoch(0, 0);
+        yield null;
+      }
       case LedgerEntry.ChangeDay change -> {
         calendar.applyCommand(change.command(), settledEpoch);
         yield null;
@@ -163,6 +174,7 @@ public final class Ledger {
     header.writeVarInt(clusterVersion);
     header.writeLong(digest);
     access.writeTo(header);
+    header.writeVarLong(rebuildEpoch);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
     header.writeVarInt(totalsByShard.size());
@@ -193,6 +205,7 @@ public final class Ledger {
       ledger.digest = reader.readLong();
       ledger.access = ClientAccess.readFrom(reader);
     }
+    ledger.rebuildEpoch = snapshotVersion >= 5 ? reader.readVarLong() : 0;
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {

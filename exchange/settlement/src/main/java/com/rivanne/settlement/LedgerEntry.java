@@ -42,6 +42,7 @@ public sealed interface LedgerEntry {
           new ChangeCredentials(ListCodec.readList(reader, CredentialChange::readFrom));
       case ChangeAccess.TYPE -> new ChangeAccess(ClientAccess.readFrom(reader));
       case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
+      case Rebuild.TYPE -> new Rebuild(reader.readVarLong());
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
   }
@@ -97,6 +98,20 @@ public sealed interface LedgerEntry {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarInt(clusterVersion);
+    }
+  }
+
+  /**
+   * Has the ledger take the epochs through {@code lastEpoch} from the operator's forced recovery,
+   * and discards the chunks of an unfinished epoch.
+   */
+  record Rebuild(long lastEpoch) implements LedgerEntry {
+    private static final int TYPE = 7;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(lastEpoch);
     }
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
@@ -94,11 +93,11 @@ public final class SealHistory {
     }
   }
 
-  /** Returns the position of {@code shard}, given that this history starts at its settled epoch. */
-  public SettlementPosition toPosition(int shard, DaySchedule schedule) {
+  /** Returns the totals at the first epoch and at each later change. */
+  List<SettlementPosition.Totals> listTotals(int shard) {
     List<SettlementPosition.Totals> listed = new ArrayList<>();
     totalsByEpoch.forEach((epoch, totals) -> listed.add(totals.toPositionTotals(shard, epoch)));
-    return new SettlementPosition(getFirstEpoch(), sealedEpoch, listed, schedule);
+    return listed;
   }
 
   public void writeTo(ByteWriter writer) {

@@ -33,7 +33,7 @@ public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
   public static final int MAX_LAG_EPOCHS = Limits.MAX_LAG_EPOCHS;
 
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 3;
   private static final int MAX_SPARE_BUFFERS = 2;
 
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
@@ -50,6 +50,7 @@ public final class ShardEpochs {
   // Lower bound on the ledger's settled epoch, so a stale value can only cause a refusal.
   private long settledEpoch;
   private long minLedgerTerm;
+  private SealArchive archive = SealArchive.EMPTY;
 
   /** Returns the epoch of the next fill. */
   public long getOpenEpoch() {
@@ -124,6 +125,7 @@ public final class ShardEpochs {
       unsettledDeltas.put(getOpenEpoch(), createOpenDelta(openFills));
       unsharedEpochs.add(getOpenEpoch());
       sealedTotals = sealedTotals.addFills(openFillCount, openDigest, lastFillTerm);
+      archive = archive.withSealedEpoch(getOpenEpoch(), lastFillTerm);
       int expectedBytes = openFills.getLength() + openFills.getLength() / 8;
       openFills =
           spareBuffers.isEmpty() ? new ByteWriter(expectedBytes) : spareBuffers.removeLast();
@@ -157,15 +159,25 @@ public final class ShardEpochs {
     return new SealHistory(totalsByEpoch, sealedEpoch);
   }
 
-  /** Returns the position of {@code shard}, with the fills of its open epoch. */
-  public SettlementPosition getPosition(int shard, DaySchedule schedule) {
-    SettlementPosition sealed = getHistoryFrom(settledEpoch).toPosition(shard, schedule);
-    List<SettlementPosition.Totals> totals = new ArrayList<>(sealed.totals());
+  /** Call once the day of {@code close} is archived. Idempotent. */
+  public void archiveDay(DaySchedule close) {
+    archive = archive.withArchivedDay(close);
+  }
+
+  /**
+   * Returns the position of {@code shard}, with the fills of its open epoch.
+   *
+   * @param retainedCloses the closes that the shard's history has
+   */
+  public SettlementPosition getPosition(
+      int shard, DaySchedule schedule, List<DaySchedule> retainedCloses) {
+    List<SettlementPosition.Totals> totals =
+        new ArrayList<>(getHistoryFrom(settledEpoch).listTotals(shard));
     totals.add(
         sealedTotals
             .addFills(openFillCount, openDigest, lastFillTerm)
             .toPositionTotals(shard, getOpenEpoch()));
-    return new SettlementPosition(settledEpoch, sealedEpoch, totals, schedule);
+    return SettlementPosition.ofShard(settledEpoch, sealedEpoch, totals, schedule, archive.mergeCloses(retainedCloses), archive.fillTerms());
   }
 
   public Snapshot captureSnapshot() {
@@ -178,7 +190,8 @@ public final class ShardEpochs {
         lastFillTerm,
         sealedTotals,
         List.copyOf(unsettledDeltas.values()),
-        createOpenDelta(fills));
+        createOpenDelta(fills),
+ archive);
   }
 
   /** Restores the output of {@link Snapshot#writeTo}. */
@@ -197,6 +210,7 @@ public final class ShardEpochs {
     epochs.openFillCount = openDelta.fillCount();
     epochs.openDigest = openDelta.digest();
     epochs.openFills.writeBytes(openDelta.fills());
+    epochs.archive = version >= 3 ? SealArchive.readFrom(reader) : SealArchive.EMPTY;
     return epochs;
   }
 
@@ -221,7 +235,8 @@ public final class ShardEpochs {
       long lastFillTerm,
       FillTotals sealedTotals,
       List<ShardDelta> unsettledDeltas,
-      ShardDelta openDelta) {
+      ShardDelta openDelta,
+ SealArchive archive) {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(SNAPSHOT_VERSION);
       writer.writeVarLong(minLedgerTerm);
@@ -230,6 +245,7 @@ public final class ShardEpochs {
       sealedTotals.writeTo(writer);
       ListCodec.writeList(writer, unsettledDeltas, ShardDelta::writeTo);
       openDelta.writeTo(writer);
+      archive.writeTo(writer);
     }
   }
 }

@@ -3,7 +3,6 @@ package com.rivanne.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -53,10 +52,10 @@ class SealHistoryTest {
     SealHistory deposed = createReportInTerm(1, 0, 5);
     history.mergeReport(7, createReportInTerm(2, 0, 5));
 
-    assertThat(history.toPosition(7, DaySchedule.NONE))
-        .isEqualTo(createReportInTerm(2, 0, 5).toPosition(7, DaySchedule.NONE));
-    assertThat(history.toPosition(7, DaySchedule.NONE).getTotals(7, 1))
-        .isNotEqualTo(deposed.toPosition(7, DaySchedule.NONE).getTotals(7, 1));
+    assertThat(history.listTotals(7))
+        .isEqualTo(createReportInTerm(2, 0, 5).listTotals(7));
+    assertThat(history.findTotals(1))
+        .isNotEqualTo(deposed.findTotals(1));
     assertDivergence(deposed);
   }
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of an idle venue, and recoveries from a survivor that missed only empty epochs. */
 class IdleRecoveryTest {
@@ -75,7 +74,7 @@ class IdleRecoveryTest {
 
     assertThat(checkReaders().reports())
         .containsAll(getLiveReports())
-        .anyMatch(report -> OrderIds.getReportSequence(report.orderId()) > 1L << 47);
+        .anyMatch(report -> OrderIds.getReportSequence(report.orderId()) > 1L << 48);
     closeDay(1);
     assertThat(scenario.archiveNextDay().isPassed()).isTrue();
   }
@@ -145,24 +144,8 @@ class IdleRecoveryTest {
     assertThat(checkReaders().reports()).containsExactlyInAnyOrderElementsOf(getLiveReports());
   }
 
-  @Test
-  void shouldRefuseALedgerThatMissedTheClosesOfTwoArchivedDays() {
-    assertThat(planLedgerThatMissedTwoArchivedDays().refusals())
-        .singleElement()
-        .asString()
-        .contains("but shards saw epoch");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Shards forget the closes before that of the last archived day",
-      withExceptions = AssertionError.class)
-  void shouldRecoverALedgerThatMissedTheClosesOfTwoArchivedDays() {
-    assertThat(planLedgerThatMissedTwoArchivedDays().refusals()).isEmpty();
-  }
-
   @ParameterizedTest
-  @CsvSource({"0, 1, 0", "0, 1, 1", "0, 2, 0", "0, 3, 1", "1, 3, 2", "2, 4, 0"})
+  @CsvSource({"0, 1, 0", "0, 1, 1", "0, 2, 0", "0, 3, 1", "1, 3, 2", "2, 4, 0", "0, 2, 2", "0, 4, 3"})
   void shouldRecoverALedgerThatMissedDayCloses(int knownDay, int lastDay, int archivedDay) {
     IntStream.rangeClosed(1, knownDay).forEach(this::closeDay);
     stopSurvivors(LEDGER);
@@ -204,18 +187,6 @@ class IdleRecoveryTest {
     archiveDays(3);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An epoch's hash covers Raft terms that the shards discard once it has settled",
-      withExceptions = AssertionError.class)
-  void shouldRecoverALedgerThatMissedFills() {
-    scenario.getMembers(LEDGER).subList(0, 2).forEach(SimulatedNode::losePower);
-    scenario.runFor(Duration.ofSeconds(5));
-    wipeMajority(LEDGER);
-
-    assertThat(scenario.createRecovery().createPlan().refusals()).isEmpty();
-  }
-
   /** Requires that the audit and new readers of market data, reports and nets are served. */
   private Subscription checkReaders() {
     Subscription history = scenario.auditAndReadHistory();
@@ -224,15 +195,6 @@ class IdleRecoveryTest {
     scenario.waitUntil(() -> readers.areBooksCurrent(history.reports()));
     readers.checkTrades(history.reports());
     return history;
-  }
-
-  private RecoveryPlan planLedgerThatMissedTwoArchivedDays() {
-    stopSurvivors(LEDGER);
-    closeDay(1);
-    closeDay(2);
-    archiveDays(2);
-    wipeMajority(LEDGER);
-    return scenario.createRecovery().createPlan();
   }
 
   private void archiveDays(int dayCount) {

@@ -58,16 +58,15 @@ class LostMajorityTest {
   }
 
   @Test
-  void shouldRecoverTheLedgerOrRefuseButNeverReviseAnEpoch() {
+  void shouldRecoverTheLedgerAndNeverReviseAnEpoch() {
     assertThat(runSeeds(scenario -> loseMajority(scenario, LEDGER)))
-        .containsKey(Outcome.LOST_NOTHING)
-        .doesNotContainKey(Outcome.LOST_REPORTS);
+        .containsOnlyKeys(Outcome.LOST_NOTHING);
   }
 
   @Test
-  void shouldRefuseIfTheLostLedgerReplicasHadSettledFurtherEpochs() {
+  void shouldLoseNothingIfTheLostLedgerReplicasHadSettledFurtherEpochs() {
     assertThat(runSeed(1, scenario -> loseMajority(scenario, LEDGER, Duration.ofSeconds(3))))
-        .isEqualTo(Outcome.REFUSED);
+        .isEqualTo(Outcome.LOST_NOTHING);
   }
 
   @Test

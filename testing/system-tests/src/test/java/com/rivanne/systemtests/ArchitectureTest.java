@@ -150,7 +150,7 @@ class ArchitectureTest {
           web,            codec|protocol|transport|replicationapi|cluster|client|gateway|operator|orderfields
           orderfields,    protocol|client
           audit,          codec|protocol|transport|replicationapi|cluster|operator
-          recovery,       codec|protocol|transport|replicationapi|cluster|operator
+          recovery,       codec|protocol|transport|replicationapi|cluster|operator|settlement
           verification,   codec|protocol|transport|client
           console,        console
           collections,    protocol

@@ -9,6 +9,7 @@ import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.recovery.RecoveryPlan.Survivor;
@@ -20,10 +21,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Restarts the groups in which a majority has lost its data, each from its most complete replica,
@@ -34,11 +34,16 @@ public final class MajorityRecovery {
   private static final Comparator<RecoveryResponse> LOG_ORDER =
       Comparator.comparingLong(RecoveryResponse::lastLogTerm)
           .thenComparingLong(RecoveryResponse::lastLogIndex);
+  private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
 
   private final RecoveryClient client;
+  private final ClusterHistory history;
+  private final FutureWaiter waiter;
 
   public MajorityRecovery(OperatorSession session, FutureWaiter waiter, Duration stepTimeout) {
     client = new RecoveryClient(session, waiter, stepTimeout);
+    history = new ClusterHistory(session, stepTimeout);
+    this.waiter = waiter;
   }
 
   /** Examines the cluster without changing any group's history. */
@@ -46,11 +51,13 @@ public final class MajorityRecovery {
     ClusterStatus status = client.collectStatus();
     List<GroupView> lostShards =
         status.getShards().stream().filter(GroupView::isMajorityLost).toList();
-    if (!status.getLedger().isMajorityLost()) {
+    long rebuildEpoch = readRebuildEpoch(status);
+    if (!status.getLedger().isMajorityLost() && rebuildEpoch == 0) {
       return lostShards.isEmpty() ? createEmptyPlan(List.of()) : planShards(status, lostShards);
     }
     if (lostShards.isEmpty()) {
-      return planLedger(status);
+      return rebuildEpoch == 0
+ ? planLedger(status) : new RecoveryPlan(List.of(), rebuildEpoch, List.of());
     }
     return createEmptyPlan(
         List.of(
@@ -91,8 +98,7 @@ public final class MajorityRecovery {
               new RecoveryTarget(
                       position.sealedEpoch(),
                       plan.settledEpoch(),
-                      survivor.calendar(),
-                      survivor.earlierCloses())
+                      survivor.calendar())
                   .encode(),
               survivor.keptIndex(),
               position.getTotals(groupId, plan.settledEpoch()).fillCount(),
@@ -101,6 +107,73 @@ public final class MajorityRecovery {
     for (Survivor survivor : plan.survivors()) {
       client.runStepOnLeader(createRequest(Step.READ_POSITION, survivor.groupId()), 0);
     }
+    if (plan.continuesRebuild()
+        || plan.survivors().stream()
+            .anyMatch(
+                survivor ->
+                    survivor.groupId() == LEDGER
+                        && survivor.decodePosition().settledEpoch() < plan.settledEpoch())) {
+      rebuildLedger(plan.settledEpoch());
+    }
+  }
+
+  /** Returns the last epoch of an unfinished rebuild of the ledger, or 0. */
+  private long readRebuildEpoch(ClusterStatus status) {
+    if (status.getLedger().findLeader().isEmpty()) {
+      return 0;
+    }
+    SettlementPosition ledger = readPosition(LEDGER);
+    return ledger.isRebuilding() ? ledger.rebuildEpoch() : 0;
+  }
+
+  private void rebuildLedger(long lastEpoch) {
+    long highestEpoch = 0;
+    for (int attemptCount = 1; attemptCount <= MAX_ATTEMPTS_WITHOUT_PROGRESS; attemptCount++) {
+      RecoveryResponse logEnd = LedgerRebuild.readLogEnd(client, lastEpoch);
+      SettlementPosition ledger = SettlementPosition.decode(logEnd.encodedPosition());
+      if (ledger.settledEpoch() >= lastEpoch) {
+        return;
+      }
+      if (ledger.settledEpoch() > highestEpoch) {
+        highestEpoch = ledger.settledEpoch();
+        attemptCount = 0;
+      }
+      if (tryRebuild(logEnd, ledger)) {
+        return;
+      }
+    }
+    throw new OperatorException(
+        "the ledger took no epoch after %d; check 'rivanne status' and run 'rivanne recover' again"
+            .formatted(highestEpoch));
+  }
+
+  private boolean tryRebuild(RecoveryResponse logEnd, SettlementPosition ledger) {
+    List<SettlementPosition> shards = readShardPositions();
+    var epochs = new MissedEpochs(history, waiter, ledger, shards, ledger.rebuildEpoch());
+    if (!epochs.getIncompleteShards().isEmpty()) {
+      throw new OperatorException(
+          "shards %s lack fills after epoch %d"
+              .formatted(epochs.getIncompleteShards(), ledger.settledEpoch()));
+    }
+    try {
+      new LedgerRebuild(client, logEnd, epochs).appendMissedEntries(findFurthest(shards));
+      return true;
+    } catch (LedgerRebuild.LogChangedException _) {
+      return false;
+    }
+  }
+
+  private List<SettlementPosition> readShardPositions() {
+    return IntStream.range(0, history.getShardCount()).mapToObj(this::readPosition).toList();
+  }
+
+  private SettlementPosition readPosition(int groupId) {
+    return SettlementPosition.decode(
+        client.runStepOnLeader(createRequest(Step.READ_POSITION, groupId), 0).encodedPosition());
+  }
+
+  private static SettlementPosition findFurthest(List<SettlementPosition> shards) {
+    return Collections.max(shards, Comparator.comparingLong(SettlementPosition::settledEpoch));
   }
 
   /**
@@ -135,9 +208,12 @@ public final class MajorityRecovery {
     RecoveryResponse response =
         client.runStepOnLeader(createRequest(Step.READ_POSITION, LEDGER), resignedTerm + 1);
     SettlementPosition ledger = SettlementPosition.decode(response.encodedPosition());
+    if (ledger.isRebuilding()) {
+      return createEmptyPlan(List.of("the recovery of the ledger is unfinished"));
+    }
     List<Survivor> survivors =
         lostShards.stream()
-            .map(shard -> selectSurvivor(status, shard, ledger.calendar(), List.of()))
+            .map(shard -> selectSurvivor(status, shard, ledger.calendar()))
             .toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
@@ -164,46 +240,28 @@ public final class MajorityRecovery {
   }
 
   /**
-   * An epoch is a pure function of the shards' deltas. One that the survivor lacks therefore
-   * settles again with the same rows and hash, provided that every shard still has its delta.
-   * Epochs without fills need none.
+   * An epoch is a pure function of the shards' fills. One that the survivor lacks therefore settles
+   * again with the same rows and hash: from the shards' deltas, or else from their histories.
    */
   private RecoveryPlan planLedger(ClusterStatus status) {
     List<String> refusals = findUnresponsiveReplicas(status, List.of(status.getLedger()));
-    Map<Integer, SettlementPosition> positionsByShard = new TreeMap<>();
     for (GroupView shard : status.getShards()) {
-      Optional<NodeConfig> leader = shard.findLeader();
-      if (leader.isEmpty()) {
+      if (shard.findLeader().isEmpty()) {
         refusals.add(
             GroupNames.getDisplayName(shard.groupId())
                 + " has no leader, so its deltas are unknown");
-      } else {
-        var response =
-            client.runStep(leader.get(), createRequest(Step.READ_POSITION, shard.groupId()));
-        positionsByShard.put(
-            shard.groupId(), SettlementPosition.decode(response.encodedPosition()));
       }
     }
     if (!refusals.isEmpty()) {
       return createEmptyPlan(refusals);
     }
-    SettlementPosition furthest =
-        Collections.max(
-            positionsByShard.values(), Comparator.comparingLong(SettlementPosition::settledEpoch));
-    Survivor survivor =
-        selectSurvivor(
-            status,
-            status.getLedger(),
-            new TradingCalendar(List.of(), furthest.schedule()),
-            furthest.listEarlierCloses());
+    List<SettlementPosition> shards = readShardPositions();
+    SettlementPosition furthest = findFurthest(shards);
+    Survivor survivor = selectSurvivor(status, status.getLedger(), TradingCalendar.INITIAL);
     SettlementPosition ledger = survivor.decodePosition();
     long epoch = ledger.settledEpoch();
     long discardedEpoch = furthest.settledEpoch();
-    boolean lacksOnlyEmptyEpochs =
-        epoch > 0
-            && canRepeatDayCommands(ledger, furthest)
-            && hasEqualTotals(ledger, positionsByShard, discardedEpoch);
-    if (epoch < discardedEpoch && !lacksOnlyEmptyEpochs) {
+    if (epoch < discardedEpoch && !canRebuild(ledger, shards)) {
       refusals.add(
           "the best copy of the ledger, on %s, ends after epoch %d, but shards saw epoch %d settle"
               .formatted(survivor.node().name(), epoch, discardedEpoch));
@@ -211,10 +269,17 @@ public final class MajorityRecovery {
     return new RecoveryPlan(List.of(survivor), Math.max(epoch, discardedEpoch), refusals);
   }
 
-  /** A shard has forgotten the closes before that of its last archived day. */
+  private boolean canRebuild(SettlementPosition ledger, List<SettlementPosition> shards) {
+    SettlementPosition furthest = findFurthest(shards);
+    return ledger.settledEpoch() > 0
+        && canRepeatDayCommands(ledger, furthest)
+        && new MissedEpochs(history, waiter, ledger, shards, furthest.settledEpoch())
+            .getIncompleteShards()
+            .isEmpty();
+  }
+
   private static boolean canRepeatDayCommands(SettlementPosition ledger, SettlementPosition shard) {
-    List<DaySchedule> closes = new ArrayList<>(shard.listEarlierCloses());
-    closes.add(shard.schedule());
+    List<DaySchedule> closes = new ArrayList<>(shard.listCloses());
     DaySchedule known = ledger.schedule();
     // Until its last epoch has settled, the survivor's close may be one that never committed.
     boolean isKnownCloseConfirmed =
@@ -233,7 +298,6 @@ public final class MajorityRecovery {
     }
     return isKnownCloseConfirmed
         && isSameClose(previous, shard.schedule())
-        && (closes.size() <= 1 || ledger.sealedCloses() != null)
         && known.archivedDay() <= shard.schedule().archivedDay();
   }
 
@@ -241,23 +305,11 @@ public final class MajorityRecovery {
     return first.closingDay() == second.closingDay() && first.closeEpoch() == second.closeEpoch();
   }
 
-  private static boolean hasEqualTotals(
-      SettlementPosition ledger, Map<Integer, SettlementPosition> positionsByShard, long epoch) {
-    return positionsByShard.entrySet().stream()
-        .allMatch(
-            shard ->
-                shard
-                    .getValue()
-                    .getTotals(shard.getKey(), epoch)
-                    .equals(ledger.getTotals(shard.getKey(), epoch)));
-  }
-
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
   private Survivor selectSurvivor(
       ClusterStatus status,
       GroupView group,
-      TradingCalendar calendar,
-      List<DaySchedule> earlierCloses) {
+      TradingCalendar calendar) {
     int groupId = group.groupId();
     List<NodeConfig> replicas = group.listReplicas();
     List<RecoveryResponse> logs =
@@ -279,8 +331,7 @@ public final class MajorityRecovery {
         state,
         keptIndex,
         RecoveryRequest.computeNextRound(highestTerm),
-        calendar,
-        earlierCloses);
+        calendar);
   }
 
   private static List<String> findUnresponsiveReplicas(

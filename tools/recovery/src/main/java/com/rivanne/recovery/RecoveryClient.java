@@ -14,6 +14,8 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Sends {@link RecoveryRequest}s and waits for their responses. Not for use on an event loop. */
@@ -41,19 +43,35 @@ final class RecoveryClient {
 
   /** Repeats {@code request} until {@code node} reports it as done. */
   RecoveryResponse runStep(NodeConfig node, RecoveryRequest request) {
-    return pollUntilDone(request, () -> Optional.of(sendRequest(node, request)));
+    return pollUntilDone(request, () -> Optional.of(waiter.awaitResult(sendRequest(node, request))));
   }
 
   /** Repeats {@code request} until a leader of {@code minTerm} or later reports it as done. */
   RecoveryResponse runStepOnLeader(RecoveryRequest request, long minTerm) {
-    return pollUntilDone(
-        request,
-        () ->
-            collectStatus()
-                .getGroup(request.groupId())
-                .findLeader()
-                .map(leader -> sendRequest(leader, request))
-                .filter(response -> response.term() >= minTerm));
+    return runStepOnLeader(request, response -> response.term() >= minTerm);
+  }
+
+  /** Repeats {@code request} until a leader reports it as done, with an expected response. */
+  RecoveryResponse runStepOnLeader(RecoveryRequest request, Predicate<RecoveryResponse> isExpected) {
+    return pollUntilDone(request, () -> sendToLeader(request).filter(isExpected));
+  }
+
+  /** Sends {@code request} once, and returns whether a leader has reported it as done. */
+  boolean tryStepOnLeader(RecoveryRequest request) {
+    return sendToLeader(request).filter(RecoveryResponse::done).isPresent();
+  }
+
+  /** Returns nothing without a leader, or if that fails before it has answered. */
+  private Optional<RecoveryResponse> sendToLeader(RecoveryRequest request) {
+    return collectStatus()
+        .getGroup(request.groupId())
+        .findLeader()
+        .flatMap(
+            leader ->
+                waiter.awaitResult(
+                    sendRequest(leader, request)
+                        .thenApply(Optional::of)
+                        .exceptionally(_ -> Optional.empty())));
   }
 
   private RecoveryResponse pollUntilDone(
@@ -75,10 +93,9 @@ final class RecoveryClient {
                 stepTimeout.toSeconds()));
   }
 
-  private RecoveryResponse sendRequest(NodeConfig node, RecoveryRequest request) {
+  private CompletableFuture<RecoveryResponse> sendRequest(NodeConfig node, RecoveryRequest request) {
     Endpoint.Service endpoint =
         session.getConfig().getEndpoint(node.id(), request.groupId(), ServiceId.RECOVERY);
-    return waiter.awaitResult(
-        session.sendRequest(endpoint, request::writeTo, RecoveryResponse::readFrom, stepTimeout));
+    return session.sendRequest(endpoint, request::writeTo, RecoveryResponse::readFrom, stepTimeout);
   }
 }

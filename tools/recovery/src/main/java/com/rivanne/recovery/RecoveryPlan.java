@@ -2,7 +2,6 @@ package com.rivanne.recovery;
 
 import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.replicationapi.RecoveryResponse;
@@ -14,13 +13,17 @@ import java.util.List;
  * @param refusals one sentence for each reason why recovery is unsafe
  */
 public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<String> refusals) {
+  /** Returns whether an earlier recovery of the ledger has left epochs to settle again. */
+  public boolean continuesRebuild() {
+    return survivors.isEmpty() && settledEpoch > 0;
+  }
+
   /**
    * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
    *
    * @param voters the {@code replicas} that vote after the recovery
    * @param keptIndex entries after it are kept only as far as settled fills need them
    * @param calendar see {@code RecoveryTarget}
-   * @param earlierCloses see {@code RecoveryTarget}
    */
   public record Survivor(
       int groupId,
@@ -30,8 +33,7 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
       RecoveryResponse state,
       long keptIndex,
       long round,
-      TradingCalendar calendar,
-      List<DaySchedule> earlierCloses) {
+      TradingCalendar calendar) {
     public SettlementPosition decodePosition() {
       return SettlementPosition.decode(state.encodedPosition());
     }

@@ -1,7 +1,9 @@
 package com.rivanne.replication.host;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.raft.RaftReplica;
+import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
 import com.rivanne.replication.machine.StateMachineDriver;
 import com.rivanne.replication.machine.StateMachineLifecycle;
@@ -81,7 +83,10 @@ final class RecoveryService implements ConnectionHandler {
     return switch (request.step()) {
       case DESCRIBE_LOG -> NO_POSITION;
       case READ_POSITION ->
-          driver != null && driver.getHandle().isLeader()
+          driver != null
+                  && driver.getHandle().isLeader()
+                  && (!driver.getMachine().needsOperatorEntries()
+                      || driver.getAppliedIndex() == raft.getLastIndex())
               ? driver.getMachine().encodePosition()
               : null;
       case FENCE_CUTS ->
@@ -100,8 +105,7 @@ final class RecoveryService implements ConnectionHandler {
         if (!leaderless
             || lifecycle.isInDryRun()
             || raft.getTerm() != request.getFenceTerm()
-            || raft.getLastIndex() != request.lastLogIndex()
-            || raft.getEntryTerm(raft.getLastIndex()) != request.lastLogTerm()
+            || !hasLogEnd(raft, request)
             || lifecycle.pollDryRun() == null) {
           yield null;
         }
@@ -112,7 +116,28 @@ final class RecoveryService implements ConnectionHandler {
         forceLeadership(request, raft, lifecycle, driver.getMachine());
         yield NO_POSITION;
       }
+      case APPEND ->
+          driver != null
+                  && driver.getMachine().needsOperatorEntries()
+                  && hasLogEnd(raft, request)
+                  && proposeEntries(driver.getHandle(), request.encodedTarget())
+              ? NO_POSITION
+              : null;
     };
+  }
+
+  private static boolean hasLogEnd(RaftReplica raft, RecoveryRequest request) {
+    return raft.getLastIndex() == request.lastLogIndex()
+        && raft.getEntryTerm(raft.getLastIndex()) == request.lastLogTerm();
+  }
+
+  private static boolean proposeEntries(Replica leader, byte[] encodedEntries) {
+    for (byte[] payload : ListCodec.readList(new ByteReader(encodedEntries), ByteReader::readByteArray)) {
+      if (leader.proposeEntry(payload) == Replica.NOT_PROPOSED) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private byte @Nullable [] runIf(boolean allowed, Runnable step) {

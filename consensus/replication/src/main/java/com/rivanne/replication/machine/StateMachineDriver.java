@@ -62,7 +62,7 @@ public final class StateMachineDriver {
     return digests;
   }
 
-  long getAppliedIndex() {
+  public long getAppliedIndex() {
     return appliedIndex;
   }
 

@@ -5,8 +5,10 @@ import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * How far a shard or the ledger has come, in terms that the other can check.
@@ -17,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     shard includes its open epoch.
  * @param calendar the ledger's published calendar
  * @param schedule the latest that the group knows, which the ledger may not have published yet
- * @param sealedCloses a shard's closes from that of its last archived day on, and none for the
- *     ledger. Null from a build whose ledger can repeat only the latest close.
+ * @param sealedCloses the closes of the days that a shard has ended, and none for the ledger
+ * @param fillTerms a shard's, in ascending order, for the epochs that it can net again
+ * @param rebuildEpoch the last epoch that the ledger takes from a forced recovery, or 0
  */
 public record SettlementPosition(
     long settledEpoch,
@@ -26,35 +29,61 @@ public record SettlementPosition(
     List<Totals> totals,
     TradingCalendar calendar,
     DaySchedule schedule,
-    @Nullable List<DaySchedule> sealedCloses) {
+    List<DaySchedule> sealedCloses,
+    List<FillTerm> fillTerms,
+    long rebuildEpoch) {
   public static final SettlementPosition NONE =
-      new SettlementPosition(0, 0, List.of(), DaySchedule.NONE);
+      ofShard(0, 0, List.of(), DaySchedule.NONE, List.of(), List.of());
 
-  public SettlementPosition(
-      long settledEpoch, long sealedEpoch, List<Totals> totals, DaySchedule schedule) {
-    this(settledEpoch, sealedEpoch, totals, TradingCalendar.INITIAL, schedule);
-  }
-
-  public SettlementPosition(
+  public static SettlementPosition ofShard(
       long settledEpoch,
       long sealedEpoch,
       List<Totals> totals,
-      TradingCalendar calendar,
-      DaySchedule schedule) {
-    this(settledEpoch, sealedEpoch, totals, calendar, schedule, List.of());
+      DaySchedule schedule,
+      List<DaySchedule> sealedCloses,
+      List<FillTerm> fillTerms) {
+    return new SettlementPosition(
+        settledEpoch,
+        sealedEpoch,
+        totals,
+        TradingCalendar.INITIAL,
+        schedule,
+        sealedCloses,
+        fillTerms,
+        0);
   }
 
-  public SettlementPosition withSealedCloses(List<DaySchedule> closes) {
-    return new SettlementPosition(settledEpoch, sealedEpoch, totals, calendar, schedule, closes);
+  /** Returns whether the ledger lacks epochs that have settled, and waits for them. */
+  public boolean isRebuilding() {
+    return settledEpoch < rebuildEpoch;
   }
 
-  /** Returns the {@code sealedCloses} before that of {@code schedule}. */
-  public List<DaySchedule> listEarlierCloses() {
-    return sealedCloses == null
-        ? List.of()
-        : sealedCloses.stream()
-            .filter(close -> close.closingDay() < schedule.closingDay())
-            .toList();
+  /** Returns the {@code sealedCloses} before that of {@code schedule}, and then {@code schedule}. */
+  public List<DaySchedule> listCloses() {
+    return Stream.concat(
+            sealedCloses.stream().filter(close -> close.closingDay() < schedule.closingDay()),
+            Stream.of(schedule))
+        .toList();
+  }
+
+  /** Returns the Raft term of the last fill of {@code epoch}, which {@code fillTerms} covers. */
+  public long getLastFillTerm(long epoch) {
+    int index =
+        Collections.binarySearch(
+            fillTerms, new FillTerm(epoch, 0), Comparator.comparingLong(FillTerm::firstEpoch));
+    return fillTerms.get(index >= 0 ? index : -index - 2).term();
+  }
+
+  /** The Raft term of the last fill of each epoch from {@code firstEpoch} until the next element. */
+  public record FillTerm(long firstEpoch, long term) {
+    public static FillTerm readFrom(ByteReader reader) {
+      return new FillTerm(reader.readVarLong(), reader.readVarLong());
+    }
+
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(firstEpoch);
+      writer.writeVarLong(term);
+    }
   }
 
   /** The count, digest and last Raft term of all fills of {@code shard} through {@code epoch}. */
@@ -101,7 +130,8 @@ public record SettlementPosition(
         ListCodec.readList(reader, Totals::readFrom),
         TradingCalendar.readFrom(reader),
         DaySchedule.readFrom(reader),
-        reader.hasRemaining() ? ListCodec.readList(reader, DaySchedule::readFrom) : null);
+        ListCodec.readList(reader, DaySchedule::readFrom),
+ ListCodec.readList(reader, FillTerm::readFrom), reader.readVarLong());
   }
 
   public byte[] encode() {
@@ -111,9 +141,9 @@ public record SettlementPosition(
     ListCodec.writeList(writer, totals, Totals::writeTo);
     calendar.writeTo(writer);
     schedule.writeTo(writer);
-    if (sealedCloses != null) {
-      ListCodec.writeList(writer, sealedCloses, DaySchedule::writeTo);
-    }
+    ListCodec.writeList(writer, sealedCloses, DaySchedule::writeTo);
+    ListCodec.writeList(writer, fillTerms, FillTerm::writeTo);
+    writer.writeVarLong(rebuildEpoch);
     return writer.toByteArray();
   }
 }

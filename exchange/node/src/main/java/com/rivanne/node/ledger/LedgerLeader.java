@@ -51,10 +51,6 @@ final class LedgerLeader implements SettlementLink.Listener {
     return term;
   }
 
-  long getClosedEpoch() {
-    return proposer.getClosedEpoch();
-  }
-
   void startLeading() {
     LOGGER.info("Leading the ledger in term {} after epoch {}", term, ledger.getSettledEpoch());
     links.attachListener(this);

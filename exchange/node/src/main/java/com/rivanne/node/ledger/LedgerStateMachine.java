@@ -79,7 +79,7 @@ final class LedgerStateMachine implements StateMachine {
             callback.accept(
                 new SettledEpochResponse(
                     requestId,
-                    confirmed,
+                    confirmed && !ledger.isRebuilding(),
                     replica.getLeaderId(),
                     ledger.getSettledEpoch(),
                     ledger.getHash())));
@@ -97,7 +97,7 @@ final class LedgerStateMachine implements StateMachine {
 
   /** Answers with the calendar. The operator repeats a command until the calendar shows it. */
   void readCalendar(CalendarRequest request, Consumer<LedgerMessage> callback) {
-    if (request.command() != null && ledger.isApplicable(request.command())) {
+    if (request.command() != null && !ledger.isRebuilding() && ledger.isApplicable(request.command())) {
       replica.proposeEntry(new LedgerEntry.ChangeDay(request.command()).toPayload());
     }
     readSettledEpoch(
@@ -119,6 +119,7 @@ final class LedgerStateMachine implements StateMachine {
       return false;
     }
     long previousEpoch = ledger.getSettledEpoch();
+    boolean wasRebuilding = ledger.isRebuilding();
     String violation = ledger.applyEntry(term, LedgerEntry.readFrom(payload));
     if (violation != null) {
       // Only the proposer is at fault. It stops, and the next leader nets the epoch again.
@@ -133,23 +134,26 @@ final class LedgerStateMachine implements StateMachine {
     if (ledger.getSettledEpoch() > previousEpoch) {
       store.applyCalendar(ledger.getCalendar());
       netsService.onEpochSettled();
-      if (leader != null && leader.getClosedEpoch() < ledger.getSettledEpoch()) {
-        // The entries of a forced recovery can settle epochs after the leader has started.
-        stopLeader();
-        onLeadershipChange();
-      } else if (leader != null && leader.getTerm() == term) {
+      if (leader != null && leader.getTerm() == term) {
         leader.onEpochSettled();
       }
+    }
+    if (wasRebuilding != ledger.isRebuilding()) {
+      onLeadershipChange();
     }
     return true;
   }
 
   @Override
   public void onLeadershipChange() {
-    if (leader != null && (!replica.isLeader() || replica.getTerm() != leader.getTerm())) {
+    if (replica.isLeader() && ledger.isRebuilding()) {
+      LOGGER.warn("Settlement waits for 'rivanne recover' after epoch {}", getSettledEpoch());
+    }
+    boolean canSettle = replica.isLeader() && !ledger.isRebuilding();
+    if (leader != null && (!canSettle || replica.getTerm() != leader.getTerm())) {
       stopLeader();
     }
-    if (leader == null && replica.isLeader()) {
+    if (leader == null && canSettle) {
       leader = new LedgerLeader(context, replica, ledger);
       leader.startLeading();
     }
@@ -206,9 +210,15 @@ final class LedgerStateMachine implements StateMachine {
   public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
     RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
     List<byte[]> entries = new ArrayList<>(List.of(credentials.createClosureEntry(recoveryRound)));
-    MissedEpochs.createEntries(target, ledger.getCalendar().schedule().archivedDay())
-        .forEach(entry -> entries.add(entry.toPayload()));
+    if (target.survivorEpoch() < target.settledEpoch()) {
+      entries.add(new LedgerEntry.Rebuild(target.settledEpoch()).toPayload());
+    }
     return entries;
+  }
+
+  @Override
+  public boolean needsOperatorEntries() {
+    return ledger.isRebuilding();
   }
 
   @Override

@@ -102,7 +102,7 @@ public final class FillCursor {
   }
 
   /** Returns a lower bound on the epoch of the next fill. */
-  long getNextEpoch() {
+  public long getNextEpoch() {
     if (hasNextFill) {
       return nextFill.getEpoch();
     }

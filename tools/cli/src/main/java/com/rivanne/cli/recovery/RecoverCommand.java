@@ -61,7 +61,7 @@ public final class RecoverCommand extends ClusterCommand {
           "recovery could revise a settled epoch; see docs/recovery.md:\n  "
               + String.join("\n  ", plan.refusals()));
     }
-    if (plan.survivors().isEmpty()) {
+    if (plan.survivors().isEmpty() && !plan.continuesRebuild()) {
       throw new CommandException(
           "no group has a majority that runs without its data; start or replace dead nodes first");
     }
@@ -83,7 +83,9 @@ public final class RecoverCommand extends ClusterCommand {
                 plan.settledEpoch());
       }
     }
-    if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
+    if (plan.continuesRebuild()) {
+      getOut().printf("Continue the recovery of the ledger, through epoch %d%n", plan.settledEpoch());
+    } else if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
       getOut().println("Epochs that only the lost replicas had settle again with the same nets.");
     } else {
       getOut()
