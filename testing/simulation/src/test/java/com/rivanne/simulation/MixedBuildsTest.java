@@ -94,7 +94,9 @@ class MixedBuildsTest {
     Snapshot snapshot = store.loadSnapshot();
     String state = new String(snapshot.state(), StandardCharsets.ISO_8859_1);
     for (InstrumentConfig listed : scenario.cluster.getConfig().instruments()) {
-      var changed = new InstrumentConfig(listed.id(), listed.symbol(), 1_000_003, listed.shard());
+      // The highest value of the same encoded length, because a section stores its length.
+      long tickSize = listed.tickSize() < 128 ? 127 : 16_383;
+      var changed = new InstrumentConfig(listed.id(), listed.symbol(), tickSize, listed.shard());
       state = state.replace(encodeInstrument(listed), encodeInstrument(changed));
     }
     byte[] changedState = state.getBytes(StandardCharsets.ISO_8859_1);
