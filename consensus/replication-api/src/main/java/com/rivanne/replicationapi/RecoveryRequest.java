@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * One step of the recovery from a lost majority, answered with a {@link RecoveryResponse}.
  *
- * @param round from {@link Step#FENCE} to {@link Step#FORCE_LEADERSHIP}, a number above that of every earlier recovery of the group
+ * @param round from {@link Step#FENCE} to {@link Step#FORCE_LEADERSHIP}, a number above that of
+ *     every earlier recovery of the group
  * @param lastLogTerm for {@link Step#FORCE_LEADERSHIP}, the end of the log that was examined, with
  *     {@code lastLogIndex}
  * @param encodedTarget for {@link Step#FORCE_LEADERSHIP}, how far the state machine must advance

@@ -122,7 +122,9 @@ public interface StateMachine {
     return List.of();
   }
 
-  /** Returns whether a forced recovery is unfinished, and its operator supplies the next entries. */
+  /**
+   * Returns whether a forced recovery is unfinished, and its operator supplies the next entries.
+   */
   default boolean needsOperatorEntries() {
     return false;
   }

@@ -6,7 +6,7 @@ import com.rivanne.protocol.ClientOrderId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * An upper bound on each firm's archived IDs: the highest IDs at the close of the last archived
@@ -16,8 +16,8 @@ final class ArchivedIds {
   // The encoded bounds of the last archived day and of each later closed day.
   private final NavigableMap<Integer, byte[]> boundsByDay = new TreeMap<>();
   private int archivedDay;
-  // Decoded on first use, because only requests of an unknown day need it.
-  private @Nullable FirmIdTable archivedBounds;
+  // Decoded on first use, because only requests of an unknown day need them.
+  private final Int2ObjectHashMap<FirmIdTable> decodedBoundsByDay = new Int2ObjectHashMap<>();
 
   void addDay(int day, byte[] encodedBounds) {
     boundsByDay.put(day, encodedBounds);
@@ -26,20 +26,27 @@ final class ArchivedIds {
   void archiveThrough(int day) {
     boundsByDay.headMap(day).clear();
     archivedDay = day;
-    archivedBounds = null;
+    decodedBoundsByDay.clear();
   }
 
   /** Returns false only if no archived day has used {@code id}. */
   boolean mightContain(int firm, ClientOrderId id) {
-    if (archivedBounds == null) {
-      byte[] encodedBounds = boundsByDay.get(archivedDay);
+    return mightContainThrough(archivedDay, firm, id);
+  }
+
+  /** As {@link #mightContain} once {@code day}, which is closed, is the last archived day. */
+  boolean mightContainThrough(int day, int firm, ClientOrderId id) {
+    FirmIdTable bounds = decodedBoundsByDay.get(day);
+    if (bounds == null) {
+      byte[] encodedBounds = boundsByDay.get(day);
       if (encodedBounds == null) {
-        return archivedDay > 0;
+        return day > 0;
       }
-      archivedBounds = new FirmIdTable();
-      archivedBounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
+      bounds = new FirmIdTable();
+      bounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
+      decodedBoundsByDay.put(day, bounds);
     }
-    return !archivedBounds.isAbove(FirmIdTable.getCounter(firm, id), id);
+    return !bounds.isAbove(FirmIdTable.getCounter(firm, id), id);
   }
 
   Consumer<ByteWriter> captureState() {

@@ -81,6 +81,11 @@ public final class HistoryDays {
             || getInstrumentIdBounds().mightHaveArchivedId(request.getFirm(), id));
   }
 
+  /** Returns false only if {@code id} is above every ID of the days before {@code day}. */
+  public boolean mightHaveIdBefore(int day, OrderRequest request, ClientOrderId id) {
+    return archivedIds.mightContainThrough(day - 1, request.getFirm(), id);
+  }
+
   public TransactTimes getTransactTimes() {
     return transactTimes;
   }

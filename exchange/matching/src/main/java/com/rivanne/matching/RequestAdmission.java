@@ -53,16 +53,22 @@ final class RequestAdmission implements Admission {
     if (lookup == Lookup.PENDING) {
       return lookup;
     }
-    return !needsLogEntry(request) && reportDecision(request, lookup, results)
+    return !needsLogEntry(request, lookup) && reportDecision(request, lookup, results)
         ? Lookup.FOUND
         : Lookup.ABSENT;
   }
 
   /** See {@link ShardState#needsLogEntry}. */
   boolean needsLogEntry(OrderRequest request) {
-    return transactTimes.isAboveHighest(request)
-        && markets.validateReferences(request, history.getShard()) == Reason.NONE
-        && history.findResultOutsideLog(request) == Lookup.FOUND;
+    return markets.validateReferences(request, history.getShard()) == Reason.NONE
+        && needsLogEntry(request, history.findResultOutsideLog(request));
+  }
+
+  private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
+    return lookup == Lookup.FOUND
+        && (transactTimes.isAboveHighest(request)
+            || (days.needsRejectionRecord(request, lookup)
+                && findDayError(request, lookup) == Reason.NONE));
   }
 
   /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
@@ -81,9 +87,11 @@ final class RequestAdmission implements Admission {
     Reason refusal = findRefusal(request, inOrder);
     if (reportDecision(request, lookup, results)) {
       // Behind a request that only an archive can decide, those that require it are refused.
-      if (days.checkArchivedDays(request, lookup) == Reason.NONE) {
+      if (findDayError(request, lookup) == Reason.NONE) {
         advanceStream(record, inOrder);
-        days.recordUsedIdRejection(request, lookup);
+        if (days.needsRejectionRecord(request, lookup)) {
+          days.recordUsedIdRejection(request, lookup);
+        }
       }
       return true;
     }
@@ -128,7 +136,7 @@ final class RequestAdmission implements Admission {
    * nothing.
    */
   private boolean reportDecision(OrderRequest request, Lookup lookup, ResultListener results) {
-    Reason archiveError = days.checkArchivedDays(request, lookup);
+    Reason archiveError = findDayError(request, lookup);
     int rejectionDay =
         days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
     if (rejectionDay != RejectionTable.NOT_REJECTED
@@ -143,6 +151,14 @@ final class RequestAdmission implements Admission {
       return false;
     }
     return true;
+  }
+
+  /** A rejection is final only if its retry gets it again after an earlier day is archived. */
+  private Reason findDayError(OrderRequest request, Lookup lookup) {
+    Reason archiveError = days.checkArchivedDays(request, lookup);
+    return archiveError == Reason.NONE && days.isRejectionUnrecordable(request, lookup)
+        ? Reason.TRADING_DAY_REQUIRED
+        : archiveError;
   }
 
   private void advanceStream(RequestRecord record, boolean inOrder) {

@@ -220,7 +220,8 @@ public final class ShardState {
 
   /**
    * Returns whether {@code request} has a used ID, and yet only a log entry may answer it. Without
-   * its transact time in the log, its repeat would count as new on the next day.
+   * its transact time in the log, its repeat would count as new on the next day. Without its
+   * record, a rejection would not outlast the archiving of an earlier day.
    */
   public boolean needsLogEntry(OrderRequest request) {
     return admission.needsLogEntry(request);

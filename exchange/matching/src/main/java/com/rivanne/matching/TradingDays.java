@@ -164,11 +164,7 @@ public final class TradingDays {
 
   /** Call when a log entry answers {@code request} from the history, as {@code lookup} found it. */
   void recordUsedIdRejection(OrderRequest request, Lookup lookup) {
-    if (lookup != Lookup.FOUND
-        || isFirstResult(lookup)
-        || request.getDaySource() == DaySource.CALLER
-        || request.isDatedByTransactTime()
-        || history.getFoundDay() <= 1) {
+    if (!isUsedIdRejection(request, lookup)) {
       return;
     }
     int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
@@ -177,6 +173,44 @@ public final class TradingDays {
         : getRequestDay(request) < recordedDay) {
       usedIdRejections.addRequest(request, history.getFoundDay(), getRequestDay(request));
     }
+  }
+
+  /**
+   * Returns whether {@code lookup} found a rejection that a retry would not get once an earlier day
+   * is archived, unless {@link #recordUsedIdRejection} records it now.
+   */
+  boolean needsRejectionRecord(OrderRequest request, Lookup lookup) {
+    if (!isUsedIdRejection(request, lookup)) {
+      return false;
+    }
+    int day = history.getFoundDay();
+    HistoryDays days = history.getDays();
+    return (days.mightHaveIdBefore(day, request, request.getClientOrderId())
+            || (request.hasOriginalId()
+                && getRequestDay(request) < day
+                && days.mightHaveIdBefore(day, request, request.getOriginalClientOrderId())))
+        && !isRecordedThroughRequestDay(request);
+  }
+
+  /** As {@link #needsRejectionRecord}, if there is no capacity for that record. */
+  boolean isRejectionUnrecordable(OrderRequest request, Lookup lookup) {
+    return needsRejectionRecord(request, lookup)
+        && !usedIdRejections.hasCapacity(request.getFirm())
+        && usedIdRejections.findRecordedDay(request, history.getFoundDay())
+            == RejectionTable.NOT_REJECTED;
+  }
+
+  private boolean isUsedIdRejection(OrderRequest request, Lookup lookup) {
+    return lookup == Lookup.FOUND
+        && !isFirstResult(lookup)
+        && request.getDaySource() != DaySource.CALLER
+        && !request.isDatedByTransactTime()
+        && history.getFoundDay() > 1;
+  }
+
+  private boolean isRecordedThroughRequestDay(OrderRequest request) {
+    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    return recordedDay != RejectionTable.NOT_REJECTED && recordedDay <= getRequestDay(request);
   }
 
   /**

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.history.Lookup;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
@@ -18,12 +19,13 @@ import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TradingDaysTest {
   private TestShard shard = new TestShard();
@@ -462,28 +464,55 @@ class TradingDaysTest {
         .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A shard stores 256 rejections of a firm for used IDs",
-      withExceptions = AssertionError.class)
-  void shouldKeepAnyNumberOfRejectionsAfterTheFirmHasNamedADay() {
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "901"})
+  void shouldGiveEveryRejectedRequestTheSameAnswerBeforeAndAfterAnArchiving(String id) {
     submitUndated(createOrder("900"));
     closeDay();
-    submitNamed(createOrder("3"), 2);
-    for (int quantity = 2; quantity < 258; quantity++) {
-      submitUndated(createOrder("3").setQuantity(quantity));
-    }
-    Answer rejection = submitUndated(createOrder("3").setQuantity(258));
+    submitNamed(createOrder(id), 2);
+    Supplier<List<Answer>> submitDuplicates =
+        () ->
+            IntStream.range(2, 302)
+                .mapToObj(quantity -> submitUndated(createOrder(id).setQuantity(quantity)))
+                .toList();
+    List<Answer> answers = submitDuplicates.get();
     archiveThrough(1);
 
-    assertThat(submitUndated(createOrder("3").setQuantity(258))).isEqualTo(rejection);
+    assertThat(submitDuplicates.get()).isEqualTo(answers);
+    int rejectionCount = id.equals("3") ? 256 : 300;
+    assertThat(answers.subList(0, rejectionCount))
+        .containsOnly(new Answer(Reason.DUPLICATE_CLIENT_ORDER_ID, 0, 2));
+    assertThat(answers.subList(rejectionCount, 300))
+        .allMatch(createRefusal(Reason.TRADING_DAY_REQUIRED)::equals);
+    assertThat(submitNamed(createOrder(id).setQuantity(301), 2)).isEqualTo(answers.getFirst());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Cluster version 1 records neither this rejection nor the highest archived ID",
-      withExceptions = AssertionError.class)
-  void shouldKeepARejectionOfTheOpenDayAcrossTheUpgradeFromVersionOne() {
+  void shouldGiveARejectionOutsideTheLogOnlyOnceItIsRecorded() {
+    submitUndated(createOrder("900"));
+    closeDay();
+    submitNamed(createOrder("3"), 2);
+    OrderRequest duplicate = createOrder("3").setQuantity(9).setTradingDay(2, DaySource.UNKNOWN);
+
+    assertThat(findRecordedReasons(duplicate)).isEmpty();
+    assertThat(shard.getState().needsLogEntry(duplicate)).isTrue();
+
+    submitRequest(duplicate);
+    assertThat(findRecordedReasons(duplicate)).containsExactly(Reason.DUPLICATE_CLIENT_ORDER_ID);
+  }
+
+  private List<Reason> findRecordedReasons(OrderRequest request) {
+    List<Reason> reasons = new ArrayList<>();
+    while (shard.getState().reportRecordedResult(request, (reason, _, _) -> reasons.add(reason))
+        == Lookup.PENDING) {
+      shard.runSearches();
+    }
+    return reasons;
+  }
+
+  /** Cluster version 1 stored neither the rejection nor the highest archived ID. */
+  @Test
+  void shouldRepeatARejectionOfVersionOneOnlyForANamedDay() {
     shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V1);
     submitRequest(createOrder("1").setTradingDay(1, DaySource.SESSION));
     closeDay();
@@ -493,7 +522,8 @@ class TradingDaysTest {
     Answer rejection = submitRequest(duplicate);
     shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
 
-    assertThat(submitUndated(duplicate)).isEqualTo(rejection);
+    assertThat(submitUndated(duplicate)).isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
+    assertThat(submitNamed(duplicate, 2)).isEqualTo(rejection);
   }
 
   @Test

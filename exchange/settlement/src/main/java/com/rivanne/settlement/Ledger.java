@@ -104,7 +104,14 @@ public final class Ledger {
     totalsByShard.forEach(
         (shard, totals) -> listed.add(totals.toPositionTotals(shard, settledEpoch)));
     return new SettlementPosition(
-        settledEpoch, settledEpoch, listed, getCalendar(), calendar.getNextSchedule(), List.of(), List.of(), rebuildEpoch);
+        settledEpoch,
+        settledEpoch,
+        listed,
+        getCalendar(),
+        calendar.getNextSchedule(),
+        List.of(),
+        List.of(),
+        rebuildEpoch);
   }
 
   /** Returns the totals of the settled fills of {@code shard}. */

@@ -177,7 +177,13 @@ public final class ShardEpochs {
         sealedTotals
             .addFills(openFillCount, openDigest, lastFillTerm)
             .toPositionTotals(shard, getOpenEpoch()));
-    return SettlementPosition.ofShard(settledEpoch, sealedEpoch, totals, schedule, archive.mergeCloses(retainedCloses), archive.fillTerms());
+    return SettlementPosition.ofShard(
+        settledEpoch,
+        sealedEpoch,
+        totals,
+        schedule,
+        archive.mergeCloses(retainedCloses),
+        archive.fillTerms());
   }
 
   public Snapshot captureSnapshot() {
@@ -191,7 +197,7 @@ public final class ShardEpochs {
         sealedTotals,
         List.copyOf(unsettledDeltas.values()),
         createOpenDelta(fills),
- archive);
+        archive);
   }
 
   /** Restores the output of {@link Snapshot#writeTo}. */
@@ -236,7 +242,7 @@ public final class ShardEpochs {
       FillTotals sealedTotals,
       List<ShardDelta> unsettledDeltas,
       ShardDelta openDelta,
- SealArchive archive) {
+      SealArchive archive) {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(SNAPSHOT_VERSION);
       writer.writeVarLong(minLedgerTerm);

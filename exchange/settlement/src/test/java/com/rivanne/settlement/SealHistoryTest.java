@@ -52,10 +52,8 @@ class SealHistoryTest {
     SealHistory deposed = createReportInTerm(1, 0, 5);
     history.mergeReport(7, createReportInTerm(2, 0, 5));
 
-    assertThat(history.listTotals(7))
-        .isEqualTo(createReportInTerm(2, 0, 5).listTotals(7));
-    assertThat(history.findTotals(1))
-        .isNotEqualTo(deposed.findTotals(1));
+    assertThat(history.listTotals(7)).isEqualTo(createReportInTerm(2, 0, 5).listTotals(7));
+    assertThat(history.findTotals(1)).isNotEqualTo(deposed.findTotals(1));
     assertDivergence(deposed);
   }
 

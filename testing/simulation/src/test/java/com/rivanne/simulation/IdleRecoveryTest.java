@@ -145,7 +145,9 @@ class IdleRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1, 0", "0, 1, 1", "0, 2, 0", "0, 3, 1", "1, 3, 2", "2, 4, 0", "0, 2, 2", "0, 4, 3"})
+  @CsvSource({
+    "0, 1, 0", "0, 1, 1", "0, 2, 0", "0, 3, 1", "1, 3, 2", "2, 4, 0", "0, 2, 2", "0, 4, 3"
+  })
   void shouldRecoverALedgerThatMissedDayCloses(int knownDay, int lastDay, int archivedDay) {
     IntStream.rangeClosed(1, knownDay).forEach(this::closeDay);
     stopSurvivors(LEDGER);

@@ -57,7 +57,8 @@ public final class MajorityRecovery {
     }
     if (lostShards.isEmpty()) {
       return rebuildEpoch == 0
- ? planLedger(status) : new RecoveryPlan(List.of(), rebuildEpoch, List.of());
+          ? planLedger(status)
+          : new RecoveryPlan(List.of(), rebuildEpoch, List.of());
     }
     return createEmptyPlan(
         List.of(
@@ -95,10 +96,7 @@ public final class MajorityRecovery {
               survivor.round(),
               survivor.state().lastLogTerm(),
               survivor.state().lastLogIndex(),
-              new RecoveryTarget(
-                      position.sealedEpoch(),
-                      plan.settledEpoch(),
-                      survivor.calendar())
+              new RecoveryTarget(position.sealedEpoch(), plan.settledEpoch(), survivor.calendar())
                   .encode(),
               survivor.keptIndex(),
               position.getTotals(groupId, plan.settledEpoch()).fillCount(),
@@ -212,9 +210,7 @@ public final class MajorityRecovery {
       return createEmptyPlan(List.of("the recovery of the ledger is unfinished"));
     }
     List<Survivor> survivors =
-        lostShards.stream()
-            .map(shard -> selectSurvivor(status, shard, ledger.calendar()))
-            .toList();
+        lostShards.stream().map(shard -> selectSurvivor(status, shard, ledger.calendar())).toList();
     survivors.forEach(survivor -> checkShard(survivor, ledger).ifPresent(refusals::add));
     return new RecoveryPlan(survivors, ledger.settledEpoch(), refusals);
   }
@@ -306,10 +302,7 @@ public final class MajorityRecovery {
   }
 
   /** A damaged replica competes too, because it may have lost its log but kept a newer snapshot. */
-  private Survivor selectSurvivor(
-      ClusterStatus status,
-      GroupView group,
-      TradingCalendar calendar) {
+  private Survivor selectSurvivor(ClusterStatus status, GroupView group, TradingCalendar calendar) {
     int groupId = group.groupId();
     List<NodeConfig> replicas = group.listReplicas();
     List<RecoveryResponse> logs =

@@ -43,7 +43,8 @@ final class RecoveryClient {
 
   /** Repeats {@code request} until {@code node} reports it as done. */
   RecoveryResponse runStep(NodeConfig node, RecoveryRequest request) {
-    return pollUntilDone(request, () -> Optional.of(waiter.awaitResult(sendRequest(node, request))));
+    return pollUntilDone(
+        request, () -> Optional.of(waiter.awaitResult(sendRequest(node, request))));
   }
 
   /** Repeats {@code request} until a leader of {@code minTerm} or later reports it as done. */
@@ -52,7 +53,8 @@ final class RecoveryClient {
   }
 
   /** Repeats {@code request} until a leader reports it as done, with an expected response. */
-  RecoveryResponse runStepOnLeader(RecoveryRequest request, Predicate<RecoveryResponse> isExpected) {
+  RecoveryResponse runStepOnLeader(
+      RecoveryRequest request, Predicate<RecoveryResponse> isExpected) {
     return pollUntilDone(request, () -> sendToLeader(request).filter(isExpected));
   }
 
@@ -93,7 +95,8 @@ final class RecoveryClient {
                 stepTimeout.toSeconds()));
   }
 
-  private CompletableFuture<RecoveryResponse> sendRequest(NodeConfig node, RecoveryRequest request) {
+  private CompletableFuture<RecoveryResponse> sendRequest(
+      NodeConfig node, RecoveryRequest request) {
     Endpoint.Service endpoint =
         session.getConfig().getEndpoint(node.id(), request.groupId(), ServiceId.RECOVERY);
     return session.sendRequest(endpoint, request::writeTo, RecoveryResponse::readFrom, stepTimeout);

@@ -132,7 +132,8 @@ final class RecoveryService implements ConnectionHandler {
   }
 
   private static boolean proposeEntries(Replica leader, byte[] encodedEntries) {
-    for (byte[] payload : ListCodec.readList(new ByteReader(encodedEntries), ByteReader::readByteArray)) {
+    for (byte[] payload :
+        ListCodec.readList(new ByteReader(encodedEntries), ByteReader::readByteArray)) {
       if (leader.proposeEntry(payload) == Replica.NOT_PROPOSED) {
         return false;
       }

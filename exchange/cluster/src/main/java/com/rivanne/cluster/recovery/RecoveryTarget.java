@@ -15,9 +15,7 @@ public record RecoveryTarget(long survivorEpoch, long settledEpoch, TradingCalen
   public static RecoveryTarget decode(byte[] encoded) {
     ByteReader reader = new ByteReader(encoded);
     return new RecoveryTarget(
-        reader.readVarLong(),
-        reader.readVarLong(),
-        TradingCalendar.readFrom(reader));
+        reader.readVarLong(), reader.readVarLong(), TradingCalendar.readFrom(reader));
   }
 
   public byte[] encode() {

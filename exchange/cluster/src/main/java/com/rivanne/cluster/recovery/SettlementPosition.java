@@ -58,7 +58,9 @@ public record SettlementPosition(
     return settledEpoch < rebuildEpoch;
   }
 
-  /** Returns the {@code sealedCloses} before that of {@code schedule}, and then {@code schedule}. */
+  /**
+   * Returns the {@code sealedCloses} before that of {@code schedule}, and then {@code schedule}.
+   */
   public List<DaySchedule> listCloses() {
     return Stream.concat(
             sealedCloses.stream().filter(close -> close.closingDay() < schedule.closingDay()),
@@ -74,7 +76,9 @@ public record SettlementPosition(
     return fillTerms.get(index >= 0 ? index : -index - 2).term();
   }
 
-  /** The Raft term of the last fill of each epoch from {@code firstEpoch} until the next element. */
+  /**
+   * The Raft term of the last fill of each epoch from {@code firstEpoch} until the next element.
+   */
   public record FillTerm(long firstEpoch, long term) {
     public static FillTerm readFrom(ByteReader reader) {
       return new FillTerm(reader.readVarLong(), reader.readVarLong());
@@ -131,7 +135,8 @@ public record SettlementPosition(
         TradingCalendar.readFrom(reader),
         DaySchedule.readFrom(reader),
         ListCodec.readList(reader, DaySchedule::readFrom),
- ListCodec.readList(reader, FillTerm::readFrom), reader.readVarLong());
+        ListCodec.readList(reader, FillTerm::readFrom),
+        reader.readVarLong());
   }
 
   public byte[] encode() {

@@ -97,7 +97,9 @@ final class LedgerStateMachine implements StateMachine {
 
   /** Answers with the calendar. The operator repeats a command until the calendar shows it. */
   void readCalendar(CalendarRequest request, Consumer<LedgerMessage> callback) {
-    if (request.command() != null && !ledger.isRebuilding() && ledger.isApplicable(request.command())) {
+    if (request.command() != null
+        && !ledger.isRebuilding()
+        && ledger.isApplicable(request.command())) {
       replica.proposeEntry(new LedgerEntry.ChangeDay(request.command()).toPayload());
     }
     readSettledEpoch(

@@ -164,7 +164,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public byte[] encodePosition() {
     return getEpochs()
-        .getPosition(replica.getGroupId(), state.getDays().getSchedule(), state.getHistory().getDays().listCloses())
+        .getPosition(
+            replica.getGroupId(),
+            state.getDays().getSchedule(),
+            state.getHistory().getDays().listCloses())
         .encode();
   }
 

@@ -84,7 +84,8 @@ public final class RecoverCommand extends ClusterCommand {
       }
     }
     if (plan.continuesRebuild()) {
-      getOut().printf("Continue the recovery of the ledger, through epoch %d%n", plan.settledEpoch());
+      getOut()
+          .printf("Continue the recovery of the ledger, through epoch %d%n", plan.settledEpoch());
     } else if (plan.survivors().getFirst().groupId() == ClusterConfig.LEDGER_GROUP_ID) {
       getOut().println("Epochs that only the lost replicas had settle again with the same nets.");
     } else {
