@@ -10,5 +10,5 @@
 - [Rejections of requests that executed](rejections-that-executed.md)
 - [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)
 - [Resting orders exhausted the heap of every replica](resting-orders-fill-the-heap.md)
-- [One firm's old retries delay the other firms of its gateway link (open)](retries-delay-a-link.md)
+- [One firm's old retries delay the other firms of its gateway link](retries-delay-a-link.md)
 - [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)

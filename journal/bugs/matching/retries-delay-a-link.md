@@ -1,4 +1,4 @@
-# One firm's old retries delay the other firms of its gateway link (open)
+# One firm's old retries delay the other firms of its gateway link
 
 **Found.** By reading the journal (a model). A request that waits for a search holds the later ones of its link for that shard.
 
@@ -14,7 +14,4 @@ kept 8,000 requests pending for 8 s, while another sent one order at a time. The
 
 The other firm was never refused. The credential's window bounds the searches ahead of a request.
 
-**Not tried.** Removing the delay needs admission by stream and results out of batch order, which changes the whole order path.
-`RequestPipeline` assigns results to a link by their position in the log, so a request that overtakes another would need its own identifier in the answer.
-
-**Test.** `SearchIsolationTest`, expected to fail.
+**Fix.** A search now [holds only its own stream](../../decisions/matching/held-streams.md).

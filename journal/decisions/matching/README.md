@@ -4,6 +4,7 @@
 - [What is left in the book and the decoder](book-roofline.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
 - [Admission for each entry, and references to requests in flight](grouped-admission.md)
+- [A search holds only its own stream](held-streams.md)
 - [Mass cancel, cancel-on-disconnect and self-trade prevention](mass-cancel.md)
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)

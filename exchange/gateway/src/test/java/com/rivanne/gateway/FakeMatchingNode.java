@@ -44,6 +44,9 @@ final class FakeMatchingNode {
 
   final List<Integer> withheldRequestCounts = new ArrayList<>();
 
+  /** The requests of this firm are neither applied nor answered, as if they waited for a search. */
+  int heldFirm;
+
   boolean droppingFeedFrames;
   final List<String> swapOwners = new ArrayList<>();
   final List<Integer> queryFirms = new ArrayList<>();
@@ -169,6 +172,10 @@ final class FakeMatchingNode {
       }
       shard.batchCount++;
       shard.lastBatchFillEpoch = batch.getFillEpoch();
+      if (heldFirm != 0) {
+        applyUnheldRequests(shard, batch, records);
+        return;
+      }
       ByteWriter results = new ByteWriter();
       for (int index = 0; index < batch.getRequestCount(); index++) {
         RequestRecord request = new RequestRecord().readFrom(records);
@@ -179,7 +186,7 @@ final class FakeMatchingNode {
       long batchNumber = batch.getBatchNumber();
       Runnable sendResults =
           () -> {
-            BatchReply.beginResults(connection, shard.number, tenure, batchNumber)
+            BatchReply.beginResults(connection, shard.number, tenure, batchNumber, 0)
                 .writeBytes(results);
             connection.endFrame();
           };
@@ -190,6 +197,19 @@ final class FakeMatchingNode {
         sendResults.run();
       }
       flushFeeds();
+    }
+
+    private void applyUnheldRequests(FakeShard shard, RequestBatch batch, ByteReader records) {
+      for (int index = 0; index < batch.getRequestCount(); index++) {
+        RequestRecord request = new RequestRecord().readFrom(records);
+        ByteWriter frame =
+            BatchReply.beginResults(
+                connection, shard.number, batch.getTenure(), batch.getBatchNumber(), index);
+        if (request.getRequest().getFirm() != heldFirm) {
+          BatchReply.writeResult(frame, Reason.NONE, shard.applyRequest(request), 1);
+        }
+        connection.endFrame();
+      }
     }
 
     private void sendFeed(int shardNumber) {

@@ -179,7 +179,7 @@ final class GatewayBenchmark {
           ShardMessageType.readFrom(frame);
           RequestBatch batch = new RequestBatch().readFrom(frame);
           ByteWriter results =
-              BatchReply.beginResults(link.peer, batch.getShard(), 1, batch.getBatchNumber());
+              BatchReply.beginResults(link.peer, batch.getShard(), 1, batch.getBatchNumber(), 0);
           for (int count = 0; count < batch.getRequestCount(); count++) {
             BatchReply.writeResult(results, Reason.NONE, (1L << 50) + sequence, 1);
           }

@@ -1,6 +1,7 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RecordPacker;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -62,15 +63,21 @@ public final class EntryBuilder {
    *     would stop every replica
    */
   public int addRecords(ByteReader batch, int recordCount, PrefetchedRequests prefetched) {
-    return addRecords(batch, recordCount, prefetched, null);
+    return addRecords(batch, recordCount, prefetched, null, null);
   }
 
-  /** As above. The result includes the records that {@code filter} has skipped. */
+  /**
+   * As above, but passes the records that have to wait to {@code holder}, and continues. The result
+   * includes those, and the ones that {@code filter} has skipped.
+   *
+   * @param prefetched must be empty if there is a {@code holder}
+   */
   public int addRecords(
       ByteReader batch,
       int recordCount,
       PrefetchedRequests prefetched,
-      @Nullable RequestFilter filter) {
+      @Nullable RequestFilter filter,
+      @Nullable StreamHolder holder) {
     if (shard.getRules().hasVerdictReferences()) {
       verdicts.enableReferences();
     }
@@ -82,20 +89,24 @@ public final class EntryBuilder {
               .formatted(windowCount, batch.getRemaining(), recordCount));
     }
     for (int index = 0; index < windowCount; index++) {
-      OrderRequest request = window.getRequests()[index];
-      Decision decision =
-          filter == null
-              ? Decision.LOG
-              : filter.filterRequest(request, verdicts.isOwnIdInFlight(index));
-      if (decision == Decision.SKIP) {
-        verdicts.skipRequest(index, prefetched);
-        continue;
+      RequestRecord record = window.getRecord(index);
+      OrderRequest request = record.getRequest();
+      Decision decision = Decision.LOG;
+      if (holder != null && holder.isHeld(record.getStreamId())) {
+        decision = Decision.HOLD;
+      } else if (filter != null) {
+        decision = filter.filterRequest(index, request, verdicts.isOwnIdInFlight(index));
       }
-      if (decision == Decision.WAIT || !verdicts.addRequest(index, request, prefetched)) {
+      if (decision == Decision.LOG && verdicts.addRequest(index, request, prefetched)) {
+        packer.addRecord(record, batch.getArray(), getEndOffset(index));
+      } else if (decision == Decision.SKIP) {
+        verdicts.skipRequest(index, prefetched);
+      } else if (decision != Decision.WAIT && holder != null) {
+        holder.holdRecord(index, record);
+      } else {
         batch.setPosition(window.getOffset(index));
         return index;
       }
-      packer.addRecord(window.getRecord(index), batch.getArray(), getEndOffset(index));
     }
     return windowCount;
   }

@@ -10,14 +10,16 @@ public interface RequestFilter {
     LOG,
     /** The filter has answered the request. */
     SKIP,
+    /** The request, and the later ones of its stream, must be offered again after a search. */
+    HOLD,
     /** The request, and all behind it, must be offered again later. */
     WAIT
   }
 
   /**
-   * Decides about the next request of a window.
+   * Decides about the request at {@code index} of a window.
    *
    * @param idInFlight whether an earlier request that is not applied yet may use its ID
    */
-  Decision filterRequest(OrderRequest request, boolean idInFlight);
+  Decision filterRequest(int index, OrderRequest request, boolean idInFlight);
 }

@@ -6,21 +6,23 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 
 /**
- * Encodes and decodes the answer to one {@link RequestBatch}: a result for each of its requests, or
- * a refusal. Results are sent in batch order. Reusable and not thread-safe.
+ * Encodes and decodes an answer to one {@link RequestBatch}: a refusal, or the results of
+ * consecutive requests. Each request gets one result, and those of one stream arrive in order. An
+ * answer without results shows that the leader has read the batch. Reusable and not thread-safe.
  */
 public final class BatchReply {
   private int shard;
   private long tenure;
   private long batchNumber;
+  private int firstIndex;
   private long orderId;
   private int tradingDay;
 
   /** Starts a frame. The caller appends each result with {@link #writeResult} and ends it. */
   public static ByteWriter beginResults(
-      Connection connection, int shard, long tenure, long batchNumber) {
+      Connection connection, int shard, long tenure, long batchNumber, int firstIndex) {
     ByteWriter frame = ShardMessageType.RESULTS.beginFrame(connection);
-    writeHeader(frame, shard, tenure, batchNumber);
+    writeHeader(frame, shard, tenure, batchNumber, firstIndex);
     return frame;
   }
 
@@ -36,7 +38,7 @@ public final class BatchReply {
    */
   public static void sendRefusal(Connection connection, RequestBatch batch) {
     ByteWriter frame = ShardMessageType.REFUSAL.beginFrame(connection);
-    writeHeader(frame, batch.getShard(), batch.getTenure(), batch.getBatchNumber());
+    writeHeader(frame, batch.getShard(), batch.getTenure(), batch.getBatchNumber(), 0);
     connection.endFrame();
   }
 
@@ -45,6 +47,7 @@ public final class BatchReply {
     shard = frame.readVarInt();
     tenure = frame.readVarLong();
     batchNumber = frame.readVarLong();
+    firstIndex = frame.readByte();
     return this;
   }
 
@@ -68,6 +71,11 @@ public final class BatchReply {
     return batchNumber;
   }
 
+  /** Returns the index, within its batch, of the request that the first result answers. */
+  public int getFirstIndex() {
+    return firstIndex;
+  }
+
   public long getOrderId() {
     return orderId;
   }
@@ -77,9 +85,11 @@ public final class BatchReply {
     return tradingDay;
   }
 
-  private static void writeHeader(ByteWriter frame, int shard, long tenure, long batchNumber) {
+  private static void writeHeader(
+      ByteWriter frame, int shard, long tenure, long batchNumber, int firstIndex) {
     frame.writeVarInt(shard);
     frame.writeVarLong(tenure);
     frame.writeVarLong(batchNumber);
+    frame.writeByte(firstIndex);
   }
 }

@@ -21,7 +21,7 @@ public final class BatchPool {
     this.sessions = sessions;
   }
 
-  /** Returns the number of requests in batches that are not released. */
+  /** Returns the number of requests that are queued, or await a leader's result. */
   int getRequestCount() {
     return requestCount;
   }
@@ -42,10 +42,9 @@ public final class BatchPool {
   }
 
   void releaseBatch(PendingBatch batch) {
-    if (!batch.isAnswered()) {
+    if (!batch.isAbandoned() && batch.getOutstandingCount() > 0) {
       throw new IllegalStateException("a released batch has unanswered requests");
     }
-    requestCount -= batch.getRequestCount();
     if (freeBatches.size() < maxFreeBatchCount) {
       freeBatches.addLast(batch);
     }

@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.cluster.status.Hop;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.session.AnswerBuffers;
 import com.rivanne.gateway.session.Session;
@@ -16,24 +17,28 @@ import java.util.Arrays;
 
 /**
  * The encoded requests of one batch and the sessions that await their results. Each request is
- * answered exactly once, in order. Pooled and loop-owned.
+ * answered exactly once. Pooled and loop-owned.
  */
 final class PendingBatch {
   private static final int INITIAL_CAPACITY = 8;
   private static final int PREFETCH_BYTES = 576;
   private static final int REQUESTS_PER_PREFETCH = 16;
+  private static final int ANSWERED = -1;
 
   private final ByteWriter records = new ByteWriter();
   private final SessionTable sessions;
   private final LoopContext context;
-  // For each request, the slot of its session and its sequence.
+  // For each request, the slot of its session or ANSWERED, and its sequence.
   private long[] senders = new long[2 * INITIAL_CAPACITY];
   private int shard;
   private long creationTick;
   private long creationTimeNs;
   private long sendTimeNs;
   private int requestCount;
-  private int answeredCount;
+  private long number;
+  // The results that the leader has sent, also those after the batch was abandoned.
+  private int resultCount;
+  private boolean abandoned;
   private boolean possiblyApplied;
 
   PendingBatch(LoopContext context, SessionTable sessions) {
@@ -47,7 +52,8 @@ final class PendingBatch {
     creationTick = tick;
     creationTimeNs = context.loop().getTimeNs();
     requestCount = 0;
-    answeredCount = 0;
+    resultCount = 0;
+    abandoned = false;
     possiblyApplied = false;
   }
 
@@ -63,12 +69,19 @@ final class PendingBatch {
     return creationTick;
   }
 
-  int getAnsweredCount() {
-    return answeredCount;
+  /** Returns the number under which the batch was last sent. */
+  long getNumber() {
+    return number;
   }
 
-  boolean isAnswered() {
-    return answeredCount == requestCount;
+  /** Returns the number of requests for which the leader has sent no result. */
+  int getOutstandingCount() {
+    return requestCount - resultCount;
+  }
+
+  /** Returns whether {@link #answerRemainingRequests} has run. */
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   /** Returns whether a request that arrives in {@code tick} can share this batch's outcome. */
@@ -97,14 +110,24 @@ final class PendingBatch {
     possiblyApplied = true;
   }
 
-  /**
-   * Answers the next request. A refusal claims "did nothing", so it becomes unknown after a
-   * possibly applied copy.
-   */
-  void answerNextRequest(Reason reason, long orderId, int tradingDay) {
-    int offset = 2 * answeredCount++;
+  /** Takes the leader's result for the request at {@code index}. */
+  void addResult(int index, Reason reason, long orderId, int tradingDay) {
+    if (index >= requestCount
+        || (abandoned ? resultCount == requestCount : senders[2 * index] == ANSWERED)) {
+      throw new MalformedDataException("batch " + number + " awaits no result at index " + index);
+    }
+    resultCount++;
+    if (!abandoned) {
+      answerRequest(index, reason, orderId, tradingDay);
+    }
+  }
+
+  /** A refusal claims "did nothing", so it becomes unknown after a possibly applied copy. */
+  private void answerRequest(int index, Reason reason, long orderId, int tradingDay) {
+    int offset = 2 * index;
     int slot = (int) senders[offset];
     long sequence = senders[offset + 1];
+    senders[offset] = ANSWERED;
     Reason sentReason = reason;
     if (reason != Reason.NONE) {
       sentReason = possiblyApplied && !reason.resolvesEarlierAttempt() ? Reason.TIMEOUT : reason;
@@ -120,20 +143,25 @@ final class PendingBatch {
   }
 
   /**
-   * Removes the requests of revoked credentials, whose sessions are closed, and returns their
-   * number. No request may be answered yet.
+   * Removes the answered requests, and those of revoked credentials, whose sessions are closed.
+   * Returns the number of the latter.
    */
-  int removeRevokedRequests() {
+  int removeObsoleteRequests() {
     byte[] source = records.toByteArray();
     ByteReader reader = new ByteReader(source);
     RequestRecord request = new RequestRecord();
     int previousCount = requestCount;
     records.clear();
+    int outstandingCount = getOutstandingCount();
     requestCount = 0;
+    resultCount = 0;
     for (int index = 0; index < previousCount; index++) {
       int recordOffset = reader.getPosition();
       request.readFrom(reader);
       int slot = (int) senders[2 * index];
+      if (slot == ANSWERED) {
+        continue;
+      }
       if (sessions.getSession(slot).getUsage().isRevoked()) {
         sessions.addRequestCount(slot, shard, -1);
       } else {
@@ -141,24 +169,28 @@ final class PendingBatch {
         System.arraycopy(senders, 2 * index, senders, 2 * requestCount++, 2);
       }
     }
-    return previousCount - requestCount;
+    return outstandingCount - requestCount;
   }
 
-  void recordSendTime() {
+  void markSent(long batchNumber) {
+    number = batchNumber;
     sendTimeNs = context.loop().getTimeNs();
   }
 
-  /** Counts this batch as answered by its shard now. */
-  void recordLatency() {
+  /** Counts {@code answeredCount} requests as answered by their shard now. */
+  void recordLatency(int answeredCount) {
     long nowNs = context.loop().getTimeNs();
-    context.activity().recordBatch(shard, requestCount, nowNs - creationTimeNs);
-    context.activity().recordHop(Hop.GATEWAY_QUEUE, sendTimeNs - creationTimeNs, requestCount);
-    context.activity().recordHop(Hop.SHARD_ROUND_TRIP, nowNs - sendTimeNs, requestCount);
+    context.activity().recordBatch(shard, answeredCount, nowNs - creationTimeNs);
+    context.activity().recordHop(Hop.GATEWAY_QUEUE, sendTimeNs - creationTimeNs, answeredCount);
+    context.activity().recordHop(Hop.SHARD_ROUND_TRIP, nowNs - sendTimeNs, answeredCount);
   }
 
   void answerRemainingRequests(Reason reason) {
-    while (!isAnswered()) {
-      answerNextRequest(reason, OrderIds.NONE, 0);
+    for (int index = 0; !abandoned && index < requestCount; index++) {
+      if (senders[2 * index] != ANSWERED) {
+        answerRequest(index, reason, OrderIds.NONE, 0);
+      }
     }
+    abandoned = true;
   }
 }

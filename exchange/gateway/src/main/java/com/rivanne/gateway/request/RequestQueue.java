@@ -4,7 +4,6 @@ import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.MalformedDataException;
 import com.rivanne.gateway.context.EpochTracker;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.limits.FairShare;
@@ -23,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +40,6 @@ public final class RequestQueue {
 
   private static final long NO_TICK = -1;
 
-  // Beyond this, requests collect in full batches, which bounds the memory of a stalled shard.
-  private static final int MAX_IN_FLIGHT_BATCHES = 512;
-
   private final GatewayLimits limits;
   private final EpochTracker epochs;
   private final int shard;
@@ -56,17 +53,13 @@ public final class RequestQueue {
   // Below this queue length, hasQueueSpace holds for every session.
   private final int uncontendedRequestCount;
 
-  // Sent to the latest leader, with consecutive numbers that end at lastBatchNumber. A batch that
-  // timed out stays until the leader answers or changes, since it still takes memory there.
-  private final ArrayDeque<PendingBatch> inFlightBatches = new ArrayDeque<>();
+  private final InFlightBatches inFlight = new InFlightBatches();
   private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
   // Holds no empty backlog, so it is empty unless a credential has filled its window.
   private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
   // The batch of the last request, and how many more it takes before any limit can be reached.
   private @Nullable PendingBatch openBatch;
   private int uncheckedCount;
-  private long lastBatchNumber;
-  private int inFlightRequestCount;
   private int requestCount;
   private long tick;
   private long lastResultTick = NO_TICK;
@@ -138,29 +131,25 @@ public final class RequestQueue {
 
   /** Returns whether a request has been unanswered for a whole tick, or has no leader to go to. */
   public boolean isDelayed() {
-    PendingBatch oldest = inFlightBatches.peekFirst();
+    List<PendingBatch> batches = inFlight.getBatches();
     return leader.getConnection() == null
-        || (oldest != null && oldest.getCreationTick() < tick - 1);
+        || (!batches.isEmpty() && batches.getFirst().getCreationTick() < tick - 1);
   }
 
   public void onResults(MatchingLink source, BatchReply reply, ByteReader results) {
     if (!isFromLatestLeader(source, reply)) {
       return;
     }
-    PendingBatch batch = inFlightBatches.peekFirst();
-    if (batch == null || reply.getBatchNumber() != lastBatchNumber - inFlightBatches.size() + 1) {
-      throw new MalformedDataException(
-          "batchNumber " + reply.getBatchNumber() + " is not the oldest of shard " + shard);
+    PendingBatch batch = inFlight.getBatch(reply);
+    int outstandingCount = batch.getOutstandingCount();
+    try {
+      for (int index = reply.getFirstIndex(); results.hasRemaining(); index++) {
+        Reason reason = reply.readResult(results);
+        batch.addResult(index, reason, reply.getOrderId(), reply.getTradingDay());
+      }
+    } finally {
+      countResults(batch, outstandingCount - batch.getOutstandingCount());
     }
-    while (!batch.isAnswered()) {
-      Reason reason = reply.readResult(results);
-      batch.answerNextRequest(reason, reply.getOrderId(), reply.getTradingDay());
-    }
-    lastResultTick = tick;
-    overload.recordAnswers(batch.getRequestCount());
-    inFlightRequestCount -= batch.getRequestCount();
-    batch.recordLatency();
-    releaseBatch(inFlightBatches.removeFirst());
     if (!unsentBatches.isEmpty() || !backlogs.isEmpty()) {
       sendTask.requestRun();
     }
@@ -170,18 +159,15 @@ public final class RequestQueue {
   public void onRefusal(MatchingLink source, BatchReply reply) {
     if (isFromLatestLeader(source, reply)) {
       leader.revokeLeadership(source);
-      while (lastBatchNumber >= reply.getBatchNumber() && !inFlightBatches.isEmpty()) {
-        requeueLastBatch();
-      }
+      inFlight.removeBatchesFrom(reply.getBatchNumber()).forEach(this::requeueBatch);
     }
   }
 
   public void onNewLeader() {
-    while (!inFlightBatches.isEmpty()) {
-      inFlightBatches.getLast().markPossiblyApplied();
-      requeueLastBatch();
+    for (PendingBatch batch : inFlight.removeBatchesFrom(1)) {
+      batch.markPossiblyApplied();
+      requeueBatch(batch);
     }
-    lastBatchNumber = 0;
     overload.clearLimit();
     sendTask.requestRun();
   }
@@ -193,7 +179,7 @@ public final class RequestQueue {
     long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
     // A shard that still answers will reach every forwarded batch. A timeout would only discard
     // those results and cause retries, which add load to an overloaded shard.
-    for (PendingBatch batch : inFlightBatches) {
+    for (PendingBatch batch : inFlight.getBatches()) {
       if (Math.max(batch.getCreationTick(), lastResultTick) <= expiredTick) {
         batch.answerRemainingRequests(Reason.TIMEOUT);
       }
@@ -290,55 +276,61 @@ public final class RequestQueue {
     uncheckedCount = 0;
     drainBacklogs(NO_TICK);
     Connection connection = leader.getConnection();
-    while (connection != null && !unsentBatches.isEmpty() && hasWindowSpace()) {
+    while (connection != null && !unsentBatches.isEmpty() && inFlight.hasSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();
       if (sessions.mayHaveRevokedRequests()) {
-        removeRevokedRequests(batch);
+        uncountRequests(batch.removeObsoleteRequests());
         if (batch.getRequestCount() == 0) {
           releaseBatch(batch);
           continue;
         }
       }
-      batch.recordSendTime();
-      inFlightBatches.addLast(batch);
-      inFlightRequestCount += batch.getRequestCount();
+      inFlight.addBatch(batch);
       RequestBatch.send(
           connection,
           shard,
           leader.getTenure(),
-          ++lastBatchNumber,
+          batch.getNumber(),
           epochs.getHighestFillEpoch(),
           batch.getRequestCount(),
           batch.getRecords());
     }
   }
 
-  private void removeRevokedRequests(PendingBatch batch) {
-    int removedCount = batch.removeRevokedRequests();
-    requestCount -= removedCount;
-    pool.uncountRequests(removedCount);
-  }
-
-  private boolean hasWindowSpace() {
-    return inFlightBatches.size() < MAX_IN_FLIGHT_BATCHES
-        && inFlightRequestCount + RequestBatch.MAX_REQUEST_COUNT
-            <= RequestBatch.MAX_IN_FLIGHT_REQUESTS;
-  }
-
-  private void requeueLastBatch() {
-    PendingBatch batch = inFlightBatches.removeLast();
-    inFlightRequestCount -= batch.getRequestCount();
-    lastBatchNumber--;
-    if (batch.getAnsweredCount() == 0) {
-      unsentBatches.addFirst(batch);
-    } else {
-      batch.answerRemainingRequests(Reason.TIMEOUT);
-      releaseBatch(batch);
+  private void countResults(PendingBatch batch, int resultCount) {
+    if (resultCount > 0) {
+      lastResultTick = tick;
+      overload.recordAnswers(resultCount);
+      batch.recordLatency(resultCount);
+      uncountRequests(resultCount);
+      if (inFlight.countResults(batch, resultCount)) {
+        releaseBatch(batch);
+      }
     }
   }
 
+  private void requeueBatch(PendingBatch batch) {
+    if (batch.isAbandoned()) {
+      releaseBatch(batch);
+      return;
+    }
+    if (batch.getOutstandingCount() < batch.getRequestCount()) {
+      uncountRequests(batch.removeObsoleteRequests());
+    }
+    if (batch.getRequestCount() == 0) {
+      releaseBatch(batch);
+    } else {
+      unsentBatches.addFirst(batch);
+    }
+  }
+
+  private void uncountRequests(int count) {
+    requestCount -= count;
+    pool.uncountRequests(count);
+  }
+
   private void releaseBatch(PendingBatch batch) {
-    requestCount -= batch.getRequestCount();
+    uncountRequests(batch.getOutstandingCount());
     pool.releaseBatch(batch);
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
@@ -7,19 +8,23 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Queues the gateways' requests, and passes them through duplicate detection when an entry is due.
  * A batch has too few requests for their cache misses to overlap, and an entry has enough. A
- * request that has to wait for a search holds only the later requests of its own channel, which
+ * request that has to wait for a search holds only the later requests of its own stream, which
  * keeps their order. Owned by the shard's event loop.
  */
 final class BatchAdmission {
   private final Listener listener;
   private final EntryBuilder builder;
   private final LowSpaceFilter filter;
-  // Exactly the channels with queued records, in round-robin order.
-  private final ArrayDeque<GatewayChannel> channels = new ArrayDeque<>();
+  // Each queue with records is in one of these two. The first is in round-robin order.
+  private final ArrayDeque<RecordQueue> readyQueues = new ArrayDeque<>();
+  private final ArrayDeque<RecordQueue> blockedQueues = new ArrayDeque<>();
+  private final AdmissionWindow window = new AdmissionWindow(blockedQueues::add);
   private int queuedRequestCount;
   private int queuedByteCount;
   private boolean unblockDue;
@@ -41,16 +46,13 @@ final class BatchAdmission {
     /** The open entry has taken the next {@code requestCount} requests of {@code channel}. */
     void onRequestsAdded(GatewayChannel channel, int requestCount);
 
-    /** {@code channel} holds the results of requests that have not entered the log. */
-    void onResultsHeld(GatewayChannel channel);
-
     void onResumeRequested();
   }
 
   BatchAdmission(EventLoop loop, Replica replica, ShardState state, Listener listener) {
     this.listener = listener;
     builder = state.createEntryBuilder(this::requestResume);
-    filter = new LowSpaceFilter(loop, replica, state, this::requestResume);
+    filter = new LowSpaceFilter(loop, replica, state, window, this::requestResume);
   }
 
   EntryBuilder getBuilder() {
@@ -70,20 +72,27 @@ final class BatchAdmission {
     paused = true;
   }
 
-  void addBatch(GatewayChannel channel, ByteReader records, int requestCount) {
-    if (channel.getRecords().isEmpty()) {
-      channels.add(channel);
+  void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records, long arrivalTimeNs) {
+    if (queue.isEmpty()) {
+      readyQueues.add(queue);
     }
-    channel.getRecords().addBatch(records, requestCount);
-    queuedRequestCount += requestCount;
+    queue.addBatch(batch, records, arrivalTimeNs);
+    queuedRequestCount += batch.getRequestCount();
     queuedByteCount += records.getRemaining();
   }
 
   /** Drops the queued requests of a channel whose link has closed. Its gateway sends them again. */
   void removeChannel(GatewayChannel channel) {
-    if (channels.remove(channel)) {
-      dropRecords(channel.getRecords());
+    if (channel.getRecords().isEmpty() && channel.getHeldStreams().isEmpty()) {
+      return;
     }
+    readyQueues.removeIf(queue -> queue.getChannel() == channel);
+    blockedQueues.removeIf(queue -> queue.getChannel() == channel);
+    dropRecords(channel.getRecords());
+    channel.getHeldStreams().values().forEach(this::dropRecords);
+    channel.getHeldStreams().clear();
+    builder.discardSearches();
+    requestResume();
   }
 
   void onEntryApplied() {
@@ -103,72 +112,76 @@ final class BatchAdmission {
   void fillEntry(int targetBytes, Space space) {
     if (unblockDue || space == Space.EXHAUSTED) {
       unblockDue = false;
-      channels.forEach(channel -> channel.getRecords().unblock());
-    }
-    int blockedInRowCount = 0;
-    while (blockedInRowCount < channels.size()
-        && (space == Space.EXHAUSTED || (!paused && builder.getLength() < targetBytes))) {
-      RecordQueue records = serveNextChannel(/* prefetching= */ false, space);
-      if (!records.isEmpty()) {
-        blockedInRowCount = records.isBlocked() ? blockedInRowCount + 1 : 0;
+      while (!blockedQueues.isEmpty()) {
+        readyQueues.add(blockedQueues.removeFirst());
       }
+    }
+    while (!readyQueues.isEmpty()
+        && (space == Space.EXHAUSTED || (!paused && builder.getLength() < targetBytes))) {
+      serveQueue(readyQueues.removeFirst(), space);
     }
     // A prefetch decodes requests a second time, so for rare searches it pays only if the entry has
     // room.
     if (!paused && builder.getLength() < targetBytes) {
-      for (int remainingCount = channels.size(); remainingCount > 0; remainingCount--) {
-        serveNextChannel(/* prefetching= */ true, space);
+      for (RecordQueue queue : blockedQueues) {
+        queue.prefetchRecords(builder);
       }
     }
-    filter.startDueRead(channels);
+    if (filter.isReadDue()) {
+      filter.startRead(listChannels());
+    }
   }
 
-  private RecordQueue serveNextChannel(boolean prefetching, Space space) {
-    GatewayChannel channel = channels.removeFirst();
-    RecordQueue records = channel.getRecords();
+  private void serveQueue(RecordQueue queue, Space space) {
     try {
-      if (prefetching) {
-        records.prefetchRecords(builder);
-      } else if (!records.isBlocked()) {
-        admitWindow(channel, records, space);
-      }
+      admitWindow(queue, space);
     } catch (MalformedDataException e) {
-      dropRecords(records);
-      channel.closeMalformed(e);
+      removeChannel(queue.getChannel());
+      queue.getChannel().closeMalformed(e);
+      return;
     }
-    if (!records.isEmpty()) {
-      channels.add(channel);
-    }
-    return records;
-  }
-
-  private void admitWindow(GatewayChannel channel, RecordQueue records, Space space) {
-    int byteCount = records.getByteCount();
-    filter.startWindow(channel, space, paused);
-    int movedCount = records.moveRecords(builder, space == Space.AVAILABLE ? null : filter);
-    queuedRequestCount -= movedCount;
-    queuedByteCount -= byteCount - records.getByteCount();
-    if (movedCount > filter.getSkippedCount()) {
-      listener.onRequestsAdded(channel, movedCount - filter.getSkippedCount());
-    }
-    if (filter.getSkippedCount() > 0) {
-      listener.onResultsHeld(channel);
-    }
-    records.finishMove(builder, movedCount);
-    if (records.isBlockedOften()) {
-      records.prefetchRecords(builder);
+    if (!queue.isEmpty()) {
+      (queue.isBlocked() ? blockedQueues : readyQueues).add(queue);
+    } else if (queue.isHeldStream()) {
+      window.releaseStream(queue);
     }
   }
 
-  private void dropRecords(RecordQueue records) {
-    queuedRequestCount -= records.getRecordCount();
-    queuedByteCount -= records.getByteCount();
-    records.clear();
-    builder.discardSearches();
-    requestResume();
+  private void admitWindow(RecordQueue queue, Space space) {
+    int byteCount = queue.getByteCount();
+    window.startWindow(queue);
+    filter.startWindow(space, paused);
+    int movedCount =
+        queue.moveRecords(
+            builder,
+            space == Space.AVAILABLE ? null : filter,
+            queue.isHeldStream() ? null : window);
+    int loggedCount = window.finishWindow(movedCount);
+    queuedRequestCount -= movedCount - window.getHeldCount();
+    queuedByteCount -= byteCount - queue.getByteCount() - window.getHeldByteCount();
+    if (loggedCount > 0) {
+      listener.onRequestsAdded(queue.getChannel(), loggedCount);
+    }
+    queue.finishMove(builder, movedCount);
+    if (queue.isBlockedOften()) {
+      queue.prefetchRecords(builder);
+    }
   }
 
-  /** Lets the blocked channels try again, after a search has finished or has been discarded. */
+  private List<GatewayChannel> listChannels() {
+    return Stream.concat(readyQueues.stream(), blockedQueues.stream())
+        .map(RecordQueue::getChannel)
+        .distinct()
+        .toList();
+  }
+
+  private void dropRecords(RecordQueue queue) {
+    queuedRequestCount -= queue.getRecordCount();
+    queuedByteCount -= queue.getByteCount();
+    queue.clear();
+  }
+
+  /** Lets the blocked queues try again, after a search has finished or has been discarded. */
   void requestResume() {
     unblockDue = true;
     listener.onResumeRequested();

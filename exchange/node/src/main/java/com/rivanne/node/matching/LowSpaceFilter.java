@@ -13,9 +13,7 @@ import com.rivanne.transport.EventLoop;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests from the applied state while a shard lacks space, so that neither a refusal nor
@@ -28,90 +26,85 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
   private final EventLoop loop;
   private final Replica replica;
   private final ShardState state;
+  private final AdmissionWindow window;
   private final Runnable requestResume;
   private boolean readNeeded;
   private boolean readPending;
   private boolean stopped;
   // Of the current window.
-  private @Nullable GatewayChannel channel;
   private boolean logBlocked;
   private boolean refusesOnlyDominantFirms;
   private boolean hasUnknownEntries;
-  private int loggedCount;
-  private int skippedCount;
+  private int requestIndex;
 
-  LowSpaceFilter(EventLoop loop, Replica replica, ShardState state, Runnable requestResume) {
+  LowSpaceFilter(
+      EventLoop loop,
+      Replica replica,
+      ShardState state,
+      AdmissionWindow window,
+      Runnable requestResume) {
     this.loop = loop;
     this.replica = replica;
     this.state = state;
+    this.window = window;
     this.requestResume = requestResume;
   }
 
   /**
-   * Prepares for the first queued records of {@code newChannel}.
+   * Prepares for the next window.
    *
    * @param isAnyIdInFlight whether the log has unapplied requests whose IDs are unknown
    */
-  void startWindow(GatewayChannel newChannel, Space space, boolean isAnyIdInFlight) {
-    channel = newChannel;
+  void startWindow(Space space, boolean isAnyIdInFlight) {
     logBlocked = space == Space.EXHAUSTED;
     refusesOnlyDominantFirms = space == Space.RESERVED;
     hasUnknownEntries = isAnyIdInFlight;
-    loggedCount = 0;
-    skippedCount = 0;
-  }
-
-  int getSkippedCount() {
-    return skippedCount;
   }
 
   @Override
-  public Decision filterRequest(OrderRequest request, boolean idInFlight) {
+  public Decision filterRequest(int index, OrderRequest request, boolean idInFlight) {
+    requestIndex = index;
     if (refusesOnlyDominantFirms && !state.getOrders().extendsDominantFirm(request)) {
-      return logRequest();
+      return Decision.LOG;
     }
-    if (loggedCount + skippedCount
-        >= Objects.requireNonNull(channel).getRecords().getQueuedConfirmedCount()) {
+    if (!window.isConfirmed(index)) {
       // A cancel need not wait, because the log can answer it too.
-      return logBlocked || request.mayEnterOrder() ? awaitRead() : logRequest();
+      return logBlocked || request.mayEnterOrder() ? awaitRead() : Decision.LOG;
     }
     Lookup lookup = state.reportRecordedResult(request, this);
     if (lookup == Lookup.PENDING) {
-      return Decision.WAIT;
+      return Decision.HOLD;
     }
     if (lookup == Lookup.ABSENT) {
       boolean mayExecute = idInFlight || hasUnknownEntries || state.needsLogEntry(request);
       if (!logBlocked && (mayExecute || !request.mayEnterOrder())) {
-        return logRequest();
+        return Decision.LOG;
       }
       onResult(mayExecute ? Reason.TIMEOUT : Reason.DISK_FULL, OrderIds.NONE, 0);
     }
-    skippedCount++;
     return Decision.SKIP;
   }
 
   @Override
   public void onResult(Reason reason, long orderId, int tradingDay) {
-    Objects.requireNonNull(channel).holdResult(loggedCount, reason, orderId, tradingDay);
+    window.answerRecord(requestIndex, reason, orderId, tradingDay);
   }
 
-  /**
-   * Starts to confirm the leadership for the queued records of {@code channels}, if one waits for
-   * that.
-   */
-  void startDueRead(Collection<GatewayChannel> channels) {
-    if (!readNeeded || readPending) {
-      return;
-    }
+  /** Returns whether a record waits for a confirmation of the leadership that has not started. */
+  boolean isReadDue() {
+    return readNeeded && !readPending;
+  }
+
+  /** Starts to confirm the leadership for the queued records of {@code channels}. */
+  void startRead(Collection<GatewayChannel> channels) {
     readNeeded = false;
     readPending = true;
-    Map<RecordQueue, Long> countsByQueue = new LinkedHashMap<>();
-    channels.forEach(
-        queued -> countsByQueue.put(queued.getRecords(), queued.getRecords().getAddedCount()));
+    Map<GatewayChannel, Long> batchNumbers = new LinkedHashMap<>();
+    channels.forEach(channel -> batchNumbers.put(channel, channel.getLastBatchNumber()));
     replica.confirmRead(
         confirmed -> {
           if (confirmed && !stopped) {
-            countsByQueue.forEach(RecordQueue::setConfirmedCount);
+            batchNumbers.forEach(GatewayChannel::setConfirmedBatchNumber);
             finishRead();
           } else if (!stopped) {
             loop.schedule(RETRY_DELAY_NS, this::finishRead);
@@ -126,11 +119,6 @@ final class LowSpaceFilter implements RequestFilter, ResultListener {
   private Decision awaitRead() {
     readNeeded = true;
     return Decision.WAIT;
-  }
-
-  private Decision logRequest() {
-    loggedCount++;
-    return Decision.LOG;
   }
 
   private void finishRead() {

@@ -1,5 +1,7 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.cluster.shard.RequestBatch;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -7,23 +9,29 @@ import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.RequestFilter;
+import com.rivanne.matching.StreamHolder;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The request records of one {@link GatewayChannel} that are not in a log entry yet, with those of
- * consecutive batches joined. Owned by the shard's event loop.
+ * Request records of one {@link GatewayChannel} that are not in a log entry yet: either its
+ * batches, joined, or the records of one held stream. Owned by the shard's event loop.
  */
 final class RecordQueue {
   // A prefetch further ahead would be outdated at admission: orders end meanwhile, and caches
-  // evict. Each search that it missed would then hold the channel for an iteration of its own.
+  // evict. Each search that it missed would then hold the stream for an iteration of its own.
   private static final int MAX_PREFETCHED_COUNT = 4096;
   private static final int MAX_IDLE_CAPACITY_BYTES = 256 << 10;
 
   private final ByteReader reader = new ByteReader();
   private final PrefetchedRequests prefetched = new PrefetchedRequests();
-  // For each batch, the number of records and then of bytes that had been added at its end.
-  private final LongArrayQueue batchEnds = new LongArrayQueue();
+  // For each batch or held record, the number of records and of bytes that had been added at its
+  // end.
+  private final LongArrayQueue endCounts = new LongArrayQueue();
+  private final LongArrayQueue endOffsets = new LongArrayQueue();
+  private final PositionQueue positions = new PositionQueue();
+  private GatewayChannel channel;
+  private long streamId;
   private ByteWriter buffer = new ByteWriter();
   private long discardedByteCount;
   private int readOffset;
@@ -32,11 +40,42 @@ final class RecordQueue {
   private long searchDiscardCount;
   private long addedCount;
   private long removedCount;
-  private long confirmedCount;
   private boolean blocked;
   // The index of the last record that had to wait, and its distance from the one before.
   private long blockedIndex;
   private long blockInterval;
+
+  RecordQueue(GatewayChannel channel) {
+    this.channel = channel;
+  }
+
+  /** Makes this empty queue that of a held stream, whose first record has to wait. */
+  void assignStream(GatewayChannel newChannel, long newStreamId) {
+    channel = newChannel;
+    streamId = newStreamId;
+    blocked = true;
+  }
+
+  GatewayChannel getChannel() {
+    return channel;
+  }
+
+  boolean isHeldStream() {
+    return channel.getRecords() != this;
+  }
+
+  long getStreamId() {
+    return streamId;
+  }
+
+  /** Whoever moves or holds a record removes its position. */
+  PositionQueue getPositions() {
+    return positions;
+  }
+
+  boolean isPastBatch(long batchNumber) {
+    return isEmpty() || PositionQueue.getBatchNumber(positions.peekPosition()) > batchNumber;
+  }
 
   boolean isEmpty() {
     return addedCount == removedCount;
@@ -46,31 +85,11 @@ final class RecordQueue {
     return (int) (addedCount - removedCount);
   }
 
-  /**
-   * Notes that a majority has confirmed the leadership since the first {@code count} records
-   * arrived.
-   */
-  void setConfirmedCount(long count) {
-    confirmedCount = count;
-  }
-
-  /** Returns the number of records that have ever arrived. */
-  long getAddedCount() {
-    return addedCount;
-  }
-
-  /**
-   * Returns how many of the first queued records {@link #setConfirmedCount} covers, or less than 1.
-   */
-  long getQueuedConfirmedCount() {
-    return confirmedCount - removedCount;
-  }
-
   int getByteCount() {
     return buffer.getLength() - readOffset;
   }
 
-  /** Returns whether the first record waits for a search, or for an entry to be applied. */
+  /** Returns whether the first record had to wait when it was last offered. */
   boolean isBlocked() {
     return blocked;
   }
@@ -80,15 +99,19 @@ final class RecordQueue {
     return blocked && blockInterval < MAX_PREFETCHED_COUNT / 8;
   }
 
-  void unblock() {
-    blocked = false;
+  void addBatch(RequestBatch batch, ByteReader records, long arrivalTimeNs) {
+    int recordCount = batch.getRequestCount();
+    buffer.writeBytes(records.getArray(), records.getPosition(), records.getRemaining());
+    long firstPosition = PositionQueue.getFirstPosition(batch.getBatchNumber(), recordCount);
+    positions.addRun(firstPosition, recordCount, arrivalTimeNs);
+    countRecords(recordCount);
   }
 
-  void addBatch(ByteReader records, int recordCount) {
-    buffer.writeBytes(records.getArray(), records.getPosition(), records.getRemaining());
-    addedCount += recordCount;
-    batchEnds.addLong(addedCount);
-    batchEnds.addLong(discardedByteCount + buffer.getLength());
+  /** Adds {@code record}, whose position is the first of {@code source}. */
+  void addHeldRecord(RequestRecord record, PositionQueue source) {
+    record.writeTo(buffer);
+    source.movePositions(1, positions);
+    countRecords(1);
   }
 
   /**
@@ -97,10 +120,18 @@ final class RecordQueue {
    *
    * @throws MalformedDataException without moving any
    */
-  int moveRecords(EntryBuilder builder, @Nullable RequestFilter filter) {
-    reader.wrap(buffer.getArray(), readOffset, getByteCount());
-    int movedCount = builder.addRecords(reader, getRecordCount(), prefetched, filter);
-    blocked = movedCount < Math.min(getRecordCount(), RecordWindow.CAPACITY);
+  int moveRecords(
+      EntryBuilder builder, @Nullable RequestFilter filter, @Nullable StreamHolder holder) {
+    // Many streams can be held, and most still have to wait. So decode no more than needed.
+    boolean offersOnlyFirst = blocked && isHeldStream();
+    int offeredCount = offersOnlyFirst ? 1 : getRecordCount();
+    int endOffset =
+        offersOnlyFirst
+            ? (int) (endOffsets.elementLong() - discardedByteCount)
+            : buffer.getLength();
+    reader.wrap(buffer.getArray(), readOffset, endOffset - readOffset);
+    int movedCount = builder.addRecords(reader, offeredCount, prefetched, filter, holder);
+    blocked = movedCount < Math.min(offeredCount, RecordWindow.CAPACITY);
     readOffset = reader.getPosition();
     removedCount += movedCount;
     if (blocked && removedCount > blockedIndex) {
@@ -112,10 +143,10 @@ final class RecordQueue {
 
   /** Frees the moved records, or throws MalformedDataException if a batch had a wrong count. */
   void finishMove(EntryBuilder builder, int movedCount) {
-    while (!batchEnds.isEmpty() && batchEnds.elementLong() <= removedCount) {
-      int lastIndex = movedCount - 1 - (int) (removedCount - batchEnds.removeLong());
+    while (!endCounts.isEmpty() && endCounts.elementLong() <= removedCount) {
+      int lastIndex = movedCount - 1 - (int) (removedCount - endCounts.removeLong());
       long excessBytes =
-          batchEnds.removeLong() - discardedByteCount - builder.getEndOffset(lastIndex);
+          endOffsets.removeLong() - discardedByteCount - builder.getEndOffset(lastIndex);
       if (excessBytes != 0) {
         throw new MalformedDataException(
             "batch ends " + excessBytes + " bytes after its last record, expected 0");
@@ -126,8 +157,11 @@ final class RecordQueue {
     }
   }
 
-  /** Starts the searches of the records behind one that waits. */
+  /** Starts the searches of a held stream's records behind the one that waits. */
   void prefetchRecords(EntryBuilder builder) {
+    if (getRecordCount() == 1 || !isHeldStream()) {
+      return;
+    }
     // Otherwise each prefetched record would start its search only when it is the first.
     if (searchDiscardCount != builder.getSearchDiscardCount()) {
       searchDiscardCount = builder.getSearchDiscardCount();
@@ -142,10 +176,18 @@ final class RecordQueue {
 
   void clear() {
     prefetched.clear();
-    batchEnds.clear();
+    endCounts.clear();
+    endOffsets.clear();
+    positions.clear();
     removedCount = addedCount;
     readOffset = buffer.getLength();
     discardReadBytes();
+  }
+
+  private void countRecords(int recordCount) {
+    addedCount += recordCount;
+    endCounts.addLong(addedCount);
+    endOffsets.addLong(discardedByteCount + buffer.getLength());
   }
 
   private void discardReadBytes() {

@@ -136,23 +136,17 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return loop.getTimeNs();
   }
 
-  void addBatch(GatewayChannel channel, ByteReader records, int requestCount) {
-    admission.addBatch(channel, records, requestCount);
+  void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
+    admission.addBatch(queue, batch, records, loop.getTimeNs());
     scheduleDueEntry();
   }
 
   @Override
   public void onRequestsAdded(GatewayChannel channel, int requestCount) {
     openFillEpoch = Math.max(openFillEpoch, channel.getFillEpoch());
-    channel.onRequestsLogged(requestCount);
     runChannels.add(channel);
     runLengths.addInt(requestCount);
     pendingRequestCount += requestCount;
-  }
-
-  @Override
-  public void onResultsHeld(GatewayChannel channel) {
-    channel.releaseHeldResults(activity, loop.getTimeNs());
   }
 
   @Override
@@ -181,9 +175,10 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   @Override
   public void onResult(Reason reason, long orderId, int tradingDay) {
-    GatewayChannel channel = runChannels.getFirst();
-    channel.addLoggedResult(reason, orderId, tradingDay, activity, applyProposalTimeNs);
+    ResultSender results = runChannels.getFirst().getResults();
+    results.addLoggedResult(reason, orderId, tradingDay, applyProposalTimeNs);
     if (++resultCount == runLengths.elementInt()) {
+      results.flushSplitBatch();
       runChannels.removeFirst();
       runLengths.removeInt();
       appliedRequestCount += resultCount;
@@ -268,7 +263,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
       return;
     }
     if (isBlockedByFullDisk()) {
-      runChannels.forEach(channel -> channel.abandonLoggedRequests(activity, loop.getTimeNs()));
+      runChannels.forEach(channel -> channel.getResults().abandonLoggedRequests(loop.getTimeNs()));
       admission.fillEntry(config.targetEntryBytes(), Space.EXHAUSTED);
       return;
     }

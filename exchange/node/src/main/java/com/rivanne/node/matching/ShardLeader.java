@@ -1,6 +1,7 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.LeadershipNotice;
+import com.rivanne.cluster.status.Activity;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
@@ -23,6 +24,7 @@ import com.rivanne.transport.EventLoop;
 final class ShardLeader {
   private final Replica replica;
   private final ShardState state;
+  private final Activity activity;
   private final int shard;
   private final long term;
   private final long tenure;
@@ -50,6 +52,7 @@ final class ShardLeader {
     MatchingConfig config = context.config();
     this.replica = replica;
     this.state = state;
+    this.activity = context.activity();
     this.shard = replica.getGroupId();
     this.term = replica.getTerm();
     this.tenure = tenure;
@@ -140,7 +143,8 @@ final class ShardLeader {
     fence.addConnection(connection);
     controlsPublisher.addConnection(connection);
     new LeadershipNotice(shard, tenure, true).send(connection);
-    return new GatewayChannel(this, connection, feeds.openFeed(shard, connection, linkIndex));
+    return new GatewayChannel(
+        this, connection, feeds.openFeed(shard, connection, linkIndex), activity);
   }
 
   void closeChannel(GatewayChannel channel) {

@@ -78,8 +78,8 @@ class FullDiskTest extends MatchingRoleFixture {
     sendBatch(gateway, 1, 3, 1, 1, 201, 202, 200);
     confirmReads();
 
-    assertThat(gateway.replies)
-        .endsWith(createReply(2, TIMEOUT), createReply(3, NONE, TIMEOUT, DISK_FULL, NONE));
+    assertThat(gateway.listReasons(2)).containsExactly(TIMEOUT);
+    assertThat(gateway.listReasons(3)).containsExactly(NONE, TIMEOUT, DISK_FULL, NONE);
     assertThat(replica.unappliedEntries).hasSize(1);
 
     commitEntries();
@@ -89,7 +89,8 @@ class FullDiskTest extends MatchingRoleFixture {
     sendBatch(gateway, 1, 5, 1, 202);
     commitEntries();
 
-    assertThat(gateway.replies).hasSize(5).endsWith(createReply(4, NONE), createReply(5, NONE));
+    assertThat(gateway.answeredPositions).hasSize(207).doesNotHaveDuplicates();
+    assertThat(gateway.replies).endsWith(createReply(4, NONE), createReply(5, NONE));
   }
 
   private void confirmReads() {

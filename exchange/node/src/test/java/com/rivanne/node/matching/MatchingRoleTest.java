@@ -132,28 +132,6 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
-  void shouldHoldOnlyTheLinkWhoseRetryNeedsASearch() {
-    RecordingGateway other = openLink(gatewayHost);
-    sendBatch(gateway, 1, 1, 1, LongStream.rangeClosed(1, 200).toArray());
-    commitEntries();
-
-    replica.pauseWorkers();
-    sendBatch(gateway, 1, 2, 1, 201, 20, 202);
-    sendBatch(gateway, 1, 3, 1, 203);
-    sendBatch(other, 1, 1, 2, 1);
-    commitEntries();
-    assertThat(other.replies).containsExactly(createAcceptance(1, 1));
-    assertThat(gateway.replies).hasSize(1);
-
-    runOnHost(matchingHost, replica::resumeWorkers);
-    commitEntries();
-    assertThat(gateway.replies.subList(1, 3))
-        .containsExactly(
-            new Reply(getTenure(1), 2, List.of(Reason.NONE, Reason.NONE, Reason.NONE)),
-            createAcceptance(1, 3));
-  }
-
-  @Test
   void shouldNotRepeatARequestThatAnEarlierTenureLeftInTheLog() {
     commitEntries();
     selectFirm1();

@@ -22,6 +22,7 @@ import java.util.List;
 final class RecordingGateway implements ConnectionHandler {
   final List<LeadershipNotice> notices = new ArrayList<>();
   final List<Reply> replies = new ArrayList<>();
+  final List<Position> answeredPositions = new ArrayList<>();
   final List<Reports> feedFrames = new ArrayList<>();
   final List<Reports> pages = new ArrayList<>();
   final List<QueryResult> queryResults = new ArrayList<>();
@@ -30,6 +31,9 @@ final class RecordingGateway implements ConnectionHandler {
   boolean closed;
   boolean echoesBarriers = true;
   long lastReportTimeUs;
+  long lastReadBatchNumber;
+
+  record Position(long batchNumber, int index) {}
 
   /** A refusal has no {@code reasons}. */
   record Reply(long tenure, long batchNumber, List<Reason> reasons) {}
@@ -48,7 +52,8 @@ final class RecordingGateway implements ConnectionHandler {
         }
       }
       case LEADERSHIP -> notices.add(LeadershipNotice.readFrom(frame));
-      case RESULTS, REFUSAL -> replies.add(readReply(frame));
+      case RESULTS -> readResults(frame);
+      case REFUSAL -> replies.add(readReply(new BatchReply().readFrom(frame), frame));
       case FEED -> feedFrames.add(readReports(new ReportReader().wrapFeed(frame)));
       case PAGE -> pages.add(readReports(new ReportReader().wrapPage(frame)));
       case QUERY_RESPONSE -> queryResults.add(QueryResponse.readFrom(frame).result());
@@ -64,8 +69,27 @@ final class RecordingGateway implements ConnectionHandler {
     closed = true;
   }
 
-  private static Reply readReply(ByteReader frame) {
-    BatchReply reply = new BatchReply().readFrom(frame);
+  /** Joins the results of a batch that got several replies. */
+  List<Reason> listReasons(long batchNumber) {
+    return replies.stream()
+        .filter(reply -> reply.batchNumber() == batchNumber)
+        .flatMap(reply -> reply.reasons().stream())
+        .toList();
+  }
+
+  private void readResults(ByteReader frame) {
+    BatchReply header = new BatchReply().readFrom(frame);
+    lastReadBatchNumber = Math.max(lastReadBatchNumber, header.getBatchNumber());
+    if (frame.hasRemaining()) {
+      Reply reply = readReply(header, frame);
+      replies.add(reply);
+      for (int offset = 0; offset < reply.reasons().size(); offset++) {
+        answeredPositions.add(new Position(reply.batchNumber(), header.getFirstIndex() + offset));
+      }
+    }
+  }
+
+  private static Reply readReply(BatchReply reply, ByteReader frame) {
     List<Reason> reasons = new ArrayList<>();
     while (frame.hasRemaining()) {
       reasons.add(reply.readResult(frame));

@@ -8,6 +8,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ShardEntries;
+import com.rivanne.node.matching.RecordingGateway.Position;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
@@ -17,8 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The searches of a link's queued requests must overlap. A round trip to a worker takes tens of
- * milliseconds on a saturated node, so one for each request stalls the link.
+ * The searches of a stream's queued requests must overlap. A round trip to a worker takes tens of
+ * milliseconds on a saturated node, so one for each request stalls the stream.
  */
 class SearchPrefetchTest extends MatchingRoleFixture {
   private static final int ORDER_COUNT = 256;
@@ -41,7 +42,9 @@ class SearchPrefetchTest extends MatchingRoleFixture {
     closeFirstDay();
 
     assertThat(countWorkerRoundTrips()).isBetween(1, MAX_ROUND_TRIP_COUNT);
-    assertThat(gateway.replies.getLast().reasons()).containsOnly(Reason.NONE);
+    assertThat(gateway.listReasons(batchNumber))
+        .hasSize(LATE_REQUEST_COUNT)
+        .containsOnly(Reason.NONE);
   }
 
   @Test
@@ -53,7 +56,9 @@ class SearchPrefetchTest extends MatchingRoleFixture {
     runOnHost(gatewayHost, other.connection::close);
 
     assertThat(countWorkerRoundTrips()).isBetween(1, MAX_ROUND_TRIP_COUNT);
-    assertThat(gateway.replies.getLast().reasons()).containsOnly(Reason.NONE);
+    assertThat(gateway.listReasons(batchNumber))
+        .hasSize(LATE_REQUEST_COUNT)
+        .containsOnly(Reason.NONE);
   }
 
   @Test
@@ -73,7 +78,9 @@ class SearchPrefetchTest extends MatchingRoleFixture {
         });
 
     assertThat(countWorkerRoundTrips()).isBetween(1, MAX_ROUND_TRIP_COUNT);
-    assertThat(gateway.replies.getLast().reasons()).containsOnly(Reason.ORDER_NOT_LIVE);
+    assertThat(gateway.listReasons(batchNumber))
+        .hasSize(LATE_REQUEST_COUNT)
+        .containsOnly(Reason.ORDER_NOT_LIVE);
   }
 
   /** Returns IDs of the first day that are in different history blocks. */
@@ -109,7 +116,7 @@ class SearchPrefetchTest extends MatchingRoleFixture {
   /** Runs the queued worker tasks repeatedly until the last batch is answered. */
   private int countWorkerRoundTrips() {
     int roundTripCount = 0;
-    while (gateway.replies.size() < batchNumber) {
+    while (!gateway.answeredPositions.contains(new Position(batchNumber, LATE_REQUEST_COUNT - 1))) {
       assertThat(++roundTripCount).isLessThan(10 * LATE_REQUEST_COUNT);
       runOnHost(
           matchingHost,
