@@ -10,15 +10,16 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the outbound connections of one process. Thread-safe. */
 final class Dialer implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MS = 2000;
   private static final int RESOLVER_THREAD_COUNT = 4;
 
   private volatile SslContext tlsContext;
@@ -70,11 +71,7 @@ final class Dialer implements AutoCloseable {
     }
     Attempt attempt = new Attempt(loop, endpoint);
     attempt.connection.setHandler(handler);
-    attempt
-        .handshakeLoop
-        .getIoLoop()
-        .register(attempt.channel)
-        .addListener(registration -> resolverPool.execute(attempt::resolveAddress));
+    resolverPool.execute(attempt::resolveAddresses);
     return attempt.connection;
   }
 
@@ -90,11 +87,12 @@ final class Dialer implements AutoCloseable {
   private final class Attempt {
     private final NettyEventLoop loop;
     private final Endpoint endpoint;
-    private final Channel channel = Sockets.createChannel();
     private final NettyConnection connection;
     // Owns the channel until it is handed over. Equals loop for a node port.
     private final NettyEventLoop handshakeLoop;
-    private boolean handedOver;
+    private final SocketConnector connector;
+    // The connected channel, until it is handed over.
+    private @Nullable Channel handshakeChannel;
 
     Attempt(NettyEventLoop loop, Endpoint endpoint) {
       this.loop = loop;
@@ -102,47 +100,36 @@ final class Dialer implements AutoCloseable {
       int peerNodeId =
           endpoint instanceof Endpoint.Service service ? service.nodeId() : Connection.NO_NODE;
       PeerKind peerKind = peerNodeId == Connection.NO_NODE ? PeerKind.GATEWAY : PeerKind.NODE;
-      Sockets.configureChannel(channel, peerKind);
-      channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
-      connection = new NettyConnection(loop, channel, peerKind, peerNodeId);
+      connection = new NettyConnection(loop, peerKind, peerNodeId);
       handshakeLoop = peerKind == PeerKind.GATEWAY ? handshakeLoops.getOrDefault(loop, loop) : loop;
-      if (peerKind == PeerKind.GATEWAY) {
-        connection.setConnectCanceller(() -> handshakeLoop.execute(this::cancelHandshake));
-      }
+      connector = new SocketConnector(handshakeLoop, peerKind, this::startHandshake, this::failAttempt);
+      connection.setConnectCanceller(
+          peerKind == PeerKind.GATEWAY
+              ? () -> handshakeLoop.execute(this::cancelAttempt)
+              : this::cancelAttempt);
     }
 
-    /** Runs on a resolver thread. Every other method runs on {@code handshakeLoop}. */
-    void resolveAddress() {
+    /** Runs on a resolver thread. The other methods run on {@code handshakeLoop} by default. */
+    void resolveAddresses() {
       try {
         InetSocketAddress named =
             endpoint instanceof Endpoint.ClientPort port
                 ? InetSocketAddress.createUnresolved(port.host(), port.port())
                 : getResolver().findAddress(connection.getPeerNodeId());
-        InetSocketAddress address =
-            new InetSocketAddress(
-                InetAddress.getAllByName(named.getHostString())[0], named.getPort());
-        handshakeLoop.execute(() -> connectSocket(address));
+        List<InetSocketAddress> addresses =
+            Stream.of(InetAddress.getAllByName(named.getHostString()))
+                .map(address -> new InetSocketAddress(address, named.getPort()))
+                .toList();
+        handshakeLoop.execute(() -> connector.connectToAny(addresses));
       } catch (IOException | RuntimeException exception) {
         failAttempt("cannot resolve the address: " + Sockets.describeFailure(exception));
       }
     }
 
-    private void connectSocket(InetSocketAddress address) {
-      channel
-          .connect(address)
-          .addListener(
-              connect -> {
-                if (connect.isSuccess()) {
-                  startHandshake();
-                } else {
-                  failAttempt(Sockets.describeFailure(connect.cause()));
-                }
-              });
-    }
-
-    private void startHandshake() {
+    private void startHandshake(Channel channel) {
+      handshakeChannel = channel;
       if (endpoint instanceof Endpoint.Service service) {
-        new Handshake(1, reply -> checkReply(reply[0]), connection::closeWithReason)
+        new Handshake(1, reply -> checkReply(channel, reply[0]), connection::closeWithReason)
             .start(channel, tlsContext);
         long incarnation = peerChannels.addChannel(channel, service.nodeId(), getResolver());
         Preamble preamble =
@@ -157,20 +144,27 @@ final class Dialer implements AutoCloseable {
             .writeAndFlush(Unpooled.wrappedBuffer(preamble.toBytes()))
             .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
       } else {
-        new Handshake(0, empty -> handOverChannel(), this::failAttempt).start(channel, tlsContext);
+        new Handshake(0, empty -> handOverChannel(channel), this::failAttempt).start(channel, tlsContext);
       }
     }
 
     /** A gateway waits for the logon, so no frame is in the pipeline while the channel moves. */
-    private void handOverChannel() {
-      handedOver = true;
+    private void handOverChannel(Channel channel) {
+      handshakeChannel = null;
       channel.closeFuture().addListener(closing -> failAttempt("closed by peer"));
-      LoopAcceptor.moveChannel(channel, loop, connection::completeConnect);
+      LoopAcceptor.moveChannel(channel, loop, () -> openConnection(channel));
     }
 
-    private void cancelHandshake() {
-      if (!handedOver) {
-        Sockets.closeChannel(channel);
+    /** Runs on {@code loop}. */
+    private void openConnection(Channel channel) {
+      connection.setChannel(channel);
+      connection.completeConnect();
+    }
+
+    private void cancelAttempt() {
+      connector.close();
+      if (handshakeChannel != null) {
+        Sockets.closeChannel(handshakeChannel);
       }
     }
 
@@ -178,13 +172,13 @@ final class Dialer implements AutoCloseable {
       loop.execute(() -> connection.closeWithReason(reason));
     }
 
-    private void checkReply(int code) {
+    private void checkReply(Channel channel, int code) {
       int nodeId = connection.getPeerNodeId();
       if (!Preamble.isCertifiedAs(channel, nodeId, getResolver().getNodeNames())) {
         connection.closeWithReason(
             "the certificate at " + channel.remoteAddress() + " is not that of node " + nodeId);
       } else if (code == Preamble.Reply.ACCEPTED.ordinal()) {
-        connection.completeConnect();
+        openConnection(channel);
       } else {
         connection.closeWithReason("refused: " + Preamble.Reply.describeCode(code));
       }

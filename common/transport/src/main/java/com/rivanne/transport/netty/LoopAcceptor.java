@@ -53,7 +53,8 @@ record LoopAcceptor(NettyEventLoop loop, Acceptor acceptor) {
 
   /** Hands an authenticated channel to the application. Runs on the loop. */
   void openConnection(Channel channel, PeerKind peerKind, int peerNodeId) {
-    NettyConnection connection = new NettyConnection(loop, channel, peerKind, peerNodeId);
+    NettyConnection connection = new NettyConnection(loop, peerKind, peerNodeId);
+    connection.setChannel(channel);
     loop.runTask(() -> connection.setHandler(acceptor.accept(connection)));
     connection.completeConnect();
   }

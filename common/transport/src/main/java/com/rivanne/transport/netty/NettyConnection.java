@@ -40,10 +40,13 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   private final DeferredTask earlyFlush;
   private final NettyEventLoop loop;
-  private final Channel channel;
   private final PeerKind peerKind;
   private final int peerNodeId;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>(1);
+  // Null until an outbound connection has completed its handshake.
+  @SuppressWarnings("NullAway.Init")
+  private Channel channel;
+
   // Null while there is no unwritten frame.
   private @Nullable FrameEncoder encoder;
   private boolean flushScheduled;
@@ -55,7 +58,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private @Nullable PathSampler pathSampler;
   private ConnectionHandler handler = (connection, frame) -> {};
   private State state = State.CONNECTING;
-  // Not null while another thread may own the channel.
+  // Not null while the dialer owns the channel.
   private @Nullable Runnable connectCanceller;
   private boolean readingEnabled = true;
   // Handed to the channel but not yet accepted by the socket.
@@ -63,11 +66,9 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   // The buffer capacity that the loop's budget counts for this connection.
   private int budgetedBytes;
 
-  /** {@code channel} must be registered with {@code loop}. */
-  NettyConnection(NettyEventLoop loop, Channel channel, PeerKind peerKind, int peerNodeId) {
+  NettyConnection(NettyEventLoop loop, PeerKind peerKind, int peerNodeId) {
     this.loop = loop;
     earlyFlush = new DeferredTask(loop, this::flushFrames);
-    this.channel = channel;
     this.peerKind = peerKind;
     this.peerNodeId = peerNodeId;
     ownDecoder = peerKind.createDecoder();
@@ -80,12 +81,12 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   @Override
   public String describeAddress() {
-    return Sockets.describeAddress(channel);
+    return channel == null ? "" : Sockets.describeAddress(channel);
   }
 
   @Override
   public String describeCertificate() {
-    return Sockets.describeCertificate(channel);
+    return channel == null ? "" : Sockets.describeCertificate(channel);
   }
 
   @Override
@@ -171,7 +172,12 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     connectCanceller = canceller;
   }
 
-  /** Starts to exchange frames, once the handshake has succeeded. */
+  /** {@code connectedChannel} must be registered with the loop. */
+  void setChannel(Channel connectedChannel) {
+    channel = connectedChannel;
+  }
+
+  /** Starts to exchange frames, once the handshake on the channel has succeeded. */
   void completeConnect() {
     connectCanceller = null;
     if (state == State.CLOSED) {
@@ -201,10 +207,10 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   public void closeWithReason(String reason) {
     if (state != State.CLOSED) {
       markClosed(reason);
-      if (connectCanceller == null) {
-        Sockets.closeChannel(channel);
-      } else {
+      if (connectCanceller != null) {
         connectCanceller.run();
+      } else if (channel != null) {
+        Sockets.closeChannel(channel);
       }
     }
   }
