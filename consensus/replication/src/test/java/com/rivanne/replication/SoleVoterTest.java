@@ -109,9 +109,6 @@ class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Earlier placements are kept in memory only",
-      withExceptions = AssertionError.class)
   void shouldLeadWithoutADeadNodeAfterTheOthersHaveRestarted() {
     missTwoRevisions();
     cluster.cutPower(2);
@@ -121,6 +118,27 @@ class SoleVoterTest {
     cluster.runUntilStable();
 
     assertThat(cluster.findLeaderIds()).containsExactly(0);
+  }
+
+  @Test
+  void shouldNotLeadOnTheAnswerOfANodeWhosePlacementFileIsCorrupt() {
+    missTwoRevisions();
+    cluster.cutPower(2);
+    cluster.disks[2].flipBit("placements", 20);
+    cluster.startNode(2);
+
+    assertSoleVoterAwaitsDeadNode();
+  }
+
+  @Test
+  void shouldNotLeadOnTheAnswerOfANodeThatWasDownDuringARevision() {
+    missTwoRevisions();
+    cluster.cutPower(2);
+    cluster.placeGroups(List.of(0, 1));
+    cluster.placeGroups(List.of(0));
+    cluster.startNode(2);
+
+    assertSoleVoterAwaitsDeadNode();
   }
 
   /** Node 2 runs at the end, and either has seen the placement on node 1 or was down then. */

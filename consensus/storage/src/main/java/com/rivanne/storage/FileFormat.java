@@ -29,6 +29,14 @@ public record FileFormat(String magic, int version) {
     }
   }
 
+  /** As {@link #writeFile}, but replaces an existing file atomically and durably. */
+  public void replaceFile(Directory directory, String fileName, ByteWriter content) {
+    String temporaryName = fileName + ".tmp";
+    writeFile(directory, temporaryName, content);
+    directory.renameFile(temporaryName, fileName);
+    directory.sync();
+  }
+
   /** Returns the content that {@link #writeFile} stored, or throws {@link CorruptDataException}. */
   public ByteReader readFile(Directory directory, String fileName) {
     try (StorageFile file = directory.openFile(fileName)) {

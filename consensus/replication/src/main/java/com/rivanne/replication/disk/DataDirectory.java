@@ -232,10 +232,7 @@ public final class DataDirectory {
   private static void writeIdentity(Directory root, String identity) {
     ByteWriter content = new ByteWriter();
     content.writeString(identity);
-    String temporaryName = IDENTITY_FILE_NAME + ".tmp";
-    IDENTITY_FORMAT.writeFile(root, temporaryName, content);
-    root.renameFile(temporaryName, IDENTITY_FILE_NAME);
-    root.sync();
+    IDENTITY_FORMAT.replaceFile(root, IDENTITY_FILE_NAME, content);
   }
 
   /** Returns null if the file is missing or corrupt. */

@@ -1,48 +1,78 @@
 package com.rivanne.replication.host;
 
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.Membership;
 import com.rivanne.raft.Placement;
+import com.rivanne.replication.disk.PlacementFile;
+import com.rivanne.replication.disk.PlacementFile.Span;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.replicationapi.TopologyView;
-import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
- * A view that records since which revision each group's placement has not changed. A revision that
- * no call of {@link #getConfig} returned counts as a change of every group. Thread-safe.
+ * A view that records since which revision each group's placement has not changed, and keeps that
+ * across restarts. A revision that the node has not seen counts as a change of every group.
+ * Thread-safe.
  */
 final class PlacementHistory implements TopologyView {
   private final TopologyView source;
-  // By group ID: every revision from this one through that of latest has the same placement.
-  private final int[] firstRevisions;
-  private volatile Topology latest;
+  private final PlacementFile file;
+  private final Executor fileWorker;
+  // By group ID. Each ends at latestRevision.
+  private List<Span> spans;
+  private volatile int latestRevision;
 
-  PlacementHistory(TopologyView source) {
+  /** Reads {@code file}, and so blocks. */
+  PlacementHistory(TopologyView source, PlacementFile file, Executor fileWorker) {
     this.source = source;
-    latest = source.getConfig();
-    firstRevisions = new int[latest.getMovableGroupCount()];
-    Arrays.fill(firstRevisions, latest.revision());
+    this.file = file;
+    this.fileWorker = fileWorker;
+    spans = file.readSpans();
+    updateSpans(source.getConfig());
   }
 
   @Override
   public Topology getConfig() {
     Topology topology = source.getConfig();
-    if (topology.revision() > latest.revision()) {
+    if (topology.revision() > latestRevision) {
       recordRevision(topology);
     }
     return topology;
   }
 
   private synchronized void recordRevision(Topology topology) {
-    if (topology.revision() <= latest.revision()) {
-      return;
+    if (topology.revision() > latestRevision) {
+      updateSpans(topology);
     }
-    for (int groupId = 0; groupId < firstRevisions.length; groupId++) {
-      if (topology.revision() != latest.revision() + 1
-          || !topology.getReplicaNodeIds(groupId).equals(latest.getReplicaNodeIds(groupId))) {
-        firstRevisions[groupId] = topology.revision();
+  }
+
+  private void updateSpans(Topology topology) {
+    List<Span> updated =
+        IntStream.range(0, topology.getMovableGroupCount())
+            .mapToObj(groupId -> extendSpan(groupId, topology))
+            .toList();
+    // No question concerns revision 0: a target is at least that old.
+    if (topology.revision() > 0 && !updated.equals(spans)) {
+      fileWorker.execute(() -> file.writeSpans(updated));
+    }
+    spans = updated;
+    latestRevision = topology.revision();
+  }
+
+  private Span extendSpan(int groupId, Topology topology) {
+    int revision = topology.revision();
+    List<Integer> nodeIds = topology.getReplicaNodeIds(groupId);
+    if (groupId < spans.size()) {
+      Span span = spans.get(groupId);
+      if (span.nodeIds().equals(nodeIds)
+          && (revision == span.lastRevision() || revision == span.lastRevision() + 1)) {
+        return new Span(span.firstRevision(), revision, nodeIds);
       }
     }
-    latest = topology;
+    return new Span(revision, revision, nodeIds);
   }
 
   /**
@@ -51,9 +81,10 @@ final class PlacementHistory implements TopologyView {
    */
   synchronized Membership advanceTargetRevision(int groupId, Membership membership) {
     Placement target = membership.target();
-    if (latest.revision() <= target.revision()
-        || firstRevisions[groupId] > target.revision() + 1
-        || !latest.getReplicaNodeIds(groupId).equals(target.nodeIds())) {
+    Span span = spans.get(groupId);
+    if (span.lastRevision() <= target.revision()
+        || span.firstRevision() > target.revision() + 1
+        || !span.nodeIds().equals(target.nodeIds())) {
       return membership;
     }
     return new Membership(
@@ -61,6 +92,6 @@ final class PlacementHistory implements TopologyView {
         membership.version(),
         membership.voterIds(),
         membership.learnerIds(),
-        new Placement(latest.revision(), target.nodeIds()));
+        new Placement(span.lastRevision(), target.nodeIds()));
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.replication.host;
 
+import com.rivanne.replication.disk.PlacementFile;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.disk.DataDirectory;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
@@ -32,13 +33,17 @@ public final class RecoveredNode {
   public RecoveredNode(
       Host host, Directory root, TopologyView cluster, int nodeId, ReplicationConfig config) {
     this.root = root;
-    var placements = new PlacementHistory(cluster);
-    this.cluster = placements;
     this.nodeId = nodeId;
     this.config = config;
     DataDirectory directory =
         DataDirectory.open(root, cluster.getConfig(), nodeId, config.wal(), host);
     log = directory.getLog();
+    var placements =
+        new PlacementHistory(
+            cluster,
+            new PlacementFile(root, cluster.getConfig().clusterId()),
+            host.createWorker("placements", WorkerKind.BACKGROUND));
+    this.cluster = placements;
     node = cluster.getConfig().getNode(nodeId);
     provisioner =
         new ReplicaProvisioner(
