@@ -73,6 +73,11 @@ final class WalRecovery {
       try (SegmentReader reader = new SegmentReader(files, segment)) {
         // The last write of a killed process can be readable without being durable.
         reader.syncFile();
+        // Its scrubber may have cached a block that a direct write was replacing. After a failed
+        // sync, the cache instead holds the batch that replayLog writes again.
+        if (!files.hasFailedSyncMarker()) {
+          reader.evictFile();
+        }
         Batch firstBatch = reader.readBatch(0);
         if (firstBatch != null) {
           segmentsByFirstSequence.put(firstBatch.header().sequence(), segment);

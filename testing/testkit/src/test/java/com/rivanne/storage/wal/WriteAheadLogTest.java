@@ -205,6 +205,29 @@ class WriteAheadLogTest {
     assertThat(wal.getGroup(1).getEntries()).hasSize(1);
   }
 
+  /** A failed sync is how this disk gets clean cached pages that differ from the device. */
+  @Test
+  void shouldRecoverFromTheDeviceIfThePageCacheHoldsAnEarlierStateOfTheLastBlocks() {
+    commitEntries(1, 1, 1);
+    MemoryDisk.Image cached = disk.captureImage();
+    commitEntries(1, 2, 2);
+    cached
+        .contentsByPath()
+        .forEach(
+            (path, contents) -> {
+              try (StorageFile file = disk.getRoot().openFile(path)) {
+                file.write(0, contents, 0, contents.length);
+                disk.failNextSync();
+                assertThatThrownBy(file::sync).isInstanceOf(StorageException.class);
+              }
+            });
+
+    disk.restartProcess();
+    openLog(CONFIG);
+
+    assertThat(wal.getGroup(1).getEntries()).hasSize(2);
+  }
+
   @Test
   void shouldLeaveNoGapAfterASyncFailedDuringRecovery() {
     disk.wipeFiles();
