@@ -5,10 +5,8 @@ import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The layout of the directory that {@code --cluster} names. */
 public record ClusterDirectory(Path root) {
@@ -98,12 +96,10 @@ public record ClusterDirectory(Path root) {
     if (!FileStatus.exists(getNodesDirectory())) {
       return List.of();
     }
-    try (Stream<Path> entries = Files.list(getNodesDirectory())) {
-      return entries
-          .filter(FileStatus::isDirectory)
-          .map(path -> path.getFileName().toString())
-          .toList();
-    }
+    return FileStatus.listEntries(getNodesDirectory()).stream()
+        .filter(FileStatus::isDirectory)
+        .map(path -> path.getFileName().toString())
+        .toList();
   }
 
   public Path getUnformattedMarkerFile() {
@@ -132,6 +128,6 @@ public record ClusterDirectory(Path root) {
    * Keeps other processes from changing configuration or credentials until the result is closed.
    */
   public Closeable lockFiles() throws IOException {
-    return DurableFiles.lockDirectory(DurableFiles.createDirectories(root));
+    return DurableFiles.lockDirectory(DurableFiles.createTopDirectory(root));
   }
 }

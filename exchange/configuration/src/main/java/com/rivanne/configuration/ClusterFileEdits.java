@@ -44,6 +44,11 @@ final class ClusterFileEdits {
     DurableFiles.writeFile(directory.getConfigFile(), text);
   }
 
+  static String setInitialInstrumentCount(String text, int count) {
+    String key = ClusterFileReader.INITIAL_INSTRUMENT_COUNT_KEY;
+    return insertLineAfter(removeKey(text, key), "cluster_id", key + " = " + count);
+  }
+
   /** Group 1 is all that precedes the value. No edited value can contain {@code #}. */
   private static String createAssignmentRegex(String key) {
     return "(?m)^(\\uFEFF?\\h*[\"']?" + key + "[\"']?\\h*=\\h*+)[^#\\r\\n]*[^#\\s]";

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -23,6 +24,7 @@ import java.util.UUID;
 public final class ClusterFileReader {
 
   static final int VERSION = 1;
+  static final String INITIAL_INSTRUMENT_COUNT_KEY = "initial_instrument_count";
 
   private static final int MIN_ELECTION_TIMEOUT_MS = 100;
   private static final int MAX_ELECTION_TIMEOUT_MS = 60_000;
@@ -45,11 +47,24 @@ public final class ClusterFileReader {
     return readRoot(TomlTable.parseText(text, directory.getConfigFile(), VERSION), directory);
   }
 
+  /**
+   * Returns the number of instruments with which the cluster was created. A file from before
+   * release 0.4.0 lacks it until {@code up} has asked the shards.
+   */
+  public static OptionalInt readInitialInstrumentCount(ClusterDirectory directory)
+      throws IOException {
+    TomlTable root = TomlTable.readFile(directory.getConfigFile(), VERSION);
+    return root.hasKey(INITIAL_INSTRUMENT_COUNT_KEY)
+        ? OptionalInt.of(root.getInt(INITIAL_INSTRUMENT_COUNT_KEY, 1, Integer.MAX_VALUE))
+        : OptionalInt.empty();
+  }
+
   private static Deployment readRoot(TomlTable root, ClusterDirectory directory)
       throws IOException {
     root.allowKeys(
         "version",
         "cluster_id",
+        INITIAL_INSTRUMENT_COUNT_KEY,
         "firm_count",
         "currency",
         "election_timeout_ms",

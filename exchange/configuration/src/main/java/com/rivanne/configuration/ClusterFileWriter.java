@@ -3,6 +3,7 @@ package com.rivanne.configuration;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,10 +14,21 @@ public final class ClusterFileWriter {
 
   public static void writeDeployment(ClusterDirectory directory, Deployment deployment)
       throws IOException {
+    writeDeployment(
+        directory, deployment, OptionalInt.of(deployment.config().instruments().size()));
+  }
+
+  static void writeDeployment(
+      ClusterDirectory directory, Deployment deployment, OptionalInt initialInstrumentCount)
+      throws IOException {
     DurableFiles.writeFile(
         directory.getInstrumentFile(),
         InstrumentFile.formatInstruments(deployment.config().instruments()));
-    DurableFiles.writeFile(directory.getConfigFile(), formatFile(deployment));
+    String text = formatFile(deployment);
+    if (initialInstrumentCount.isPresent()) {
+      text = ClusterFileEdits.setInitialInstrumentCount(text, initialInstrumentCount.getAsInt());
+    }
+    DurableFiles.writeFile(directory.getConfigFile(), text);
   }
 
   private static String formatFile(Deployment deployment) {

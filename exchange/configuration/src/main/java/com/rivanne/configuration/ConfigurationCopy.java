@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -19,9 +20,12 @@ public final class ConfigurationCopy {
   /** Returns the configuration and credential files by relative path. Follows symbolic links. */
   public static Map<String, byte[]> readFiles(ClusterDirectory source) throws IOException {
     List<Path> files = new ArrayList<>(List.of(source.getConfigFile(), source.getInstrumentFile()));
-    try (Stream<Path> paths =
-        Files.walk(source.getCredentialDirectory(), FileVisitOption.FOLLOW_LINKS)) {
-      paths.filter(FileStatus::isRegularFile).forEach(files::add);
+    try {
+      for (Path entry : FileStatus.listEntries(source.getCredentialDirectory())) {
+        try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
+          paths.filter(FileStatus::isRegularFile).forEach(files::add);
+        }
+      }
     } catch (UncheckedIOException exception) {
       throw new IOException(
           "cannot list " + source.getCredentialDirectory() + ": " + exception.getMessage(),
@@ -39,7 +43,10 @@ public final class ConfigurationCopy {
    * configuration.
    */
   public static void writeFiles(
-      Map<String, byte[]> contents, ClusterDirectory target, Deployment deployment)
+      Map<String, byte[]> contents,
+      ClusterDirectory target,
+      Deployment deployment,
+      OptionalInt initialInstrumentCount)
       throws IOException {
     for (var content : contents.entrySet()) {
       Path file = target.root().resolve(content.getKey());
@@ -47,6 +54,6 @@ public final class ConfigurationCopy {
         DurableFiles.writePrivateFile(file, content.getValue());
       }
     }
-    ClusterFileWriter.writeDeployment(target, deployment);
+    ClusterFileWriter.writeDeployment(target, deployment, initialInstrumentCount);
   }
 }

@@ -1,10 +1,14 @@
 package com.rivanne.configuration;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
+import com.rivanne.storage.local.FileCreation;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import java.io.Closeable;
@@ -13,19 +17,25 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Atomic file changes that survive a power loss. All paths are absolute. */
 public final class DurableFiles {
+  public static final FileAttribute<?> PRIVATE_DIRECTORY = parsePermissions("rwx------");
+
   // A file lock belongs to the process, and a second thread that requests it gets an exception.
   private static final ReentrantLock THREAD_LOCK = new ReentrantLock();
 
@@ -38,14 +48,75 @@ public final class DurableFiles {
 
   private static void writeFile(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
+    writeFile(file, output -> output.write(content), attributes);
+  }
+
+  /**
+   * Replaces the contents of {@code file}, or of the file that it links to. An existing file keeps
+   * its owner, group and permissions, so {@code attributes} apply only to a new one.
+   */
+  public static void writeFile(
+      Path file, IOConsumer<OutputStream> content, FileAttribute<?>... attributes)
+      throws IOException {
+    Path target = FileCreation.resolveLinks(file);
+    // Several cluster directories, each with its own lock, can link to one file.
+    String suffix = target.equals(file) ? ".tmp" : "." + UUID.randomUUID() + ".tmp";
+    Path temporary = target.resolveSibling(target.getFileName() + suffix);
     Files.deleteIfExists(temporary);
-    try (OutputStream output =
-        Channels.newOutputStream(
-            Files.newByteChannel(temporary, Set.of(CREATE_NEW, WRITE, SYNC), attributes))) {
-      output.write(content);
+    try {
+      try (FileChannel channel = createReplacement(target, temporary, attributes)) {
+        content.accept(Channels.newOutputStream(channel));
+        channel.force(true);
+      }
+      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
     }
-    moveFile(temporary, file);
+    syncPath(getParent(target));
+  }
+
+  private static FileChannel createReplacement(
+      Path target, Path temporary, FileAttribute<?>... attributes) throws IOException {
+    if (!FileStatus.exists(target)) {
+      return FileChannel.open(
+          FileCreation.createFile(temporary, attributes), WRITE, NOFOLLOW_LINKS);
+    }
+    // Copies the access control list too. Without the right to set the owner, it sets no group.
+    Files.copy(target, temporary, StandardCopyOption.COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+    PosixFileAttributes original = Files.readAttributes(target, PosixFileAttributes.class);
+    var view = Files.getFileAttributeView(temporary, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+    restoreGroupAndCheckReaders(target, original, view);
+    if (!original.permissions().contains(OWNER_WRITE)) {
+      view.setPermissions(Set.of(OWNER_READ, OWNER_WRITE));
+    }
+    FileChannel channel = FileChannel.open(temporary, WRITE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
+    try {
+      if (!view.readAttributes().permissions().equals(original.permissions())) {
+        view.setPermissions(original.permissions());
+      }
+      return channel;
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+  }
+
+  /** Only root can give a file away. Throws if a user could then no longer read {@code target}. */
+  private static void restoreGroupAndCheckReaders(
+      Path target, PosixFileAttributes original, PosixFileAttributeView replacement)
+      throws IOException {
+    boolean keepsReaders =
+        replacement.getOwner().equals(original.owner()) || FileCreation.isOwnedByRoot(target);
+    try {
+      replacement.setGroup(original.group());
+    } catch (FileSystemException _) {
+      keepsReaders &= !original.permissions().contains(GROUP_READ);
+    }
+    if (!keepsReaders && !original.permissions().contains(OTHERS_READ)) {
+      throw new IOException(
+          "cannot keep owner %s and group %s of %s; repeat the command as root"
+              .formatted(original.owner(), original.group(), target));
+    }
   }
 
   /** Writes a file that only its owner can read, and creates its directory likewise. */
@@ -54,7 +125,7 @@ public final class DurableFiles {
   }
 
   public static void writePrivateFile(Path file, byte[] content) throws IOException {
-    createPrivateDirectories(getParent(file));
+    createDirectories(getParent(file), PRIVATE_DIRECTORY);
     writeFile(file, content, parsePermissions("rw-------"));
   }
 
@@ -63,15 +134,24 @@ public final class DurableFiles {
       throws IOException {
     if (!FileStatus.isDirectory(directory)) {
       Path parent = createDirectories(getParent(directory), attributes);
-      Files.createDirectories(directory, attributes);
+      FileCreation.createDirectory(directory, attributes);
       LocalDirectory.open(parent).sync();
     }
     return directory;
   }
 
-  /** As {@link #createDirectories}, with access only for the owner. */
-  public static void createPrivateDirectories(Path directory) throws IOException {
-    createDirectories(directory, parsePermissions("rwx------"));
+  /**
+   * As {@link #createDirectories}, for the top of a cluster or backup. It belongs to this process's
+   * user, so that root's keys do not go to the owner of the parent.
+   */
+  public static Path createTopDirectory(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    if (!FileStatus.isDirectory(directory)) {
+      Path parent = createTopDirectory(getParent(directory), attributes);
+      Files.createDirectories(directory, attributes);
+      syncPath(parent);
+    }
+    return directory;
   }
 
   /**
@@ -81,7 +161,7 @@ public final class DurableFiles {
   public static void syncTree(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       for (Path entry : entries.filter(Files::isReadable).toList()) {
-        if (FileStatus.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+        if (FileStatus.isDirectory(entry, NOFOLLOW_LINKS)) {
           syncTree(entry);
         } else if (FileStatus.isRegularFile(entry)) {
           syncPath(entry);
@@ -111,7 +191,8 @@ public final class DurableFiles {
     try {
       FileChannel channel =
           FileChannel.open(
-              directory.resolve(".lock"), Set.of(CREATE, WRITE), parsePermissions("rw-------"));
+              FileCreation.createFile(directory.resolve(".lock"), parsePermissions("rw-------")),
+              WRITE);
       channel.lock();
       return () -> {
         try {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,8 +32,8 @@ public final class LayoutGuard {
   private LayoutGuard() {}
 
   /**
-   * Checks the configuration against the constraints recorded earlier, and records any new ones.
-   * After the first call, it records only those new instrument rows that the shards have confirmed.
+   * Checks the configuration against the constraints recorded earlier, and records any new ones. Of
+   * the instrument rows, it records the initial ones and those that the shards have confirmed.
    */
   public static void checkLayout(ClusterDirectory directory) throws IOException {
     Path file = directory.getLayoutFile();
@@ -57,13 +58,14 @@ public final class LayoutGuard {
                       directory.getInstrumentFile().getFileName()));
         }
       }
-      if (!recordedLines.isEmpty()) {
-        constraints.removeIf(
-            constraint ->
-                parseInstrumentId(constraint) >= 0
-                    && !recordedLines.contains(constraint)
-                    && !recordedLines.contains(ADDITION_PREFIX + constraint));
-      }
+      int initialCount =
+          ClusterFileReader.readInitialInstrumentCount(directory)
+              .orElse(recordedLines.isEmpty() ? config.instruments().size() : 0);
+      constraints.removeIf(
+          constraint ->
+              parseInstrumentId(constraint) >= initialCount
+                  && !recordedLines.contains(constraint)
+                  && !recordedLines.contains(ADDITION_PREFIX + constraint));
       recordedLines.stream()
           .filter(line -> line.startsWith(ADDITION_PREFIX))
           .filter(line -> !constraints.contains(line.substring(ADDITION_PREFIX.length())))
@@ -75,7 +77,8 @@ public final class LayoutGuard {
   /**
    * Turns the rows of the instrument file that match {@code additions}, which the shards have
    * confirmed, into constraints. An earlier release may have added them without recording them.
-   * Drops the constraints on rows from {@code instrumentCount} on, which no shard has.
+   * Drops the constraints on rows from {@code instrumentCount} on, which no shard has. Stores the
+   * shards' count of initial instruments in {@code cluster.toml}.
    */
   public static void confirmInstruments(
       ClusterDirectory directory, List<InstrumentConfig> additions, int instrumentCount)
@@ -88,6 +91,8 @@ public final class LayoutGuard {
           line -> !line.startsWith(ADDITION_PREFIX) && parseInstrumentId(line) >= instrumentCount);
       updateLines(directory.getLayoutFile(), recordedLines, lines);
       recordAdditions(directory, additions);
+      recordInitialCount(
+          directory, additions.isEmpty() ? instrumentCount : additions.getFirst().id());
     }
     checkLayout(directory);
   }
@@ -110,6 +115,17 @@ public final class LayoutGuard {
       lines.add(recordedLines.contains(constraint) ? constraint : ADDITION_PREFIX + constraint);
     }
     updateLines(file, recordedLines, lines);
+  }
+
+  private static void recordInitialCount(ClusterDirectory directory, int count) throws IOException {
+    if (!ClusterFileReader.readInitialInstrumentCount(directory).equals(OptionalInt.of(count))) {
+      ClusterFileEdits.writeVerifiedText(
+          directory,
+          ClusterFileEdits.setInitialInstrumentCount(
+              Files.readString(directory.getConfigFile()), count),
+          ClusterFileReader.readDeployment(directory),
+          ClusterFileReader.INITIAL_INSTRUMENT_COUNT_KEY);
+    }
   }
 
   private static Set<String> readLines(Path file) throws IOException {

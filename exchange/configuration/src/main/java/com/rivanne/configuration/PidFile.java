@@ -1,10 +1,10 @@
 package com.rivanne.configuration;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.rivanne.console.CommandException;
+import com.rivanne.storage.local.FileCreation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,8 +30,9 @@ public final class PidFile {
   /** Makes this process the only one of the node, until the result is closed. */
   public static Closeable acquireOwnership(ClusterDirectory directory, String nodeName)
       throws IOException {
-    Files.createDirectories(directory.getNodeDirectory(nodeName));
-    FileChannel channel = FileChannel.open(directory.getPidFile(nodeName), CREATE, WRITE);
+    DurableFiles.createDirectories(directory.getNodeDirectory(nodeName));
+    FileChannel channel =
+        FileChannel.open(FileCreation.createFile(directory.getPidFile(nodeName)), WRITE);
     if (channel.tryLock(OWNER_LOCK_OFFSET, 1, false) == null) {
       channel.close();
       throw new CommandException(nodeName + " is already running");

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -138,15 +139,20 @@ class BackupTest extends UpFixture {
   }
 
   private Path takeBackup(String name) {
-    Path backup = directory.resolve("backup-" + name);
+    Path backup = imitateNewMount(directory.resolve("backup-" + name));
     commands.runInProcess("backup", backup).assertSuccess();
     return backup;
   }
 
   private CommandOutput restoreBackup(Path backup) {
     restoreCount++;
-    return new Commands(getRestoredDirectory())
+    return new Commands(imitateNewMount(getRestoredDirectory()))
         .runInProcess("restore", backup, "matching-1", "ledger-1");
+  }
+
+  private static Path imitateNewMount(Path path) {
+    Uncheck.run(() -> Files.createDirectories(path.resolve("lost+found")));
+    return path;
   }
 
   private Path getRestoredDirectory() {

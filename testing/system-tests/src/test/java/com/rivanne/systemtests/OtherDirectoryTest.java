@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,10 @@ class OtherDirectoryTest extends UpFixture {
     otherCommands = new Commands(other.root());
     commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
     ConfigurationCopy.writeFiles(
-        ConfigurationCopy.readFiles(cluster), other, ClusterFileReader.readDeployment(cluster));
+        ConfigurationCopy.readFiles(cluster),
+        other,
+        ClusterFileReader.readDeployment(cluster),
+        OptionalInt.empty());
   }
 
   @AfterEach

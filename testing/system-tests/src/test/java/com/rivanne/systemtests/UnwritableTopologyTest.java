@@ -11,6 +11,7 @@ import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +28,10 @@ class UnwritableTopologyTest extends UpFixture {
     commands.runInProcess("up --shards 1 --gateways 1 --firms 10").assertSuccess();
     var source = new ClusterDirectory(commands.clusterDirectory());
     ConfigurationCopy.writeFiles(
-        ConfigurationCopy.readFiles(source), unwritable, ClusterFileReader.readDeployment(source));
+        ConfigurationCopy.readFiles(source),
+        unwritable,
+        ClusterFileReader.readDeployment(source),
+        OptionalInt.empty());
     // A directory with an entry cannot be replaced by the temporary file.
     temporaryFile = unwritable.root().resolve("cluster.toml.tmp");
     Files.createDirectories(temporaryFile.resolve("entry"));

@@ -175,6 +175,15 @@ class ClusterConfigurationTest {
   }
 
   @Test
+  void shouldCreateAClusterWhoseNodesDirectoryIsANewMount() throws IOException {
+    Files.createDirectories(directory.getNodesDirectory().resolve("lost+found"));
+
+    runCommand("init");
+
+    assertThat(directory.hasCluster()).isTrue();
+  }
+
+  @Test
   void shouldReportBadUsage() {
     runCommand("status").assertBadInput("no cluster.toml", "rivanne up");
     runCommand("status", "--format", "xml").assertBadInput("--format", "rivanne status --help");

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutGuardTest {
   private static final Listing BOLT_LISTING =
@@ -82,7 +81,9 @@ class LayoutGuardTest {
 
   @Test
   void shouldAcceptTheRemovalOfAnAppendedRowButNotOfAnInitialRow() throws IOException {
-    ClusterFileWriter.writeDeployment(directory, deployment);
+    var instruments = BOLT_LISTING.extendInstruments(deployment.config().instruments());
+    ClusterFileWriter.writeDeployment(
+        directory, deployment.withConfig(deployment.config().withReferenceData(instruments, 1)));
     checkSymbols("ACME", "BOLT");
     checkSymbols("ACME", "BOLT", "PLANNED");
 
@@ -92,9 +93,6 @@ class LayoutGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A directory's first use cannot tell initial rows from appended ones",
-      withExceptions = InputException.class)
   void shouldAcceptTheRemovalOfARowThatWasAppendedBeforeTheFirstStart() throws IOException {
     ClusterFileWriter.writeDeployment(directory, deployment);
     checkSymbols("ACME", "PLANNED");
@@ -104,7 +102,7 @@ class LayoutGuardTest {
 
   @Test
   void shouldAcceptTheRemovalOfARecordedRowOnceTheShardsHaveDeniedIt() throws IOException {
-    ClusterFileWriter.writeDeployment(directory, deployment);
+    writeFilesWithoutInitialCount();
     checkSymbols("ACME", "BOLT", "PLANNED");
 
     LayoutGuard.confirmInstruments(directory, List.of(), 2);
@@ -158,7 +156,7 @@ class LayoutGuardTest {
 
   @Test
   void shouldDropRecordedRowsThatTheAdditionsOfTheShardsContradict() throws IOException {
-    ClusterFileWriter.writeDeployment(directory, deployment);
+    writeFilesWithoutInitialCount();
     checkSymbols("ACME", "PLANNED", "LATER");
     ClusterFileWriter.writeDeployment(directory, deployment);
 
@@ -166,6 +164,23 @@ class LayoutGuardTest {
 
     LayoutGuard.checkLayout(directory);
     assertThatThrownBy(() -> checkSymbols("ACME")).hasMessageContaining("instrument 1 is BOLT");
+  }
+
+  @Test
+  void shouldLearnTheInitialCountOfAnEarlierReleaseFromTheShards() throws IOException {
+    writeFilesWithoutInitialCount();
+    checkSymbols("ACME", "BOLT");
+
+    LayoutGuard.confirmInstruments(directory, BOLT_LISTING.instruments(), 2);
+
+    assertThat(ClusterFileReader.readInitialInstrumentCount(directory)).hasValue(1);
+  }
+
+  private void writeFilesWithoutInitialCount() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    String text = Files.readString(directory.getConfigFile());
+    Files.writeString(
+        directory.getConfigFile(), text.replace("initial_instrument_count = 1\n", ""));
   }
 
   private void checkSymbols(String... symbols) throws IOException {

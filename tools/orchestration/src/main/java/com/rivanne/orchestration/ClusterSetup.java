@@ -175,7 +175,8 @@ public final class ClusterSetup {
             directory.getNodesDirectory(),
             directory.getCredentialDirectory(),
             directory.getInstrumentFile())) {
-      if (FileStatus.exists(path) && !directory.isUnformatted()) {
+      boolean isEmptyMount = FileStatus.isDirectory(path) && FileStatus.listEntries(path).isEmpty();
+      if (FileStatus.exists(path) && !isEmptyMount && !directory.isUnformatted()) {
         throw new InputException(
             path + " exists, but cluster.toml does not; restore it or pass another --cluster");
       }

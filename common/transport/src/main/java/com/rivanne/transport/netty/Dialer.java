@@ -102,7 +102,8 @@ final class Dialer implements AutoCloseable {
       PeerKind peerKind = peerNodeId == Connection.NO_NODE ? PeerKind.GATEWAY : PeerKind.NODE;
       connection = new NettyConnection(loop, peerKind, peerNodeId);
       handshakeLoop = peerKind == PeerKind.GATEWAY ? handshakeLoops.getOrDefault(loop, loop) : loop;
-      connector = new SocketConnector(handshakeLoop, peerKind, this::startHandshake, this::failAttempt);
+      connector =
+          new SocketConnector(handshakeLoop, peerKind, this::startHandshake, this::failAttempt);
       connection.setConnectCanceller(
           peerKind == PeerKind.GATEWAY
               ? () -> handshakeLoop.execute(this::cancelAttempt)
@@ -144,7 +145,8 @@ final class Dialer implements AutoCloseable {
             .writeAndFlush(Unpooled.wrappedBuffer(preamble.toBytes()))
             .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
       } else {
-        new Handshake(0, empty -> handOverChannel(channel), this::failAttempt).start(channel, tlsContext);
+        new Handshake(0, empty -> handOverChannel(channel), this::failAttempt)
+            .start(channel, tlsContext);
       }
     }
 

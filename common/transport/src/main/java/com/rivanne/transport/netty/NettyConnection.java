@@ -43,6 +43,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private final PeerKind peerKind;
   private final int peerNodeId;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>(1);
+
   // Null until an outbound connection has completed its handshake.
   @SuppressWarnings("NullAway.Init")
   private Channel channel;

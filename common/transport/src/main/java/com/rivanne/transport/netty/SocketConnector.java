@@ -61,7 +61,8 @@ final class SocketConnector {
     InetSocketAddress address = untriedAddresses.remove();
     if (!untriedAddresses.isEmpty()) {
       nextAttempt =
-          loop.getIoLoop().schedule(this::startNextAttempt, ATTEMPT_DELAY_MS, TimeUnit.MILLISECONDS);
+          loop.getIoLoop()
+              .schedule(this::startNextAttempt, ATTEMPT_DELAY_MS, TimeUnit.MILLISECONDS);
     }
     Channel channel = Sockets.createChannel();
     Sockets.configureChannel(channel, peerKind);

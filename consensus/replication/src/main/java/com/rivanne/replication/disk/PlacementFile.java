@@ -37,7 +37,9 @@ public record PlacementFile(Directory root, UUID clusterId) {
     }
   }
 
-  /** Returns the spans by group ID, or none if the file is missing, corrupt or another cluster's. */
+  /**
+   * Returns the spans by group ID, or none if the file is missing, corrupt or another cluster's.
+   */
   public List<Span> readSpans() {
     try {
       ByteReader reader = FORMAT.readFile(root, FILE_NAME);

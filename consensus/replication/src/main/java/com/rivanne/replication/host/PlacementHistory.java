@@ -1,7 +1,5 @@
 package com.rivanne.replication.host;
 
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.Membership;
 import com.rivanne.raft.Placement;
 import com.rivanne.replication.disk.PlacementFile;

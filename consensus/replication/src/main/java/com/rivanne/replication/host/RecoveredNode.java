@@ -1,10 +1,10 @@
 package com.rivanne.replication.host;
 
-import com.rivanne.replication.disk.PlacementFile;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.disk.DataDirectory;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
 import com.rivanne.replication.disk.DownloadSpace;
+import com.rivanne.replication.disk.PlacementFile;
 import com.rivanne.replicationapi.Topology;
 import com.rivanne.replicationapi.TopologyView;
 import com.rivanne.storage.Directory;

@@ -1,6 +1,5 @@
 package com.rivanne.storage.local;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -66,7 +65,7 @@ public final class LocalDirectory implements Directory {
       return openForReading(subdirectory);
     }
     try {
-      SpaceRetry.runOperation(subdirectory, () -> Files.createDirectories(subdirectory));
+      SpaceRetry.runOperation(subdirectory, () -> FileCreation.createDirectory(subdirectory));
     } catch (IOException e) {
       throw new StorageException("cannot create directory " + subdirectory, e);
     }
@@ -76,7 +75,13 @@ public final class LocalDirectory implements Directory {
 
   @Override
   public StorageFile createFile(String name) {
-    return openWithOptions(name, CREATE, TRUNCATE_EXISTING, READ, WRITE);
+    Path file = resolveName(name);
+    try {
+      SpaceRetry.runOperation(file, () -> FileCreation.createFile(file));
+    } catch (IOException e) {
+      throw new StorageException("cannot create " + file, e);
+    }
+    return openWithOptions(name, TRUNCATE_EXISTING, READ, WRITE);
   }
 
   @Override
@@ -160,7 +165,7 @@ public final class LocalDirectory implements Directory {
 
   @Override
   public long getUsableBytes() {
-    return path.toFile().getUsableSpace();
+    return FileStatus.getUsableBytes(path);
   }
 
   @Override

@@ -12,6 +12,7 @@ import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.storage.local.FileCreation;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.storage.local.SpaceRetry;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
-import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,17 +64,16 @@ public final class BackupCommand extends ClusterCommand {
     BackupConfiguration.validateFiles(cluster);
     Path root = path.toAbsolutePath().normalize();
     Path lockFile = root.resolve(LOCK_FILE_NAME);
-    if (FileStatus.exists(root)
-        && !PathUtils.isEmptyDirectory(root)
+    if (!FileStatus.isMissingOrEmpty(root)
         && !FileStatus.exists(lockFile)
         && Backup.findBackup(LocalDirectory.openForReading(root)) == null) {
       throw new InputException(path + " is neither empty nor a backup");
     }
-    DurableFiles.createPrivateDirectories(root);
+    DurableFiles.createTopDirectory(root, DurableFiles.PRIVATE_DIRECTORY);
     var configuration = new BackupConfiguration(root);
     Duration timeout = timeoutOption.getTimeout();
     try (FileChannel lockChannel =
-            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            FileChannel.open(FileCreation.createFile(lockFile), StandardOpenOption.WRITE);
         var _ = lockChannel.lock();
         OperatorConnection connection = OperatorConnection.open(cluster);
         ExecutorService pool = AuditRunner.createPool()) {

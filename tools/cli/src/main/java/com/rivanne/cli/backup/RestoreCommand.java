@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -78,7 +77,7 @@ public final class RestoreCommand extends ClusterCommand {
       throw new InputException(path + " holds no complete backup");
     }
     ClusterDirectory target = getClusterDirectory();
-    if (FileStatus.exists(target.root()) && !PathUtils.isEmptyDirectory(target.root())) {
+    if (!FileStatus.isMissingOrEmpty(target.root())) {
       throw new InputException(target.root() + " is not empty; pass a new directory as --cluster");
     }
     ClusterDirectory source = new BackupConfiguration(path).getDirectory(backup);
@@ -92,6 +91,7 @@ public final class RestoreCommand extends ClusterCommand {
       throw new InputException(
           "no node has an address on this machine; name the nodes, or pass --loopback");
     }
+    DurableFiles.createTopDirectory(target.root());
     for (NodeConfig node : nodes) {
       if (node.role() != Role.GATEWAY) {
         getErr().println("Restoring " + node.name());
@@ -108,10 +108,10 @@ public final class RestoreCommand extends ClusterCommand {
       // The restore's first ledger node admits each node once.
       IncarnationGuard.recordIncarnation(target, node.name(), deployment.getAddresses(node));
     }
-    DurableFiles.createDirectories(target.root());
     RestoreRecord.createForNodes(backup.backupId(), deployment.config(), nodes).writeFile(target);
     // cluster.toml comes last, so an interrupted restore cannot be started.
-    ConfigurationCopy.writeFiles(configuration, target, deployment);
+    ConfigurationCopy.writeFiles(
+        configuration, target, deployment, ClusterFileReader.readInitialInstrumentCount(source));
     if (usesLoopback) {
       // With the backup's gateway addresses, a test order would reach the original cluster.
       new CredentialFiles(target, deployment).refreshAllFiles();

@@ -14,6 +14,7 @@ import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.local.FileCreation;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.storage.local.SpaceRetry;
 import java.io.IOException;
@@ -80,7 +81,7 @@ final class ArchiveDaysCommand extends ClusterCommand {
     // A second process would delete the unfinished files of the first.
     try (FileChannel lockFile =
         FileChannel.open(
-            root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            FileCreation.createFile(root.resolve(".lock")), StandardOpenOption.WRITE)) {
       if (lockFile.tryLock() == null) {
         throw new CommandException("another process is archiving to " + root);
       }

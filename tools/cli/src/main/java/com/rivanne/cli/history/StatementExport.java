@@ -11,7 +11,7 @@ import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
@@ -105,15 +105,14 @@ final class StatementExport {
   }
 
   private static void writeFile(Path file, Consumer<PrintWriter> content) throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(temporary));
-        FileChannel channel = FileChannel.open(temporary)) {
-      content.accept(out);
-      if (out.checkError()) {
-        throw new IOException("cannot write " + file);
-      }
-      channel.force(false);
-    }
-    DurableFiles.moveFile(temporary, file);
+    DurableFiles.writeFile(
+        file,
+        output -> {
+          var out = new PrintWriter(output, false, StandardCharsets.UTF_8);
+          content.accept(out);
+          if (out.checkError()) {
+            throw new IOException("cannot write " + file);
+          }
+        });
   }
 }

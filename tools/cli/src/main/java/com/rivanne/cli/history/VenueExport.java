@@ -10,8 +10,8 @@ import com.rivanne.operator.read.FillStream;
 import com.rivanne.operator.read.HistorySource;
 import com.rivanne.operator.statement.Statement;
 import com.rivanne.operator.statement.StatementReader;
+import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +23,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 
 /**
@@ -55,10 +54,8 @@ final class VenueExport {
 
   /** Returns the number of exported firms. */
   int writeFiles(EpochRange range) throws IOException {
-    try (Stream<Path> entries = Files.list(DurableFiles.createDirectories(directory))) {
-      if (entries.findAny().isPresent()) {
-        throw new InputException("--output-directory " + directory + " is not empty");
-      }
+    if (!FileStatus.isMissingOrEmpty(DurableFiles.createDirectories(directory))) {
+      throw new InputException("--output-directory " + directory + " is not empty");
     }
     try (var fills = new FillsByFirm(directory.resolve("fills.tmp"), MAX_BUFFERED_BYTES);
         ExecutorService writers = Executors.newFixedThreadPool(WRITER_THREAD_COUNT)) {

@@ -24,6 +24,7 @@ import com.rivanne.orchestration.faults.FaultKind;
 import com.rivanne.orchestration.faults.FaultSchedule;
 import com.rivanne.orchestration.temporary.TemporaryCluster;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.verification.check.Checker;
 import com.rivanne.verification.check.Verdict;
 import com.rivanne.verification.event.RecordFile;
@@ -99,8 +100,11 @@ public final class FaultTestCommand extends ClusterCommand {
       throw new InputException("--kinds move_replicas needs --matching-nodes 4 or more");
     }
     long seed = recordingOptions.seed;
-    Path outputDirectory =
-        Files.createDirectory(outputOption != null ? outputOption : Path.of("fault-test-" + seed));
+    Path outputDirectory = outputOption != null ? outputOption : Path.of("fault-test-" + seed);
+    if (!FileStatus.isMissingOrEmpty(outputDirectory)) {
+      throw new InputException(outputDirectory + " is not empty");
+    }
+    Files.createDirectories(outputDirectory);
     Path recordFile = outputDirectory.resolve("record.jsonl.gz");
     printProgress("Starting a cluster in " + outputDirectory + " for --seed " + seed);
     AuditReport audit;
