@@ -49,7 +49,7 @@ class DialerTest extends HostFixture {
 
   /** The kernel drops further connection requests to the first address without an answer. */
   private void listenWithFullBacklog(int port) throws IOException {
-    var listener = new ServerSocket(port, 1, InetAddress.getByName(HOST_NAME));
+    var listener = new ServerSocket(port, 1, InetAddress.getAllByName(HOST_NAME)[0]);
     resources.add(listener);
     try {
       while (true) {

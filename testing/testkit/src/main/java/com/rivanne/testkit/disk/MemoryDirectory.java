@@ -47,7 +47,7 @@ final class MemoryDirectory implements Directory {
 
   @Override
   public int getBlockBytes() {
-    return MemoryDisk.BLOCK_BYTES;
+    return disk.getAlignmentBytes();
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class MemoryDisk {
   private static final long UNLIMITED = Long.MAX_VALUE;
 
   private final RandomGenerator random;
+  private final int alignmentBytes;
   private final SortedMap<String, DirectoryEntries> directoriesByPrefix = new TreeMap<>();
   private long capacityBytes = UNLIMITED;
   private long quotaBytes = UNLIMITED;
@@ -36,6 +37,14 @@ public final class MemoryDisk {
   private int openFileCount;
 
   public MemoryDisk(long seed) {
+    this(seed, BLOCK_BYTES);
+  }
+
+  /**
+   * {@code alignmentBytes} is what its directories report, so that it can hold a real disk's log.
+   */
+  public MemoryDisk(long seed, int alignmentBytes) {
+    this.alignmentBytes = alignmentBytes;
     this.random = new SplittableRandom(seed);
   }
 
@@ -166,6 +175,10 @@ public final class MemoryDisk {
     wipeFiles();
     image.contentsByPath().forEach(this::restoreFile);
     directoriesByPrefix.values().forEach(DirectoryEntries::sync);
+  }
+
+  int getAlignmentBytes() {
+    return alignmentBytes;
   }
 
   synchronized DirectoryEntries getEntries(String prefix) {
