@@ -5,6 +5,7 @@
 - [The gap after a silent failure](failover-at-peak.md)
 - [A lagging follower no longer slows its leader](lagging-followers.md)
 - [Membership changes that survive old disks](membership-changes.md)
+- [Ordered boots, and a formatted disk that counts as empty](ordered-boots.md)
 - [Partitions that leave a connected majority](partitions.md)
 - [Shape of the Raft core](raft-core.md)
 - [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)

@@ -1,7 +1,7 @@
 /*
  * Tallies without boot IDs, which makes the state finite under unlimited restarts. A tally holds
  * only the answers that will form its quorum. Crash vectors are reduced to two consequences of
- * boot-ids.pml. A replica's answer cannot agree with an earlier answer if:
+ * rising boot IDs. A replica's answer cannot agree with an earlier answer if:
  *
  *   1. the replica has restarted since, because the earlier answer cannot name its boot; or
  *   2. both are votes, and the replica knows a later boot of the earlier voter.

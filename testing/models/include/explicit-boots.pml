@@ -1,6 +1,6 @@
 /*
- * Boot IDs, crash vectors and tallies as LocalState and Tally store them. IDs count up from 1, but
- * replicas only compare them for equality. Needs MAX_RESTARTS.
+ * Boot IDs, crash vectors and tallies as BootRegistry and Tally store them. IDs count up from 1,
+ * which boots.pml justifies. Needs MAX_RESTARTS.
  */
 
 typedef CrashVector { byte boot_id[REPLICAS] = 1 }; /* 0 for a peer whose boot is not known. */
@@ -46,7 +46,7 @@ inline draw_boot_id(member) {
   BOOT_ID(member)++
 }
 
-/* All that boot-ids.pml allows: a later boot of the peer that has overlapped with the local one. */
+/* A later boot of the peer that has overlapped with the local one. */
 inline learn_boot_id(peer) {
   d_step {
     !KNOWS_BOOT(self, peer) ->

@@ -105,7 +105,12 @@ final class Elector {
 
   private Tally broadcastRequest(boolean preVote) {
     local.broadcastMessage(
-        new VoteRequest(preVote, log.getLastIndex(), log.getLastTerm(), local.getMembership()));
+        new VoteRequest(
+            preVote,
+            log.getLastIndex(),
+            log.getLastTerm(),
+            local.getMembership(),
+            local.getBootVector()));
     return new Tally(config, local);
   }
 }

@@ -7,36 +7,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Establishes the peers' boot IDs, and decides when a restarted replica has responses from enough
- * of them to know every term in which its earlier boots helped to elect a leader.
- *
- * <p>Boot IDs are random, so their order must be proved. A live replica that receives another boot
- * ID used for itself declares that it supersedes that ID, and a peer replaces the ID that it knows
- * only on such a declaration. A delayed handshake therefore never reinstates a dead boot. A
- * superseded boot that still runs is among the {@link RetiredBoots}, whose declarations are
- * ignored.
+ * Exchanges handshakes, and runs the two rounds that admit the local boot: a quorum reserves its
+ * ID, and a quorum then stores its announcement. The answers of the second round carry every term
+ * in which an earlier boot helped to elect a leader, and every boot that one helped to admit.
  */
 final class Handshaker {
   private final RaftConfig config;
-  private final RaftLog log;
   private final LocalState local;
-  // The peers whose known boot has shown that it knows the local boot.
-  private final BitSet confirmedIds = new BitSet();
+  private final BootRegistry boots;
+  // The nodes to which a handshake is due, and those among them that are asked for a reply.
+  private final BitSet receiverIds = new BitSet();
+  private final BitSet requestedIds = new BitSet();
   // The nodes that have reported their membership since the local boot started.
   private final BitSet reportedIds = new BitSet();
+  // The answers of the current round, or null once the local boot is admitted.
   private @Nullable Tally answers;
   // The local membership, with the last revision in which a node has seen its target unchanged.
   private @Nullable Membership reportedMembership;
-  // The local membership at the previous tick.
-  private Membership previousMembership;
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
-  Handshaker(RaftConfig config, RaftLog log, LocalState local) {
+  Handshaker(RaftConfig config, LocalState local, BootRegistry boots) {
     this.config = config;
-    this.log = log;
     this.local = local;
-    previousMembership = local.getMembership();
+    this.boots = boots;
     answers = new Tally(config, local);
   }
 
@@ -54,34 +48,57 @@ final class Handshaker {
     return answers;
   }
 
-  /** Returns whether every peer has told the local boot which boots it remembers. */
-  boolean isConfirmedByAllPeers() {
-    return local.getPeerIds().stream().allMatch(confirmedIds::get);
-  }
-
-  /** Starts the handshake of a new local boot. */
+  /** Starts the first round again, under a higher boot ID. */
   void restartHandshake() {
-    confirmedIds.clear();
-    reportedIds.clear();
-    answers = new Tally(config, local);
-    requestAnswers();
+    boots.drawBootId();
+    startRound();
   }
 
   /** Completes the handshake on the operator's assertion that the stored term is current. */
   void skipQuorum() {
+    if (!boots.isAnnounced()) {
+      boots.announceBoot(/* isReservedByQuorum= */ false);
+      local.persistTerm();
+      notifyPeers();
+    }
     answers = null;
   }
 
-  /** Returns whether this call completed the handshake. */
-  boolean completeAsSoleVoter() {
-    if (answers == null
-        || !local.getMembership().hasSoleVoter(config.localId())
-        || !answers.hasQuorum()
-        || !listAwaitedTargetIds().isEmpty()) {
+  /** Ends the current round if it has a quorum. Returns whether that completed the handshake. */
+  boolean advanceHandshake() {
+    if (answers == null || !local.isStateDurable()) {
       return false;
     }
-    answers = null;
-    return true;
+    if (!boots.isAnnounced()) {
+      advanceReservation(answers);
+    } else if (local.mayCreateGroup() && answers.isUnanimous()) {
+      // Each answer reported term 0, because the replica adopts any higher term.
+      local.createGroup();
+      notifyPeers();
+    } else if (answers.hasQuorum() && listAwaitedTargetIds().isEmpty()) {
+      answers = null;
+    }
+    return isComplete();
+  }
+
+  /** Damaged replicas count, so that a new group and a halted one can order their boots too. */
+  private void advanceReservation(Tally reservations) {
+    if (!reservations.hasTrustedMajority() && !reservations.isUnanimous()) {
+      return;
+    }
+    if (!boots.hasHighestReservation()) {
+      restartHandshake();
+    } else if (listAwaitedTargetIds().isEmpty()) {
+      boolean isSoleVoter = local.getMembership().hasSoleVoter(config.localId());
+      boots.announceBoot(/* isReservedByQuorum= */ !isSoleVoter && !reservations.isMajorityLost());
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    answers = new Tally(config, local);
+    local.persistBootVector();
+    requestAnswers();
   }
 
   /**
@@ -123,111 +140,70 @@ final class Handshaker {
   }
 
   void onTick() {
-    if (!local.getMembership().hasSameVersion(previousMembership)) {
-      // A new voter must hear of the boots that were admitted while it was disconnected.
-      previousMembership = local.getMembership();
-      confirmedIds.clear();
-      requestAnswers();
-    } else if (++ticksSinceRequest >= config.heartbeatTicks()) {
+    if (!isComplete() && ++ticksSinceRequest >= config.heartbeatTicks()) {
       requestAnswers();
     }
   }
 
   void requestAnswers() {
     ticksSinceRequest = 0;
-    Stream.concat(local.getPeerIds().stream(), listAwaitedTargetIds().stream())
-        .distinct()
-        .forEach(this::requestAnswer);
+    local.getPeerIds().forEach(this::requestAnswer);
+    listAwaitedTargetIds().forEach(this::requestAnswer);
   }
 
   /** Asks for a newer membership, also on the target's nodes, in case all known peers have left. */
   void requestMembership() {
-    Stream.concat(local.getPeerIds().stream(), local.getTarget().nodeIds().stream())
-        .filter(nodeId -> nodeId != config.localId())
-        .distinct()
-        .forEach(nodeId -> sendUnsolicited(nodeId, true));
+    local.getPeerIds().forEach(this::requestAnswer);
+    local.getTarget().nodeIds().forEach(this::requestAnswer);
   }
 
-  void requestAnswer(int peerId) {
-    if (!confirmedIds.get(peerId) || !isComplete() || local.isAmbiguous(peerId)) {
-      sendUnsolicited(peerId, true);
+  void requestAnswer(int nodeId) {
+    if (nodeId != config.localId()) {
+      receiverIds.set(nodeId);
+      requestedIds.set(nodeId);
     }
   }
 
-  /** Returns whether {@code message} established a new boot of the peer. */
-  boolean onHandshake(int peerId, Message message, Handshake handshake) {
-    mergeRetiredBoots(peerId, handshake);
-    boolean isForLocalBoot = message.receiverBootId() == local.getLocalBootId();
-    if (isForLocalBoot) {
+  /** Replaces the answers that recovering peers have, after the local attestation has changed. */
+  void notifyPeers() {
+    local.getPeerIds().forEach(receiverIds::set);
+  }
+
+  /** Takes a handshake whose term, membership and boot vector the replica has adopted. */
+  void onHandshake(int peerId, Message message, Handshake handshake) {
+    if (handshake.replyRequested()) {
+      receiverIds.set(peerId);
+    }
+    long localBootId = boots.getLocalBootId();
+    BootVector peerVector = handshake.boots();
+    boolean hasStoredAnnouncement = peerVector.getAnnouncedId(config.localId()) == localBootId;
+    boolean isFresh = message.receiverBootId() == localBootId || hasStoredAnnouncement;
+    if (isFresh) {
       reportedIds.set(peerId);
     }
-    if (local.getMembership().hasSoleVoter(config.localId())) {
-      if (isForLocalBoot && message.senderBootId() == 0) {
+    if (message.senderBootId() == 0) {
+      // The sender has no replica, so it counts toward no quorum.
+      if (isFresh && local.getMembership().hasSoleVoter(config.localId())) {
         recordMembership(handshake.attestation().membership());
       }
-      completeAsSoleVoter();
-      if (message.senderBootId() == 0) {
-        // The sender has no replica, and would answer a reply with another removal notice.
-        return false;
-      }
+      return;
     }
-    boolean wasKnown = message.senderBootId() == local.getBootId(peerId);
-    boolean isNewBoot =
-        !wasKnown
-            && isForLocalBoot
-            && handshake.supersededBootId() == local.getBootId(peerId)
-            && !local.getRetiredBoots().contains(peerId, message.senderBootId());
-    if (isNewBoot) {
-      local.setBootId(peerId, message.senderBootId());
-      confirmedIds.clear(peerId);
-      // Other recovering peers cannot combine the old crash vector with the new boot's answer.
-      local.getPeerIds().stream()
-          .filter(peer -> peer != peerId)
-          .forEach(peer -> sendUnsolicited(peer, false));
-    }
-
-    boolean isKnown = wasKnown || isNewBoot;
-    if (isKnown) {
-      local.mergeReportedBoots(peerId, handshake.attestation());
-    }
-    long presumedLocalBootId = handshake.attestation().getBootId(config.localId());
-    if (isKnown && presumedLocalBootId == local.getLocalBootId()) {
-      confirmedIds.set(peerId);
-      recordAnswer(peerId, handshake);
-    }
-    if (handshake.replyRequested() || !wasKnown) {
-      Handshake reply = createHandshake(presumedLocalBootId, !isKnown);
-      local.sendHandshake(peerId, message.senderBootId(), reply);
-    }
-    return isNewBoot;
-  }
-
-  private void mergeRetiredBoots(int peerId, Handshake handshake) {
-    List<RetiredBoots.Boot> previous = local.getRetiredBoots().getBoots(config.localId());
-    local.mergeRetiredBoots(handshake.attestation());
-    if (!isComplete() && !previous.equals(local.getRetiredBoots().getBoots(config.localId()))) {
-      // The other peers' answers no longer count.
-      local.getPeerIds().stream().filter(peer -> peer != peerId).forEach(this::requestAnswer);
-    }
-  }
-
-  private void recordAnswer(int peerId, Handshake handshake) {
-    if (answers != null) {
+    // An unannounced sender's vector names its previous boot, which did not give this answer.
+    boolean isAnswer =
+        boots.isAnnounced()
+            ? hasStoredAnnouncement && message.senderBootId() == boots.getBootId(peerId)
+            : peerVector.getReservedId(config.localId()) >= localBootId;
+    if (answers != null && isAnswer) {
       answers.recordAnswer(peerId, handshake.attestation());
-      answers.discardOutdatedAnswers();
-      if (answers.hasQuorum() && listAwaitedTargetIds().isEmpty()) {
-        answers = null;
-        local.markAdmitted();
-      }
     }
   }
 
-  private void sendUnsolicited(int peerId, boolean replyRequested) {
-    local.sendHandshake(peerId, local.getBootId(peerId), createHandshake(0, replyRequested));
-  }
-
-  private Handshake createHandshake(long supersededBootId, boolean replyRequested) {
-    return new Handshake(
-        supersededBootId, replyRequested, log.getLastIndex() > 0, local.createAttestation());
+  /** Sends the handshakes that are due, once all that they report is durable. */
+  void flush() {
+    if (!receiverIds.isEmpty() && local.isStateDurable()) {
+      receiverIds.stream().forEach(id -> local.sendHandshake(id, requestedIds.get(id)));
+      receiverIds.clear();
+      requestedIds.clear();
+    }
   }
 }

@@ -112,7 +112,12 @@ final class Leader {
         current.learnerIds().stream().filter(id -> !voterIds.contains(id)).toList();
     setMembership(
         new Membership(
-            local.getTerm(), current.version() + 1, voterIds, learnerIds, current.target()));
+            local.getTerm(),
+            current.version() + 1,
+            voterIds,
+            learnerIds,
+            current.target(),
+            Math.min(current.previousVoterCount(), current.voterIds().size())));
   }
 
   void onResponse(int peerId, FollowerResponse response) {
@@ -153,7 +158,11 @@ final class Leader {
       catchUpIndex = log.getCommitIndex();
       local.broadcastMessage(
           new Heartbeat(
-              log.getCommitIndex(), log.getLastIndex(), sentReadRound, local.getMembership()));
+              log.getCommitIndex(),
+              log.getLastIndex(),
+              sentReadRound,
+              local.getMembership(),
+              isMembershipStoredByAll() ? BootVector.EMPTY : local.getBootVector()));
     }
     // Until its first entry commits, the leader's commit index may trail its predecessor's.
     if (confirmedReadRound < sentReadRound && log.getCommitIndex() >= termStartIndex) {
@@ -166,6 +175,15 @@ final class Leader {
       timeoutNowSent = true;
       local.sendMessage(transferTarget.getPeerId(), new TimeoutNow());
     }
+  }
+
+  private boolean isMembershipStoredByAll() {
+    for (LogSender sender : senders) {
+      if (sender.getMembershipVersion() != local.getMembership().version()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void advanceMembership() {

@@ -4,18 +4,13 @@ import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The term, membership, trust and crash vector of a replica, and the only sender of its messages.
+ * The hard state and the trust of a replica, and the only sender of its messages.
  *
- * <p>Invariant: no message but a handshake leaves before the term and the membership are durable.
+ * <p>Invariant: no message leaves before the term and the membership are durable, and no handshake
+ * before the boot vector is.
  */
 final class LocalState {
   private static final int MAX_WITHHELD_MESSAGES = 64;
@@ -26,26 +21,15 @@ final class LocalState {
   private final WriteTracker writes;
   private final RaftOutput output;
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
-  // The peers whose entry in bootIds is among retiredBoots.
-  private final BitSet retiredPeerIds = new BitSet();
-  private final Map<Integer, ReportedBoots> reportedBootsByPeerId = new TreeMap<>();
-  // The peers that have a reported boot other than their entry in bootIds.
-  private final BitSet ambiguousPeerIds = new BitSet();
-  // By node ID; 0 until a handshake has established the peer's boot.
-  private long[] bootIds = {};
-  private RetiredBoots retiredBoots = RetiredBoots.NONE;
-  // The value of retiredBoots when a quorum admitted the local boot, or null before that.
-  private @Nullable RetiredBoots bootsAtAdmission;
-  private long localBootId;
+  private final BootRegistry boots;
   private long term;
   private Membership membership;
   private List<Integer> peerIds;
   private Placement requestedPlacement;
   private Trust trust;
-  // Whether storage was that of a new group at the start, and the replica has not voted since.
-  private boolean isBlank;
-  // The voters when this replica became one; empty if it has been one since the start.
-  private List<Integer> voterIdsAtPromotion = List.of();
+  private boolean mayCreateGroup;
+  // The latest write of the hard state, or 0 once that is durable.
+  private long lastWriteNumber;
   // The write of the current term and membership, or 0 once that is durable.
   private long stateWriteNumber;
   // The write that clears the damaged mark, while it is not durable; otherwise 0.
@@ -54,35 +38,19 @@ final class LocalState {
   LocalState(
       RaftConfig config,
       HardState hardState,
-      RandomGenerator random,
+      BootRegistry boots,
       WriteTracker writes,
       RaftOutput output) {
     this.config = config;
+    this.boots = boots;
     this.writes = writes;
     this.output = output;
     term = hardState.term();
     trust = hardState.damaged() ? Trust.DAMAGED : Trust.SUSPECT;
-    isBlank = term == 0 && !hardState.damaged();
+    mayCreateGroup = hardState.mayCreateGroup();
     membership = hardState.membership();
     peerIds = membership.getPeerIds(config.localId());
     requestedPlacement = membership.target();
-    drawBootId(random);
-  }
-
-  /** Retires the local boot, and continues as one that has just started on the same storage. */
-  void startNewBoot(RandomGenerator random) {
-    retiredBoots = retiredBoots.withBoot(config.localId(), localBootId);
-    bootsAtAdmission = null;
-    withheldMessages.clear();
-    if (trust == Trust.TRUSTED) {
-      trust = Trust.SUSPECT;
-    }
-    drawBootId(random);
-  }
-
-  private void drawBootId(RandomGenerator random) {
-    localBootId = random.nextLong(1, Long.MAX_VALUE);
-    setBootId(config.localId(), localBootId);
   }
 
   Membership getMembership() {
@@ -99,9 +67,6 @@ final class LocalState {
   }
 
   void setMembership(Membership newMembership) {
-    if (!isVoter()) {
-      voterIdsAtPromotion = newMembership.voterIds();
-    }
     membership = newMembership;
     peerIds = membership.getPeerIds(config.localId());
     stateWriteNumber = writeHardState();
@@ -133,6 +98,15 @@ final class LocalState {
     return stateWriteNumber == 0;
   }
 
+  boolean isStateDurable() {
+    return lastWriteNumber == 0;
+  }
+
+  /** Stores the boot vector without withholding messages, so that a leader keeps replicating. */
+  void persistBootVector() {
+    writeHardState();
+  }
+
   void persistTerm() {
     stateWriteNumber = writeHardState();
   }
@@ -146,18 +120,25 @@ final class LocalState {
     return trust == Trust.TRUSTED;
   }
 
-  boolean isBlank() {
-    return isBlank;
+  /** Returns whether storage is newly formatted, and no replica is known to have left term 0. */
+  boolean mayCreateGroup() {
+    return mayCreateGroup && term == 0;
   }
 
-  void clearBlank() {
-    isBlank = false;
-  }
-
-  void becomeDamaged() {
-    isBlank = false;
-    trust = Trust.DAMAGED;
+  /** Clears the damaged mark of formatted storage, which cannot have replaced any data. */
+  void createGroup() {
+    mayCreateGroup = false;
+    trust = Trust.SUSPECT;
     stateWriteNumber = writeHardState();
+    repairWriteNumber = stateWriteNumber;
+  }
+
+  /** Gives up the trust and the unsent messages of a boot that has been superseded. */
+  void endBoot() {
+    withheldMessages.clear();
+    if (trust == Trust.TRUSTED) {
+      trust = Trust.SUSPECT;
+    }
   }
 
   void becomeTrusted() {
@@ -168,136 +149,16 @@ final class LocalState {
     }
   }
 
-  long getLocalBootId() {
-    return localBootId;
-  }
-
-  long getBootId(int peerId) {
-    return peerId < bootIds.length ? bootIds[peerId] : 0;
-  }
-
-  void setBootId(int peerId, long bootId) {
-    bootIds = Arrays.copyOf(bootIds, Math.max(bootIds.length, peerId + 1));
-    bootIds[peerId] = bootId;
-    retiredPeerIds.clear(peerId);
-  }
-
-  /**
-   * Returns whether {@code bootId} is the known boot of {@code peerId}, is not retired, and has
-   * superseded every other reported boot.
-   */
-  boolean isCurrentBoot(int peerId, long bootId) {
-    return bootId == getBootId(peerId) && !retiredPeerIds.get(peerId) && !isAmbiguous(peerId);
-  }
-
-  /** Returns whether a boot of {@code peerId} has been reported that may follow the known one. */
-  boolean isAmbiguous(int peerId) {
-    return ambiguousPeerIds.get(peerId);
-  }
-
-  /** Takes an attestation of the known boot of {@code peerId}. */
-  void mergeReportedBoots(int peerId, Attestation attestation) {
-    getReportedBoots(peerId).setSupersededBoots(attestation.listSupersededBootIds(peerId));
-    if (membership.isVoter(peerId) && needsReportsFrom(peerId)) {
-      if (!isVoter()) {
-        // No admission waits for a learner, so the voters may have forgotten its earlier reports.
-        reportedBootsByPeerId.values().forEach(ReportedBoots::clearBoots);
-      }
-      // Includes removed nodes: if one rejoins, its admission must reveal what any voter names.
-      for (int nodeId : attestation.listNamedNodeIds()) {
-        if (nodeId != peerId && nodeId != config.localId()) {
-          attestation.listNamedBootIds(nodeId).forEach(getReportedBoots(nodeId)::addBoot);
-        }
-      }
-    }
-    reportedBootsByPeerId.forEach(
-        (nodeId, boots) ->
-            ambiguousPeerIds.set(nodeId, !boots.listOtherBoots(getBootId(nodeId)).isEmpty()));
-  }
-
-  /**
-   * Returns whether {@code voterId} may remember an admission from before this replica started or
-   * became a voter. Any other report could only be a stale boot that makes a running peer suspect.
-   */
-  private boolean needsReportsFrom(int voterId) {
-    return bootsAtAdmission == null || !isVoter() || voterIdsAtPromotion.contains(voterId);
-  }
-
-  private ReportedBoots getReportedBoots(int peerId) {
-    return reportedBootsByPeerId.computeIfAbsent(peerId, _ -> new ReportedBoots());
-  }
-
-  /** Records that a quorum has told this boot about the node's earlier boots. */
-  void markAdmitted() {
-    bootsAtAdmission = retiredBoots;
-  }
-
-  /** Returns whether {@code bootId}, of this node, may have started after the local boot. */
-  boolean mayBeLaterBoot(long bootId) {
-    return bootsAtAdmission != null
-        && bootId != 0
-        && bootId != localBootId
-        && !bootsAtAdmission.contains(config.localId(), bootId);
-  }
-
-  /** Returns whether {@code others} may have contained the local boot, and evicted it. */
-  boolean mayBeEvictedFrom(RetiredBoots others) {
-    return bootsAtAdmission != null && others.mayHaveEvictedSince(retiredBoots, config.localId());
-  }
-
-  RetiredBoots getRetiredBoots() {
-    return retiredBoots;
-  }
-
-  /**
-   * Adopts the retired boots of {@code attestation}, and retires any other boot that it names for
-   * this node. Throws {@link RetiredBootException} if the local boot is retired.
-   */
-  void mergeRetiredBoots(Attestation attestation) {
-    int localId = config.localId();
-    if (attestation.retiredBoots().contains(localId, localBootId)) {
-      throw new RetiredBootException(localId);
-    }
-    retiredBoots = retiredBoots.merge(attestation.retiredBoots());
-    for (long namedBootId : attestation.listNamedBootIds(localId)) {
-      if (namedBootId != localBootId) {
-        retiredBoots = retiredBoots.withBoot(localId, namedBootId);
-      }
-    }
-    for (RetiredBoots.Boot boot : retiredBoots.boots()) {
-      if (boot.bootId() == getBootId(boot.nodeId())) {
-        retiredPeerIds.set(boot.nodeId());
-      }
-    }
+  BootVector getBootVector() {
+    return boots.getVector();
   }
 
   Attestation createAttestation() {
-    Map<Integer, Long> knownBootIds = new TreeMap<>();
-    for (int nodeId = 0; nodeId < bootIds.length; nodeId++) {
-      if (bootIds[nodeId] != 0) {
-        knownBootIds.put(nodeId, bootIds[nodeId]);
-      }
-    }
-    return new Attestation(
-        trust, knownBootIds, collectUnorderedBootIds(), retiredBoots, membership);
-  }
-
-  private Map<Integer, List<Long>> collectUnorderedBootIds() {
-    Map<Integer, List<Long>> result = new TreeMap<>();
-    reportedBootsByPeerId.forEach(
-        (peerId, boots) -> result.put(peerId, boots.listOtherBoots(getBootId(peerId))));
-    result.put(
-        config.localId(),
-        retiredBoots.getBoots(config.localId()).stream()
-            .map(RetiredBoots.Boot::bootId)
-            .filter(this::mayBeLaterBoot)
-            .toList());
-    result.values().removeIf(List::isEmpty);
-    return result;
+    return new Attestation(trust, mayCreateGroup(), membership, boots.getVector());
   }
 
   void sendMessage(int receiverId, Body body) {
-    Message message = new Message(localBootId, getBootId(receiverId), term, body);
+    Message message = new Message(boots.getLocalBootId(), boots.getBootId(receiverId), term, body);
     if (stateWriteNumber == 0) {
       output.send(receiverId, message);
     } else if (withheldMessages.size() < MAX_WITHHELD_MESSAGES) {
@@ -309,12 +170,17 @@ final class LocalState {
     peerIds.forEach(peerId -> sendMessage(peerId, body));
   }
 
-  /** Sends at once: a peer that restores a term which is then lost has only been too cautious. */
-  void sendHandshake(int peerId, long receiverBootId, Handshake handshake) {
-    output.send(peerId, new Message(localBootId, receiverBootId, term, handshake));
+  /** Call only while {@link #isStateDurable} holds. */
+  void sendHandshake(int peerId, boolean replyRequested) {
+    var handshake = new Handshake(replyRequested, createAttestation());
+    long receiverBootId = boots.getVector().getReservedId(peerId);
+    output.send(peerId, new Message(boots.getLocalBootId(), receiverBootId, term, handshake));
   }
 
   void onPersisted(long writeNumber) {
+    if (writeNumber >= lastWriteNumber) {
+      lastWriteNumber = 0;
+    }
     if (writeNumber >= repairWriteNumber) {
       repairWriteNumber = 0;
     }
@@ -326,6 +192,10 @@ final class LocalState {
   }
 
   private long writeHardState() {
-    return writes.writeHardState(new HardState(term, trust == Trust.DAMAGED, membership));
+    lastWriteNumber =
+        writes.writeHardState(
+            new HardState(
+                term, trust == Trust.DAMAGED, membership, mayCreateGroup(), boots.getVector()));
+    return lastWriteNumber;
   }
 }

@@ -64,7 +64,11 @@ final class LogReceiver {
     local.sendMessage(
         leaderId,
         new HeartbeatResponse(
-            heartbeat.readRound(), heartbeat.membership().version(), electable, connectivity));
+            heartbeat.readRound(),
+            heartbeat.membership().version(),
+            electable,
+            connectivity,
+            heartbeat.boots().isEmpty() ? BootVector.EMPTY : local.getBootVector()));
   }
 
   void onSnapshotNotice(SnapshotNotice notice) {

@@ -16,23 +16,40 @@ import java.util.stream.Stream;
  * @param voterIds earlier voters campaign first when the group is known to have no leader
  * @param learnerIds replicas that receive the log but count toward no quorum
  * @param target the placement toward which leaders change the voters
+ * @param previousVoterCount the voter count before the last step, whose majority may alone have
+ *     some committed entries
  */
 public record Membership(
-    long term, long version, List<Integer> voterIds, List<Integer> learnerIds, Placement target) {
+    long term,
+    long version,
+    List<Integer> voterIds,
+    List<Integer> learnerIds,
+    Placement target,
+    int previousVoterCount) {
 
   public Membership {
     voterIds = List.copyOf(voterIds);
     learnerIds = List.copyOf(learnerIds);
   }
 
+  public Membership(
+      long term, long version, List<Integer> voterIds, List<Integer> learnerIds, Placement target) {
+    this(term, version, voterIds, learnerIds, target, Math.max(1, voterIds.size() - 1));
+  }
+
   public static Membership readFrom(ByteReader reader) {
+    long term = reader.readVarLong();
+    long version = reader.readVarLong();
+    List<Integer> voterIds = readNodeIds(reader);
     Membership membership =
         new Membership(
-            reader.readVarLong(),
-            reader.readVarLong(),
+            term,
+            version,
+            voterIds,
             readNodeIds(reader),
-            readNodeIds(reader),
-            new Placement(reader.readVarLong(), readNodeIds(reader)));
+            new Placement(reader.readVarLong(), readNodeIds(reader)),
+            // A hard state of a release up to 0.3.0 ends here, so assume the lowest possible count.
+            reader.hasRemaining() ? reader.readVarInt() : Math.max(1, voterIds.size() - 1));
     if (membership.voterIds.isEmpty() || membership.target.nodeIds().isEmpty()) {
       throw new MalformedDataException(membership + " needs voters and a target");
     }
@@ -46,6 +63,11 @@ public record Membership(
     writeNodeIds(writer, learnerIds);
     writer.writeVarLong(target.revision());
     writeNodeIds(writer, target.nodeIds());
+    writer.writeVarInt(previousVoterCount);
+  }
+
+  public Membership withTarget(Placement newTarget) {
+    return new Membership(term, version, voterIds, learnerIds, newTarget, previousVoterCount);
   }
 
   public boolean isNewerThan(Membership other) {
@@ -96,6 +118,18 @@ public record Membership(
     return voterIds.size() == 2
         ? Stream.concat(voterIds.stream(), learnerIds.stream()).toList()
         : voterIds;
+  }
+
+  /**
+   * Returns the lowest voter count under which an entry may have been committed that a majority of
+   * these voters lacks. During a change, that can be the count of the previous or the next step.
+   */
+  int getMinVoterCount() {
+    if (hasReachedTarget()) {
+      return voterIds.size();
+    }
+    boolean isDemotionNext = voterIds.size() > target.nodeIds().size();
+    return Math.min(previousVoterCount, voterIds.size() - (isDemotionNext ? 1 : 0));
   }
 
   int getMajority() {

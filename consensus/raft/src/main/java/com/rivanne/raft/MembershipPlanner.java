@@ -57,7 +57,13 @@ final class MembershipPlanner {
   }
 
   private Membership createStep(List<Integer> voterIds, List<Integer> learnerIds) {
-    return new Membership(current.term(), current.version() + 1, voterIds, learnerIds, target);
+    return new Membership(
+        current.term(),
+        current.version() + 1,
+        voterIds,
+        learnerIds,
+        target,
+        current.voterIds().size());
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

@@ -1,14 +1,12 @@
 package com.rivanne.raft;
 
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message between two replicas of a group. The host conveys the group and the sender's node ID.
  *
- * @param senderBootId the random ID that the sender drew when it started
+ * @param senderBootId the ID of the sender's boot; see {@link BootRegistry}
  * @param receiverBootId the boot for which the message is meant, or 0 if the sender knows none
  * @param term the sender's current term, in pre-votes too
  */
@@ -21,11 +19,10 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    *
    * @param receiverBootId the boot of the sole voter whose handshake it answers, or else 0
    */
-  public static Message createRemovalNotice(Membership tombstone, long receiverBootId) {
-    var attestation =
-        new Attestation(Trust.DAMAGED, Map.of(), Map.of(), RetiredBoots.NONE, tombstone);
-    return new Message(
-        0, receiverBootId, tombstone.term(), new Handshake(0, false, false, attestation));
+  public static Message createRemovalNotice(
+      Membership tombstone, BootVector boots, long receiverBootId) {
+    var attestation = new Attestation(Trust.DAMAGED, false, tombstone, boots);
+    return new Message(0, receiverBootId, tombstone.term(), new Handshake(false, attestation));
   }
 
   /**
@@ -60,8 +57,17 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
     return body instanceof Handshake handshake ? handshake.attestation().membership() : null;
   }
 
+  /** Returns the sender's boot vector, or an empty one if this message does not carry it. */
+  public BootVector getBootVector() {
+    return body.boots();
+  }
+
   /** The content of a message. */
-  public sealed interface Body {}
+  public sealed interface Body {
+    default BootVector boots() {
+      return BootVector.EMPTY;
+    }
+  }
 
   /** A body that only the leader of the message's term sends. */
   public sealed interface LeaderRequest extends Body {}
@@ -79,8 +85,13 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   /** The leader's log starts after {@code baseIndex}; a follower without it needs a snapshot. */
   public record SnapshotNotice(long baseIndex, long baseTerm) implements LeaderRequest {}
 
-  /** Asserts leadership. A follower that is not trusted must catch up to {@code lastIndex}. */
-  public record Heartbeat(long commitIndex, long lastIndex, long readRound, Membership membership)
+  /**
+   * Asserts leadership. A follower that is not trusted must catch up to {@code lastIndex}.
+   *
+   * @param boots empty once every follower has acknowledged {@code membership}
+   */
+  public record Heartbeat(
+      long commitIndex, long lastIndex, long readRound, Membership membership, BootVector boots)
       implements LeaderRequest {}
 
   /** Tells the target of a leadership transfer to campaign without a pre-vote. */
@@ -100,74 +111,45 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * Echoes {@code readRound}, and the version of the heartbeat's membership, which is now durable.
    * An {@code electable} follower is trusted and may campaign. See {@link
    * RaftReplica#setConnectivity} for {@code connectivity}.
+   *
+   * @param boots empty if that of the heartbeat was
    */
   public record HeartbeatResponse(
-      long readRound, long membershipVersion, boolean electable, int connectivity)
+      long readRound, long membershipVersion, boolean electable, int connectivity, BootVector boots)
       implements FollowerResponse {}
 
   /** Asks for a vote in the message's term, or for a pre-vote for the following term. */
-  public record VoteRequest(boolean preVote, long lastIndex, long lastTerm, Membership membership)
+  public record VoteRequest(
+      boolean preVote, long lastIndex, long lastTerm, Membership membership, BootVector boots)
       implements Body {}
 
   /** Grants a {@link VoteRequest}. Refusals are not sent. */
-  public record Vote(boolean preVote, Attestation attestation) implements Body {}
+  public record Vote(boolean preVote, Attestation attestation) implements Body {
+    @Override
+    public BootVector boots() {
+      return attestation.boots();
+    }
+  }
 
   /** Tells the sender of a message from an earlier term about the current one. */
   public record TermNotice() implements Body {}
 
   /**
-   * Exchanges boot IDs and terms. The only body that is accepted from or for an unknown boot.
-   *
-   * @param supersededBootId the sender's boot ID according to the handshake that this one answers
-   * @param hasEntries whether the sender has a log entry or a snapshot, so that the group is not
-   *     new
+   * Reports the sender's durable term, membership and boot vector. The only body that is accepted
+   * from or for a boot other than the current one.
    */
-  public record Handshake(
-      long supersededBootId, boolean replyRequested, boolean hasEntries, Attestation attestation)
-      implements Body {}
+  public record Handshake(boolean replyRequested, Attestation attestation) implements Body {
+    @Override
+    public BootVector boots() {
+      return attestation.boots();
+    }
+  }
 
   /**
    * A replica's recovery state at the moment of a vote or a handshake.
    *
-   * @param bootIds the crash vector: the boot IDs that it knows, by node ID
-   * @param unorderedBootIds the other boots that it has heard of, and does not know to precede the
-   *     one in {@code bootIds}, by node ID
+   * @param mayCreateGroup see {@link HardState}
    */
   public record Attestation(
-      Trust trust,
-      Map<Integer, Long> bootIds,
-      Map<Integer, List<Long>> unorderedBootIds,
-      RetiredBoots retiredBoots,
-      Membership membership) {
-    /** Returns 0 if the sender knows no boot of {@code nodeId}. */
-    long getBootId(int nodeId) {
-      return bootIds.getOrDefault(nodeId, 0L);
-    }
-
-    List<Long> getUnorderedBootIds(int nodeId) {
-      return unorderedBootIds.getOrDefault(nodeId, List.of());
-    }
-
-    /** Returns the nodes of which the sender names a boot, whether or not they are members. */
-    List<Integer> listNamedNodeIds() {
-      return Stream.concat(bootIds.keySet().stream(), unorderedBootIds.keySet().stream())
-          .distinct()
-          .toList();
-    }
-
-    /** Returns the boots of {@code nodeId} that may be its latest, according to the sender. */
-    List<Long> listNamedBootIds(int nodeId) {
-      return Stream.concat(
-              getUnorderedBootIds(nodeId).stream(), Stream.ofNullable(bootIds.get(nodeId)))
-          .toList();
-    }
-
-    /** Returns the boots of the sender's node that were retired before the sender's admission. */
-    List<Long> listSupersededBootIds(int senderId) {
-      return retiredBoots.getBoots(senderId).stream()
-          .map(RetiredBoots.Boot::bootId)
-          .filter(bootId -> !getUnorderedBootIds(senderId).contains(bootId))
-          .toList();
-    }
-  }
+      Trust trust, boolean mayCreateGroup, Membership membership, BootVector boots) {}
 }

@@ -20,8 +20,6 @@ import com.rivanne.raft.Message.TimeoutNow;
 import com.rivanne.raft.Message.Vote;
 import com.rivanne.raft.Message.VoteRequest;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The self-delimiting wire format of a {@link Message}: two 64-bit boot IDs, the term, a type code,
@@ -29,7 +27,7 @@ import java.util.TreeMap;
  */
 public final class MessageCodec {
   /** The version of this format, which hosts compare when they connect. */
-  public static final int VERSION = 6;
+  public static final int VERSION = 7;
 
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
@@ -76,43 +74,51 @@ public final class MessageCodec {
           writeFields(writer, APPEND_REJECTED, previousIndex, hintIndex, hintTerm);
       case SnapshotNotice(long baseIndex, long baseTerm) ->
           writeFields(writer, SNAPSHOT_NOTICE, baseIndex, baseTerm);
-      case Heartbeat(long commitIndex, long lastIndex, long readRound, Membership membership) -> {
+      case Heartbeat(
+              long commitIndex,
+              long lastIndex,
+              long readRound,
+              Membership membership,
+              BootVector boots) -> {
         writeFields(writer, HEARTBEAT, commitIndex, lastIndex, readRound);
         membership.writeTo(writer);
+        boots.writeTo(writer);
       }
       case HeartbeatResponse(
               long readRound,
               long membershipVersion,
               boolean electable,
-              int connectivity) -> {
+              int connectivity,
+              BootVector boots) -> {
         writeFields(writer, HEARTBEAT_RESPONSE, readRound, membershipVersion);
         writer.writeBoolean(electable);
         writer.writeVarInt(connectivity);
+        boots.writeTo(writer);
       }
       case TimeoutNow() -> writer.writeByte(TIMEOUT_NOW);
       case Resignation() -> writer.writeByte(RESIGNATION);
       case TermNotice() -> writer.writeByte(TERM_NOTICE);
-      case VoteRequest(boolean preVote, long lastIndex, long lastTerm, Membership membership) -> {
+      case VoteRequest(
+              boolean preVote,
+              long lastIndex,
+              long lastTerm,
+              Membership membership,
+              BootVector boots) -> {
         writer.writeByte(VOTE_REQUEST);
         writer.writeBoolean(preVote);
         writer.writeVarLong(lastIndex);
         writer.writeVarLong(lastTerm);
         membership.writeTo(writer);
+        boots.writeTo(writer);
       }
       case Vote(boolean preVote, Attestation attestation) -> {
         writer.writeByte(VOTE);
         writer.writeBoolean(preVote);
         writeAttestation(attestation, writer);
       }
-      case Handshake(
-              long supersededBootId,
-              boolean replyRequested,
-              boolean hasEntries,
-              Attestation attestation) -> {
+      case Handshake(boolean replyRequested, Attestation attestation) -> {
         writer.writeByte(HANDSHAKE);
-        writer.writeLong(supersededBootId);
         writer.writeBoolean(replyRequested);
-        writer.writeBoolean(hasEntries);
         writeAttestation(attestation, writer);
       }
     }
@@ -137,13 +143,15 @@ public final class MessageCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
-              Membership.readFrom(reader));
+              Membership.readFrom(reader),
+              BootVector.readFrom(reader));
       case HEARTBEAT_RESPONSE ->
           new HeartbeatResponse(
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readBoolean(),
-              reader.readVarInt());
+              reader.readVarInt(),
+              BootVector.readFrom(reader));
       case TIMEOUT_NOW -> new TimeoutNow();
       case RESIGNATION -> new Resignation();
       case TERM_NOTICE -> new TermNotice();
@@ -152,14 +160,10 @@ public final class MessageCodec {
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readVarLong(),
-              Membership.readFrom(reader));
+              Membership.readFrom(reader),
+              BootVector.readFrom(reader));
       case VOTE -> new Vote(reader.readBoolean(), readAttestation(reader));
-      case HANDSHAKE ->
-          new Handshake(
-              reader.readLong(),
-              reader.readBoolean(),
-              reader.readBoolean(),
-              readAttestation(reader));
+      case HANDSHAKE -> new Handshake(reader.readBoolean(), readAttestation(reader));
       default -> throw new MalformedDataException("unknown Raft message type " + typeCode);
     };
   }
@@ -191,35 +195,16 @@ public final class MessageCodec {
 
   private static void writeAttestation(Attestation attestation, ByteWriter writer) {
     writer.writeByte(attestation.trust().ordinal());
-    writer.writeVarInt(attestation.bootIds().size());
-    for (Map.Entry<Integer, Long> boot : attestation.bootIds().entrySet()) {
-      writer.writeVarInt(boot.getKey());
-      writer.writeLong(boot.getValue());
-    }
-    writer.writeVarInt(attestation.unorderedBootIds().size());
-    for (Map.Entry<Integer, List<Long>> boots : attestation.unorderedBootIds().entrySet()) {
-      writer.writeVarInt(boots.getKey());
-      ListCodec.writeList(writer, boots.getValue(), (bootId, output) -> output.writeLong(bootId));
-    }
-    attestation.retiredBoots().writeTo(writer);
+    writer.writeBoolean(attestation.mayCreateGroup());
     attestation.membership().writeTo(writer);
+    attestation.boots().writeTo(writer);
   }
 
   private static Attestation readAttestation(ByteReader reader) {
-    Trust trust = reader.readEnum(TRUST_LEVELS);
-    Map<Integer, Long> bootIds = new TreeMap<>();
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      bootIds.put(reader.readVarInt(), reader.readLong());
-    }
-    Map<Integer, List<Long>> unorderedBootIds = new TreeMap<>();
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      unorderedBootIds.put(reader.readVarInt(), ListCodec.readList(reader, ByteReader::readLong));
-    }
     return new Attestation(
-        trust,
-        bootIds,
-        unorderedBootIds,
-        RetiredBoots.readFrom(reader),
-        Membership.readFrom(reader));
+        reader.readEnum(TRUST_LEVELS),
+        reader.readBoolean(),
+        Membership.readFrom(reader),
+        BootVector.readFrom(reader));
   }
 }

@@ -28,7 +28,7 @@ public final class RaftReplica {
   /**
    * Restores a replica without emitting effects.
    *
-   * @param random the source of the boot ID, so its sequence must differ between starts
+   * @param random the source of the boot ID's nonce, so its sequence must differ between starts
    */
   public RaftReplica(
       RaftConfig config, StoredState stored, RandomGenerator random, RaftOutput output) {
@@ -37,14 +37,15 @@ public final class RaftReplica {
     boolean hasGap =
         !stored.entries().isEmpty() && stored.firstIndex() > stored.snapshotIndex() + 1;
     HardState hardState =
-        new HardState(
-            Math.max(stored.hardState().term(), log.getLastTerm()),
-            stored.hardState().damaged() || hasGap,
-            stored.hardState().membership());
-    local = new LocalState(config, hardState, random, writes, output);
-    handshaker = new Handshaker(config, log, local);
-    roles =
-        new RoleMachine(new ReplicaContext(config, log, writes, local, output), handshaker, random);
+        stored
+            .hardState()
+            .withTerm(Math.max(stored.hardState().term(), log.getLastTerm()))
+            .withDamaged(stored.hardState().damaged() || hasGap);
+    var boots = new BootRegistry(config.localId(), hardState.boots(), random);
+    local = new LocalState(config, hardState, boots, writes, output);
+    handshaker = new Handshaker(config, local, boots);
+    var context = new ReplicaContext(config, log, writes, local, output);
+    roles = new RoleMachine(context, boots, handshaker, random);
   }
 
   /** Advances time by one tick. A host that was paused should not make up for missed ticks. */
@@ -65,7 +66,7 @@ public final class RaftReplica {
     local.onPersisted(writeNumber);
   }
 
-  /** Repeats an unanswered handshake without waiting for the retransmission timer. */
+  /** Exchanges handshakes without waiting for the retransmission timer. */
   public void onPeerConnected(int peerId) {
     handshaker.requestAnswer(peerId);
   }
@@ -94,7 +95,6 @@ public final class RaftReplica {
   /** Emits the writes, appends and acknowledgements for all input since the last call. */
   public void flush() {
     ensureStarted();
-    writes.writeNewEntries();
     roles.flush();
   }
 
@@ -151,17 +151,19 @@ public final class RaftReplica {
    */
   public void requestPlacement(Placement placement) {
     local.requestPlacement(placement);
-    if (started && handshaker.completeAsSoleVoter()) {
-      roles.onHandshakeComplete();
-    }
   }
 
   /**
    * Returns the newest known membership. If it does not list this replica, the host may replace the
-   * replica's storage with a damaged hard state that keeps the membership.
+   * replica's storage with {@link #createTombstone}.
    */
   public Membership getMembership() {
     return local.getMembership();
+  }
+
+  /** Returns the hard state that remains when the replica's data is deleted. */
+  public HardState createTombstone() {
+    return HardState.forEmptyReplica(getTerm(), getMembership(), local.getBootVector());
   }
 
   /** Stops leading and tells the followers to elect a successor. Needs no write. */
@@ -227,7 +229,6 @@ public final class RaftReplica {
    */
   public boolean fenceTerms(long fenceTerm) {
     ensureStarted();
-    local.clearBlank();
     roles.observeTerm(fenceTerm);
     skipHandshake();
     return getTerm() == fenceTerm && local.isTermDurable();
@@ -339,7 +340,10 @@ public final class RaftReplica {
   }
 
   private WaitReason findWaitReason(@Nullable Tally answers) {
-    if (answers != null && answers.isMajorityDamaged()) {
+    if (local.mayCreateGroup()) {
+      return WaitReason.NEW_GROUP;
+    }
+    if (answers != null && answers.isMajorityLost()) {
       return WaitReason.MAJORITY_DAMAGED;
     }
     if (!handshaker.isComplete()) {
@@ -363,8 +367,5 @@ public final class RaftReplica {
       writes.resetLog(log.getBaseIndex(), log.getLastTerm());
     }
     handshaker.requestAnswers();
-    if (handshaker.completeAsSoleVoter()) {
-      roles.onHandshakeComplete();
-    }
   }
 }

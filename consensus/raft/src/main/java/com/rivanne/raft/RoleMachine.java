@@ -1,7 +1,6 @@
 package com.rivanne.raft;
 
 import com.rivanne.raft.Message.Append;
-import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.FollowerResponse;
 import com.rivanne.raft.Message.Handshake;
@@ -34,6 +33,7 @@ final class RoleMachine {
   private final RaftConfig config;
   private final LocalState local;
   private final RandomGenerator random;
+  private final BootRegistry boots;
   private final Handshaker handshaker;
   private final LeaderTimeout leaderTimeout;
   private Elector elector;
@@ -49,8 +49,10 @@ final class RoleMachine {
   private long leaderExpiryTick;
   private long campaignTick = Long.MAX_VALUE;
 
-  RoleMachine(ReplicaContext context, Handshaker handshaker, RandomGenerator random) {
+  RoleMachine(
+      ReplicaContext context, BootRegistry boots, Handshaker handshaker, RandomGenerator random) {
     this.context = context;
+    this.boots = boots;
     this.handshaker = handshaker;
     this.random = random;
     config = context.config();
@@ -114,6 +116,11 @@ final class RoleMachine {
   }
 
   void flush() {
+    if (handshaker.advanceHandshake()) {
+      onHandshakeComplete();
+    }
+    handshaker.flush();
+    context.writes().writeNewEntries();
     if (leader != null) {
       leader.flush();
     } else if (receiver != null) {
@@ -143,9 +150,8 @@ final class RoleMachine {
   }
 
   void onMessage(int peerId, Message message) {
-    if (message.body() instanceof Handshake handshake) {
-      checkForSecondFormat(handshake);
-    }
+    // This precedes the membership, which must not be stored without the boots that it came with.
+    observeBoots(message.getBootVector());
     if (message.body() instanceof Handshake || admitMessage(peerId, message)) {
       observeTerm(message.term());
       observeMembership(message.findMembership());
@@ -154,7 +160,7 @@ final class RoleMachine {
         case FollowerResponse response -> onFollowerResponse(peerId, response);
         case VoteRequest request -> onVoteRequest(peerId, message, request);
         case Vote vote -> onVote(peerId, vote);
-        case Handshake handshake -> onHandshake(peerId, message, handshake);
+        case Handshake handshake -> handshaker.onHandshake(peerId, message, handshake);
         case TermNotice _ -> {}
       }
     }
@@ -190,8 +196,12 @@ final class RoleMachine {
 
   /** Returns whether the message is between current boots, not from a past term, and usable now. */
   private boolean admitMessage(int peerId, Message message) {
-    if (!local.isCurrentBoot(peerId, message.senderBootId())
-        || message.receiverBootId() != local.getLocalBootId()) {
+    if (message.senderBootId() != boots.getBootId(peerId)
+        || message.receiverBootId() != boots.getLocalBootId()) {
+      if (handshaker.isComplete()) {
+        // One of the two may have missed a boot, or the sender must learn that it is superseded.
+        handshaker.requestAnswer(peerId);
+      }
       return false;
     }
     if (!handshaker.isComplete()) {
@@ -228,58 +238,37 @@ final class RoleMachine {
     }
   }
 
-  /**
-   * A group elects its first leader unanimously, unless the operator trusts the voters. So a blank
-   * replica whose peer has entries has probably lost its data, and its storage is not merely old.
-   */
-  private void checkForSecondFormat(Handshake handshake) {
-    if (handshake.hasEntries() && local.isBlank() && context.log().getLastIndex() == 0) {
-      local.becomeDamaged();
-      if (handshaker.isComplete()) {
-        startNewBoot();
-      }
+  private void observeBoots(BootVector vector) {
+    if (vector.isEmpty()) {
+      return;
     }
-  }
-
-  private void onHandshake(int peerId, Message message, Handshake handshake) {
-    checkForLaterBoots(peerId, handshake.attestation());
-    boolean wasComplete = handshaker.isComplete();
-    if (handshaker.onHandshake(peerId, message, handshake)) {
-      onPeerDisconnected(peerId);
-      if (leader != null) {
-        leader.onPeerRestarted(peerId);
-      }
+    BootVector previous = boots.getVector();
+    boolean wasAnnounced = boots.isAnnounced();
+    if (!boots.mergeVector(vector)) {
+      return;
     }
-    if (!wasComplete && handshaker.isComplete()) {
-      onHandshakeComplete();
-    }
-  }
-
-  /**
-   * Handles boots of this node that may have followed the local one, among peers that have since
-   * forgotten it. The local storage would then be an old disk. They may also be earlier boots that
-   * only {@code peerId} remembers, so in doubt the replica continues as after a restart.
-   */
-  private void checkForLaterBoots(int peerId, Attestation attestation) {
-    boolean mayBeEvicted = local.mayBeEvictedFrom(attestation.retiredBoots());
-    if (mayBeEvicted && handshaker.isConfirmedByAllPeers()) {
-      throw new RetiredBootException(config.localId());
-    }
-    if (mayBeEvicted
-        || (local.getMembership().isVoter(peerId)
-            && attestation.listNamedBootIds(config.localId()).stream()
-                .anyMatch(local::mayBeLaterBoot))) {
-      // Throws if the peer knows that the local boot is retired.
-      local.mergeRetiredBoots(attestation);
+    local.persistBootVector();
+    handshaker.notifyPeers();
+    if (wasAnnounced && !boots.isAnnounced()) {
       startNewBoot();
     }
+    for (BootVector.NodeBoots node : vector.nodes()) {
+      if (node.nodeId() != config.localId()
+          && node.announcedId() > previous.getAnnouncedId(node.nodeId())) {
+        onPeerDisconnected(node.nodeId());
+        if (leader != null) {
+          leader.onPeerRestarted(node.nodeId());
+        }
+      }
+    }
   }
 
+  /** Continues as after a restart, because the local boot had skipped its reservation. */
   private void startNewBoot() {
     stepDown();
     elector.abandonCampaign();
     receiver = null;
-    local.startNewBoot(random);
+    local.endBoot();
     handshaker.restartHandshake();
   }
 
@@ -325,7 +314,6 @@ final class RoleMachine {
   private void onVoteRequest(int peerId, Message message, VoteRequest request) {
     if (!request.preVote()) {
       if (elector.answerRequest(peerId, request)) {
-        local.clearBlank();
         resetElectionTimer();
       } else if (!elector.hasVoted() && getLeaderId() == RaftReplica.NO_LEADER) {
         // A leader that resumed after the pre-vote has extended this log, so nobody may win.
@@ -340,9 +328,6 @@ final class RoleMachine {
   }
 
   private void onVote(int peerId, Vote vote) {
-    checkForLaterBoots(peerId, vote.attestation());
-    local.mergeRetiredBoots(vote.attestation());
-    local.mergeReportedBoots(peerId, vote.attestation());
     elector.recordVote(peerId, vote);
     advanceCampaign();
   }
@@ -394,7 +379,6 @@ final class RoleMachine {
   private void startElection() {
     if (canCampaign()) {
       observeTerm(local.getTerm() + 1);
-      local.clearBlank();
       elector.requestVotes();
       advanceCampaign();
     }

@@ -17,9 +17,13 @@ import java.util.stream.Stream;
 final class Tally {
   private record Answer(int nodeId, Attestation attestation) {
     boolean isConsistentWith(Answer other) {
-      return attestation.getBootId(nodeId) == other.attestation.getBootId(nodeId)
-          && attestation.getBootId(other.nodeId) == other.attestation.getBootId(other.nodeId)
+      return getBootId(nodeId) == other.getBootId(nodeId)
+          && getBootId(other.nodeId) == other.getBootId(other.nodeId)
           && attestation.membership().hasSameVersion(other.attestation.membership());
+    }
+
+    long getBootId(int id) {
+      return attestation.boots().getAnnouncedId(id);
     }
 
     boolean hasTrust(Trust trust) {
@@ -40,37 +44,29 @@ final class Tally {
     answersByPeerId.put(peerId, new Answer(peerId, attestation));
   }
 
-  /** Discards the answers of peers that did not yet know all retired boots of this node. */
-  void discardOutdatedAnswers() {
-    List<RetiredBoots.Boot> expected = local.getRetiredBoots().getBoots(config.localId());
-    answersByPeerId
-        .values()
-        .removeIf(
-            answer ->
-                !answer.attestation.retiredBoots().getBoots(config.localId()).equals(expected));
+  boolean hasQuorum() {
+    return hasTrustedMajority() || (isUnanimous() && !isDamagedMajority(collectAnswers()));
   }
 
-  boolean hasQuorum() {
+  boolean hasTrustedMajority() {
     Membership membership = local.getMembership();
-    List<Answer> answers = collectAnswers();
     List<Answer> trusted =
-        answers.stream()
+        collectAnswers().stream()
             .filter(answer -> answer.hasTrust(Trust.TRUSTED) && membership.isVoter(answer.nodeId))
             .toList();
-    return containsAgreeingSet(trusted, membership.getMajority())
-        || (containsAgreeingSet(answers, membership.getElectorIds().size())
-            && !isMajorityDamaged());
+    return containsAgreeingSet(trusted, membership.getMajority());
   }
 
-  /** During a change, the damaged voters may be a majority of the previous, smaller membership. */
-  boolean isMajorityDamaged() {
-    Membership membership = local.getMembership();
-    int voterCount = membership.voterIds().size() - (membership.hasReachedTarget() ? 0 : 1);
-    long damagedCount =
+  boolean isUnanimous() {
+    return containsAgreeingSet(collectAnswers(), local.getMembership().getElectorIds().size());
+  }
+
+  /** Returns whether a majority is damaged, apart from replicas that may yet create the group. */
+  boolean isMajorityLost() {
+    return isDamagedMajority(
         collectAnswers().stream()
-            .filter(answer -> answer.hasTrust(Trust.DAMAGED) && membership.isVoter(answer.nodeId))
-            .count();
-    return 2 * damagedCount > voterCount;
+            .filter(answer -> !(answer.attestation.mayCreateGroup() && local.getTerm() == 0))
+            .toList());
   }
 
   List<Integer> getAwaitedIds() {
@@ -79,14 +75,21 @@ final class Tally {
         .toList();
   }
 
+  private boolean isDamagedMajority(List<Answer> answers) {
+    Membership membership = local.getMembership();
+    long damagedCount =
+        answers.stream()
+            .filter(answer -> answer.hasTrust(Trust.DAMAGED) && membership.isVoter(answer.nodeId))
+            .count();
+    return 2 * damagedCount > membership.getMinVoterCount();
+  }
+
   private List<Answer> collectAnswers() {
     Answer localAnswer = new Answer(config.localId(), local.createAttestation());
     return Stream.concat(Stream.of(localAnswer), answersByPeerId.values().stream())
         .filter(
             answer ->
                 local.getMembership().getElectorIds().contains(answer.nodeId)
-                    && local.isCurrentBoot(
-                        answer.nodeId, answer.attestation.getBootId(answer.nodeId))
                     && localAnswer.isConsistentWith(answer))
         .toList();
   }

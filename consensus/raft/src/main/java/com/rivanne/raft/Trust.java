@@ -6,6 +6,6 @@ public enum Trust {
   TRUSTED,
   /** Has restarted and not caught up since, so its storage may be an old copy. */
   SUSPECT,
-  /** Has started on empty or corrupt storage and not caught up since. */
+  /** Has started on empty, newly formatted or corrupt storage and not caught up since. */
   DAMAGED
 }

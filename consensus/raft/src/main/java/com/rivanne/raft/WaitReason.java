@@ -14,5 +14,7 @@ public enum WaitReason {
   /** An election needs the votes of a majority of trusted replicas, or of all replicas. */
   ELECTION,
   /** The replica is copying the leader's log, and becomes trusted when it has finished. */
-  CATCH_UP
+  CATCH_UP,
+  /** The replica is newly formatted, and needs answers from all voters to create its group. */
+  NEW_GROUP
 }

@@ -3,8 +3,11 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.raft.Message.Append;
+import com.rivanne.raft.TestGroup.Packet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replica starts on the storage of a new group, which may have been formatted a second time. */
 class BlankDiskTest {
@@ -21,17 +24,14 @@ class BlankDiskTest {
   }
 
   @Test
-  void shouldRevokeTrustWhenAPeerReportsEntries() {
+  void shouldRefuseTrustBeforeAnyPeerHasAnswered() {
     TestGroup group = createGroupWithReformattedNode();
-    group.getReplica(1).trustDisk();
+    assertThat(group.getReplica(1).trustDisk()).isFalse();
 
     assertEntryIsKept(group);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No reachable peer has an entry that shows the second format",
-      withExceptions = AssertionError.class)
   void shouldRefuseTrustIfTheOnlyReachablePeerHasNoEntry() {
     var group = new TestGroup(3, 1);
     group.nodes.forEach(TestNode::start);
@@ -44,7 +44,7 @@ class BlankDiskTest {
     group.runUntilStable();
     group.replicateCommand(leaderId, "a");
     group.getNode(leaderId).crashProcess();
-    reformatNode(group, reformattedId);
+    group.getNode(reformattedId).restartFormatted();
     group.healNetwork();
     group.runUntilStable();
 
@@ -54,7 +54,7 @@ class BlankDiskTest {
   @Test
   void shouldHaltIfAMajorityWasFormattedAgain() {
     TestGroup group = createGroupWithReformattedNode();
-    reformatNode(group, 0);
+    group.getNode(0).restartFormatted();
     group.runUntilStable();
 
     assertThat(group.getLeaderIds()).isEmpty();
@@ -62,14 +62,11 @@ class BlankDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica that has stored a term of a peer without entries is no longer blank",
-      withExceptions = AssertionError.class)
   void shouldHaltIfAReformattedReplicaRestartsBeforeItReachesAPeerWithEntries() {
     TestGroup group = createGroupWithReformattedNode();
     group.runUntilStable();
     group.isolateNodes(2);
-    reformatNode(group, 0);
+    group.getNode(0).restartFormatted();
     group.runUntilStable();
     group.getNode(0).restartProcess();
 
@@ -80,18 +77,69 @@ class BlankDiskTest {
   }
 
   @Test
-  void shouldStartANewGroupByTrustAndAdmitALateReplica() {
+  void shouldCreateAGroupOnlyOnceEveryVoterHasStarted() {
     var group = new TestGroup(3, 1);
-    for (TestNode node : group.nodes) {
+    for (TestNode node : group.nodes.subList(0, 2)) {
       node.start();
-      assertThat(node.replica.trustDisk()).isTrue();
       group.runUntilStable();
-      assertThat(group.getLeaderIds()).hasSize(Math.min(node.id, 1));
+      assertThat(node.replica.trustDisk()).isFalse();
+      assertThat(node.replica.getStatus().waitReason()).isEqualTo(WaitReason.NEW_GROUP);
     }
+    group.getNode(0).restartProcess();
+    group.getNode(2).start();
+    group.runUntilStable();
 
     group.replicateCommand(group.getLeader().id, "a");
     group.runUntilStable();
     group.assertConverged("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void shouldCreateAGroupOnlyWithAFormattedMajority(int unformattedCount, boolean isExpected) {
+    var group = new TestGroup(3, 1);
+    group.nodes.forEach(TestNode::start);
+    group.nodes.subList(0, unformattedCount).forEach(TestNode::restartEmpty);
+    group.runUntilStable();
+
+    assertThat(group.getLeaderIds()).hasSize(isExpected ? 1 : 0);
+  }
+
+  @Test
+  void shouldCreateAGroupAfterAPowerLossAtAnyMessageOfItsFirstElection() {
+    boolean hadLeader = false;
+    for (int packetCount = 0; !hadLeader; packetCount++) {
+      var group = new TestGroup(3, 1);
+      int maxPacketCount = packetCount;
+      group.blockPackets(_ -> group.deliveredPackets.size() >= maxPacketCount);
+      group.nodes.forEach(TestNode::start);
+      group.deliverAll();
+      hadLeader = !group.getLeaderIds().isEmpty();
+
+      group.nodes.forEach(TestNode::restartProcess);
+      group.healNetwork();
+      group.runUntilStable();
+
+      group.assertConverged();
+    }
+  }
+
+  @Test
+  void shouldIgnoreReportsOfTerm0ThatAnEarlierBootReceived() {
+    var group = new TestGroup(3, 1);
+    group.nodes.forEach(TestNode::start);
+    group.runUntilStable();
+    List<Packet> oldPackets =
+        group.deliveredPackets.stream().filter(packet -> packet.message().term() == 0).toList();
+    group.isolateNodes(1);
+    group.getNode(1).restartFormatted();
+
+    for (Packet packet : oldPackets) {
+      group.deliverPacket(packet);
+      group.deliverAll();
+    }
+
+    assertThat(group.getReplica(1).trustDisk()).isFalse();
   }
 
   @Test
@@ -114,15 +162,9 @@ class BlankDiskTest {
     group.isolateNodes(2);
     group.replicateCommand(0, "a");
     group.getNode(0).crashProcess();
-    reformatNode(group, 1);
+    group.getNode(1).restartFormatted();
     group.healNetwork();
     return group;
-  }
-
-  private static void reformatNode(TestGroup group, int nodeId) {
-    group
-        .getNode(nodeId)
-        .restartFrom(StoredState.createEmpty(HardState.forNewGroup(group.initialVoterIds)));
   }
 
   private static void assertEntryIsKept(TestGroup group) {

@@ -11,11 +11,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes run as one node, and each peer is connected to one of them at a time. */
 class DuplicateProcessTest {
   private static final long SEED_COUNT = Long.getLong("raft.seedCount", 300);
+  private static final int CRASH_LOOP_RESTART_COUNT = 64;
 
   private final TestGroup group = TestGroup.startGroup(3);
 
@@ -44,18 +44,7 @@ class DuplicateProcessTest {
     List.of(group.duplicate, group.getNode(0), group.getNode(1)).forEach(TestNode::restartProcess);
     group.runUntilStable();
 
-    assertOriginalElectsNoLeader();
-
-    connectToDuplicate();
-    group.healNetwork();
-    group.runUntilStable();
-    assertThat(group.getAppliedCommands(2)).containsExactly("a");
-    connectToDuplicate(0);
-    group.runUntilStable();
-    assertThat(group.duplicate.isUp()).isFalse();
-    connectToDuplicate();
-    group.runUntilStable();
-    group.assertConverged("a");
+    assertOriginalCompletesNoQuorum();
   }
 
   @Test
@@ -80,9 +69,6 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The group has no leader while its replicas reach different processes of one node",
-      withExceptions = AssertionError.class)
   void shouldKeepALeaderAfterRestartedPeersReachAForgottenProcess() {
     TestGroup ledger = createLedgerWithForgottenProcess();
 
@@ -106,9 +92,6 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A membership change does not wait for the handshakes that report the later process",
-      withExceptions = AssertionError.class)
   void shouldKeepAnEntryIfALearnerReceivesHeartbeatsButNoHandshakesDuringAMove() {
     assertMovedGroupKeepsEntry(
         packet -> packet.hasEndpoint(3) && packet.hasBodyType(Message.Handshake.class));
@@ -127,9 +110,6 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An earlier boot that only one peer has reached looks like a later one",
-      withExceptions = AssertionError.class)
   void shouldElectALeaderAfterAPeerNamesAnEarlierBoot() {
     TestGroup ledger = createLedgerWithUnknownBoot();
     List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
@@ -153,9 +133,9 @@ class DuplicateProcessTest {
   }
 
   @Test
-  void shouldRefuseTheEarlierProcessAfterItsBootIdHasBeenEvicted() {
+  void shouldRefuseTheEarlierProcessAfterACrashLoopOfTheLaterOne() {
     admitDuplicate();
-    for (int round = 0; round < 2 * RetiredBoots.MAX_BOOTS_PER_NODE; round++) {
+    for (int round = 0; round < 2 * CRASH_LOOP_RESTART_COUNT; round++) {
       restartProcess(group.duplicate);
     }
 
@@ -169,12 +149,12 @@ class DuplicateProcessTest {
 
   @Test
   void shouldKeepASingleProcessAfterACrashLoopAndATrustedStart() {
-    assertProcessSurvivesTrust(RetiredBoots.MAX_BOOTS_PER_NODE + 3);
+    assertProcessSurvivesTrust(CRASH_LOOP_RESTART_COUNT + 3);
   }
 
   @Test
   void shouldKeepASingleProcessThatOnlyTrustedPeersHaveAdmitted() {
-    TestGroup ledger = createLedgerWithIsolatedNode(RetiredBoots.MAX_BOOTS_PER_NODE + 3);
+    TestGroup ledger = createLedgerWithIsolatedNode(CRASH_LOOP_RESTART_COUNT + 3);
     IntStream.range(1, 4).forEach(id -> ledger.getReplica(id).trustDisk());
     ledger.runUntilStable();
 

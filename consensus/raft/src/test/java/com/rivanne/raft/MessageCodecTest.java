@@ -8,8 +8,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.raft.Message.Attestation;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,14 +15,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MessageCodecTest {
   static Stream<Message> createMessages() {
     Membership membership =
-        new Membership(19, 20, List.of(3, 200), List.of(1), new Placement(21, List.of(1, 3)));
-    Attestation attestation =
-        new Attestation(
-            Trust.DAMAGED,
-            new TreeMap<>(Map.of(0, Long.MAX_VALUE, 200, 7L)),
-            new TreeMap<>(Map.of(1, List.of(8L), 200, List.of(Long.MAX_VALUE, 9L))),
-            RetiredBoots.NONE.withBoot(200, 5).withBoot(200, 6),
-            membership);
+        new Membership(19, 20, List.of(3, 200), List.of(1), new Placement(21, List.of(1, 3)), 3);
+    var boots =
+        new BootVector(
+            List.of(
+                new BootVector.NodeBoots(0, Long.MAX_VALUE, 0),
+                new BootVector.NodeBoots(200, 8, 7)));
+    var attestation = new Attestation(Trust.DAMAGED, true, membership, boots);
     List<Entry> entries =
         List.of(
             new Entry(2, EntryType.NO_OP, new byte[0]),
@@ -35,14 +32,14 @@ class MessageCodecTest {
             new Message.AppendRejected(5, 6, 7),
             new Message.CommitNotice(8),
             new Message.SnapshotNotice(9, 10),
-            new Message.Heartbeat(11, 12, 13, membership),
-            new Message.HeartbeatResponse(14, 22, true, 3),
+            new Message.Heartbeat(11, 12, 13, membership, boots),
+            new Message.HeartbeatResponse(14, 22, true, 3, boots),
             new Message.TimeoutNow(),
             new Message.Resignation(),
             new Message.TermNotice(),
-            new Message.VoteRequest(true, 15, 16, membership),
+            new Message.VoteRequest(true, 15, 16, membership, boots),
             new Message.Vote(false, attestation),
-            new Message.Handshake(17, true, false, attestation))
+            new Message.Handshake(true, attestation))
         .map(body -> new Message(Long.MAX_VALUE, 18, 300, body));
   }
 

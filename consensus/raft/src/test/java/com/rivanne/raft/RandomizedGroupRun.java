@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
 
 /**
  * One seeded run of a group under lost, duplicated, reordered and very late messages, one-way
- * partitions, stalled disks, crashes, and wiped or rolled-back disks on at most a minority. With
- * spare nodes, the group also moves among its nodes all the time.
+ * partitions, stalled disks, crashes, and wiped, reformatted or rolled-back disks on at most a
+ * minority. With spare nodes, the group also moves among its nodes all the time.
  */
 final class RandomizedGroupRun {
   private static final int TICK_COUNT = 600;
@@ -35,7 +35,6 @@ final class RandomizedGroupRun {
   private final int snapshotPercent;
   private Placement placement;
   private int commandCount;
-  private boolean hasEmptiedDisk;
   int damageCount;
   int installedSnapshotCount;
 
@@ -127,8 +126,7 @@ final class RandomizedGroupRun {
     Membership membership = node.replica.getMembership();
     voterSets.add(Set.copyOf(membership.voterIds()));
     if (!membership.isMember(node.id) && node.replica.getLastIndex() > 0 && drawPercent(50)) {
-      node.restartFrom(
-          StoredState.createEmpty(new HardState(node.replica.getTerm(), true, membership)));
+      node.restartFrom(StoredState.createEmpty(node.replica.createTombstone()));
     }
   }
 
@@ -206,14 +204,10 @@ final class RandomizedGroupRun {
     }
     damagedIds.set(node.id);
     damageCount++;
-    if (random.nextBoolean()) {
-      node.restartEmpty();
-      hasEmptiedDisk = true;
-    } else {
-      StoredState backup = pickOne(backups.get(node.id));
-      // A spare node's backup is that of an empty disk until the node has caught up.
-      hasEmptiedDisk |= backup.hardState().damaged();
-      node.restartFrom(backup);
+    switch (random.nextInt(5)) {
+      case 0 -> node.restartFormatted();
+      case 1, 2 -> node.restartEmpty();
+      default -> node.restartFrom(pickOne(backups.get(node.id)));
     }
   }
 
@@ -221,7 +215,7 @@ final class RandomizedGroupRun {
     if (group.duplicate != null) {
       group.duplicate.crashProcess();
       group.duplicatePeerIds.clear();
-      // The duplicate may have retired the original's boot.
+      // The duplicate may have superseded the original's boot.
       group.getNode(group.duplicate.id).crashProcess();
     }
     for (TestNode node : group.nodes) {
@@ -236,15 +230,6 @@ final class RandomizedGroupRun {
     for (int tick = 0; tick < electionTimeoutCount * TestGroup.ELECTION_TICKS; tick++) {
       group.runTicks(1);
       group.nodes.forEach(node -> group.nodes.forEach(node::installSnapshotFrom));
-    }
-    // One empty disk halts two voters during a change; see Tally.isMajorityDamaged.
-    if (voterCount == 2
-        && size > voterCount
-        && hasEmptiedDisk
-        && group.nodes.stream()
-            .anyMatch(
-                node -> node.replica.getStatus().waitReason() == WaitReason.MAJORITY_DAMAGED)) {
-      return;
     }
     group.replicateCommand(group.getLeader().id, "last");
     for (TestNode node : group.nodes) {

@@ -22,8 +22,10 @@ class RecoveryTest {
     group.runUntilStable();
 
     group.assertConverged("a");
+    assertThat(group.getNode(2).disk.hardState).isEqualTo(group.getNode(0).disk.hardState);
     assertThat(group.getNode(2).disk.hardState)
-        .isEqualTo(new HardState(1, false, group.getReplica(0).getMembership()));
+        .extracting(HardState::term, HardState::damaged, HardState::membership)
+        .containsExactly(1L, false, group.getReplica(0).getMembership());
   }
 
   @Test
@@ -299,18 +301,29 @@ class RecoveryTest {
                 && !packet.hasBodyType(TimeoutNow.class));
     group.getReplica(0).transferLeadership(4);
     group.deliverAll();
-    // Nodes 2 and 3 roll back to term 1, and node 2 receives messages from all but node 4.
-    group.blockPackets(packet -> packet.hasEndpoint(4) || !packet.hasBodyType(Handshake.class));
+    // Nodes 2 and 3 roll back to term 1, and node 4 answers only their reservations.
+    group.blockPackets(
+        packet ->
+            !packet.hasBodyType(Handshake.class)
+                || (packet.senderId() == 4 && isAnswerToAnnouncement(packet)));
     group.getNode(2).restartFrom(backups.get(2));
     group.getNode(3).restartFrom(backups.get(3));
     group.deliverAll();
-    // Node 3 may have learned term 2 and healed by the time that node 4 rolls back.
-    group.blockPackets(packet -> packet.hasEndpoint(3) || !packet.hasBodyType(Handshake.class));
+    // Node 3 may have healed by the time that node 4 rolls back.
+    group.blockPackets(
+        packet ->
+            !packet.hasBodyType(Handshake.class)
+                || (packet.senderId() == 3 && packet.receiverId() == 2));
     group.getNode(4).restartFrom(backups.get(4));
     group.deliverAll();
 
     assertThat(group.getReplica(2).getStatus().awaitedIds()).isEmpty();
     assertThat(group.getReplica(2).getStatus().waitReason()).isEqualTo(WaitReason.HANDSHAKE);
+  }
+
+  private static boolean isAnswerToAnnouncement(Packet packet) {
+    Message message = packet.message();
+    return message.getBootVector().getAnnouncedId(packet.receiverId()) == message.receiverBootId();
   }
 
   private static boolean carriesCommand(Packet packet) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns with boots that the voters have forgotten. No process is duplicated. */
 class StaleBootTest {
@@ -39,9 +38,6 @@ class StaleBootTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A promoted learner names the earlier boot of a voter that it has not reached since",
-      withExceptions = AssertionError.class)
   void shouldKeepALeaderAfterALearnerReachesAVoterOnlyAfterItsPromotion() {
     TestGroup shard = createShardWithStaleLearner();
     shard.getLeader().replica.transferLeadership(0);

@@ -160,7 +160,7 @@ final class TestGroup {
       Message message = packet.message().copy();
       try {
         receiver.replica.onMessage(packet.senderId(), message);
-      } catch (RetiredBootException exception) {
+      } catch (SupersededBootException exception) {
         if (!hasDuplicate(receiver.id)) {
           throw exception;
         }

@@ -23,11 +23,7 @@ final class TestNode implements RaftOutput {
     this.group = group;
     this.config = config;
     id = config.localId();
-    HardState hardState =
-        group.initialVoterIds.contains(id)
-            ? HardState.forNewGroup(group.initialVoterIds)
-            : HardState.forEmptyStorage(group.initialVoterIds);
-    disk = new TestDisk(StoredState.createEmpty(hardState));
+    disk = new TestDisk(createFormattedState());
   }
 
   boolean isUp() {
@@ -52,6 +48,10 @@ final class TestNode implements RaftOutput {
 
   void restartEmpty() {
     restartFrom(StoredState.createEmpty(HardState.forEmptyStorage(group.initialVoterIds)));
+  }
+
+  void restartFormatted() {
+    restartFrom(createFormattedState());
   }
 
   void restartFrom(StoredState state) {
@@ -101,6 +101,13 @@ final class TestNode implements RaftOutput {
     replica.onSnapshotInstalled(index, disk.snapshotTerm);
     flush();
     return true;
+  }
+
+  private StoredState createFormattedState() {
+    return StoredState.createEmpty(
+        group.initialVoterIds.contains(id)
+            ? HardState.forNewGroup(group.initialVoterIds)
+            : HardState.forEmptyStorage(group.initialVoterIds));
   }
 
   @Override

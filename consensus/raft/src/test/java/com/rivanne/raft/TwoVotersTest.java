@@ -37,6 +37,38 @@ class TwoVotersTest {
     assertEntrySurvivesOldDisk(group, 0, backup);
   }
 
+  @Test
+  void shouldHealAnEmptyDiskDuringAMove() {
+    TestGroup group = createChangingGroup(2, List.of(0, 2));
+
+    group.getNode(0).restartEmpty();
+    group.runUntilStable();
+
+    assertThat(group.getAppliedCommands(0)).containsExactly("a");
+    assertThat(group.getLeaderIds()).hasSize(1);
+  }
+
+  @Test
+  void shouldHaltIfTheFormerSoleVoterLosesItsDiskDuringAChange() {
+    TestGroup group = createChangingGroup(1, List.of(1, 2));
+
+    group.getNode(0).restartEmpty();
+    group.runUntilStable();
+
+    assertThat(group.getReplica(0).getStatus().waitReason()).isEqualTo(WaitReason.MAJORITY_DAMAGED);
+  }
+
+  /** Nodes 0 and 1 vote, and node 2 stays a learner because it receives no entries. */
+  private static TestGroup createChangingGroup(int initialVoterCount, List<Integer> targetIds) {
+    TestGroup group = TestGroup.startGroup(initialVoterCount, 3 - initialVoterCount);
+    group.blockPackets(packet -> packet.hasEndpoint(2) && packet.hasBodyType(Message.Append.class));
+    group.replicateCommand(0, "a");
+    group.getReplica(0).requestPlacement(new Placement(1, targetIds));
+    group.runUntilStable();
+    assertThat(group.getReplica(0).getMembership().voterIds()).containsExactly(0, 1);
+    return group;
+  }
+
   private static void assertEntrySurvivesOldDisk(TestGroup group, int nodeId, StoredState backup) {
     assertThat(group.getAppliedCommands(nodeId)).containsExactly("a");
     group.isolateNodes(2);

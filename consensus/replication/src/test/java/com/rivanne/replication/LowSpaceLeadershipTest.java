@@ -2,6 +2,8 @@ package com.rivanne.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.replicationapi.ReplicationServiceId;
+import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.testkit.disk.FileDamage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,9 +72,19 @@ class LowSpaceLeadershipTest {
     cluster.nodeReplicas[2].prepareShutdown();
     cluster.setFreeBytes(EXHAUSTED_RESERVE_BYTES, 0);
     ListMachine corruptMachine = cluster.machines[0];
+    // The leader resigns for its repair. It must win the next election, whichever timer is first.
+    SimulatedNetwork network = cluster.simulator.getNetwork();
+    network.partitionHosts(1, 2);
+    network.blockService(0, 1, ReplicationServiceId.RAFT_ENTRIES);
+    network.blockService(0, 2, ReplicationServiceId.RAFT_ENTRIES);
+    cluster.committedValues.add(-1);
+    cluster.callOnLoop(0, () -> corruptMachine.replica.proposeEntry(ListMachine.encodeValue(-1)));
+    long term = cluster.getStatus(0).raft().term();
 
     FileDamage.FLIP_BIT.applyTo(cluster.disks[0], "shard-0/files/" + ListMachine.FILE_NAME);
     corruptMachine.replica.reportCorruption(ListMachine.FILE_NAME);
+    cluster.runUntil(() -> cluster.getStatus(1).raft().term() > term);
+    network.healPartitions();
     cluster.runUntilStable();
 
     assertThat(cluster.machines[0]).isNotSameAs(corruptMachine);

@@ -48,5 +48,9 @@ enum Fault {
   /** A stopped node's snapshot files are all empty. */
   EMPTY_SNAPSHOTS,
   /** A bit flips in a live batch of the write-ahead log of a node, which keeps running. */
-  LOG_BIT_FLIP
+  LOG_BIT_FLIP,
+  /** A node loses its disk, and is formatted again with the configuration of the new cluster. */
+  SECOND_FORMAT,
+  /** A second process starts on a copy of a node's disk, and each peer reaches one of the two. */
+  DUPLICATE_PROCESS
 }

@@ -5,6 +5,7 @@ import com.rivanne.cluster.ServiceId;
 import com.rivanne.simulation.history.History;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.SimulatedNetwork;
+import com.rivanne.testkit.Simulator;
 import com.rivanne.transport.WorkerKind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,8 +87,15 @@ final class FaultInjector {
   private boolean isApplicable(Fault fault, SimulatedNode node) {
     boolean hasDisk = node.getRole() != Role.GATEWAY;
     return switch (fault) {
-      case BIT_FLIP, LOG_BIT_FLIP, READ_ERROR, EMPTY_SNAPSHOTS, WIPED_DISK, ROLLED_BACK_DISK ->
+      case BIT_FLIP,
+          LOG_BIT_FLIP,
+          READ_ERROR,
+          EMPTY_SNAPSHOTS,
+          WIPED_DISK,
+          ROLLED_BACK_DISK,
+          SECOND_FORMAT ->
           hasDisk && cluster.toleratesDataLoss(node);
+      case DUPLICATE_PROCESS -> hasDisk && !node.hasDuplicate() && cluster.toleratesDataLoss(node);
       case POWER_LOSS_DURING_WRITE,
           FAILED_SYNC,
           STALLED_DISK,
@@ -132,11 +140,9 @@ final class FaultInjector {
       case EMPTY_SNAPSHOTS -> failNode(node, node::emptySnapshots);
       case WIPED_DISK -> failNode(node, node::wipeDisk);
       case ROLLED_BACK_DISK -> failNode(node, node::restoreBackup);
-      case STALLED_DISK -> {
-        List<WorkerKind> kinds = List.of(WorkerKind.values());
-        host.stallWorkers(choices.pickOne(kinds), choices.pickOne(kinds), choices.pickOne(kinds));
-        yield host::resumeWorkers;
-      }
+      case SECOND_FORMAT -> failNode(node, node::formatDiskAgain);
+      case DUPLICATE_PROCESS -> startDuplicate(node);
+      case STALLED_DISK -> stallWorkers(host);
       case PAUSE -> pauseHost(host);
       case PAUSED_CLIENT -> pauseHost(choices.pickOne(cluster.getClientHosts()));
       case CLOCK_JUMP -> {
@@ -175,11 +181,43 @@ final class FaultInjector {
     return node::restartProcess;
   }
 
+  /** The original runs on for a while after the duplicate has stopped, and meets all its peers. */
+  private Runnable startDuplicate(SimulatedNode node) {
+    node.startDuplicate();
+    int duplicateHostId = Simulator.getDuplicateHostId(node.getId());
+    int redirectedPercent = choices.pickOne(List.of(50, 80, 100));
+    List<Link> links = new ArrayList<>();
+    for (SimulatedNode peer : cluster.getNodes()) {
+      if (!peer.equals(node) && choices.drawPercent(redirectedPercent)) {
+        network.redirectConnections(peer.getId(), node.getId(), duplicateHostId);
+        network.resetConnections(peer.getId(), node.getId());
+        links.add(new Link(node.getId(), peer.getId(), false));
+      } else {
+        links.add(new Link(duplicateHostId, peer.getId(), false));
+      }
+    }
+    Runnable unblockLinks = blockLinks(links);
+    return () -> {
+      node.killDuplicate();
+      cluster
+          .getNodes()
+          .forEach(peer -> network.redirectConnections(peer.getId(), node.getId(), node.getId()));
+      unblockLinks.run();
+      scheduleRepair(choices.drawDuration(1, 1000), node::restartProcess);
+    };
+  }
+
   private Runnable resetConnections(SimulatedNode node) {
     cluster.getNodes().stream()
         .filter(_ -> choices.drawPercent(50))
         .forEach(peer -> network.resetConnections(node.getId(), peer.getId()));
     return () -> {};
+  }
+
+  private Runnable stallWorkers(SimulatedHost host) {
+    List<WorkerKind> kinds = List.of(WorkerKind.values());
+    host.stallWorkers(choices.pickOne(kinds), choices.pickOne(kinds), choices.pickOne(kinds));
+    return host::resumeWorkers;
   }
 
   private static Runnable pauseHost(SimulatedHost host) {
@@ -203,7 +241,14 @@ final class FaultInjector {
   }
 
   private Runnable separateNodes(Role role) {
-    return blockLinks(listLinks(cluster.getNodes(role), cluster.getNodes(role)));
+    List<Link> links = new ArrayList<>();
+    for (Link link : listLinks(cluster.getNodes(role), cluster.getNodes(role))) {
+      int duplicateHostId = Simulator.getDuplicateHostId(link.sourceId());
+      links.add(link);
+      links.add(new Link(duplicateHostId, link.targetId(), false));
+      links.add(new Link(link.targetId(), duplicateHostId, false));
+    }
+    return blockLinks(links);
   }
 
   private Runnable blockLinks(List<Link> links) {

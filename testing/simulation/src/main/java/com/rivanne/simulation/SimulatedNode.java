@@ -10,6 +10,7 @@ import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.node.status.StatusService;
+import com.rivanne.raft.SupersededBootException;
 import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.SimulatedHost;
@@ -26,14 +27,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, its backups, and the node process that runs on it at the moment. */
 final class SimulatedNode {
   private static final int MAX_FREE_BYTES_OF_FULL_DISK = 32 << 10;
 
+  private record Duplicate(SimulatedHost host, StatusService status) {}
+
   private final RunContext run;
   private final NodeConfig config;
+  private final ClusterConfig initialCluster;
   private final Choices choices;
   private final MemoryDisk disk;
   private final LogDamage logDamage;
@@ -45,6 +50,8 @@ final class SimulatedNode {
   private @Nullable SimulatedHost host;
   private @Nullable StatusService status;
   private @Nullable Gateway gateway;
+  // A second process, from its start until the original restarts after its end.
+  private @Nullable Duplicate duplicate;
   private boolean ioErrorInjected;
   private boolean dataLost;
   private boolean balancingLoad;
@@ -56,12 +63,13 @@ final class SimulatedNode {
   SimulatedNode(RunContext run, ClusterConfig cluster, NodeConfig config) {
     this.run = run;
     this.cluster = cluster;
+    initialCluster = cluster;
     this.config = config;
     choices = run.createChoices();
     disk = new MemoryDisk(choices.random().nextLong());
     logDamage = new LogDamage(disk);
     if (config.role() != Role.GATEWAY) {
-      Node.formatDataDirectory(disk.getRoot(), cluster, config.id(), NodeSettings.SMALL);
+      formatDisk();
     }
     backups.add(disk.captureImage());
   }
@@ -116,7 +124,7 @@ final class SimulatedNode {
 
   /** Returns false from a loss of data until the node is next found to be up. */
   boolean isIntact() {
-    dataLost &= !isUp() || hasDamagedLog();
+    dataLost &= !isUp() || hasDamagedLog() || hasDuplicate();
     if (dataLost) {
       recordDataLoss();
     }
@@ -140,7 +148,10 @@ final class SimulatedNode {
 
   /** Returns the highest epoch that a replica had now, at an earlier call, or at a crash. */
   long sampleHighestEpoch() {
-    getLatestGroups().forEach(group -> highestEpoch = Math.max(highestEpoch, group.epoch()));
+    Stream.concat(
+            getLatestGroups().stream(),
+            listGroups(duplicate == null ? null : duplicate.status()).stream())
+        .forEach(group -> highestEpoch = Math.max(highestEpoch, group.epoch()));
     return highestEpoch;
   }
 
@@ -151,6 +162,9 @@ final class SimulatedNode {
     }
     run.traceEvent("starting " + getName());
     sampleHighestEpoch();
+    if (duplicate != null && !duplicate.host().isAlive()) {
+      duplicate = null;
+    }
     ioErrorInjected = false;
     removeSpaceLimits();
     disk.restartProcess();
@@ -160,18 +174,30 @@ final class SimulatedNode {
     if (config.role() == Role.GATEWAY) {
       gateway = Node.startGateway(host, () -> cluster, NodeSettings.SMALL);
     } else {
-      NodeSettings settings = SettingsGenerator.drawSettings(choices, !dataLost, balancingLoad);
       maxClusterVersion = maxVersionSource.getAsInt();
-      settings =
-          settings.withReplication(settings.replication().withMaxClusterVersion(maxClusterVersion));
-      status =
-          Node.startReplicas(
-              host,
-              () -> cluster,
-              getId(),
-              disk.getRoot(),
-              List.of(SimulatedCluster.CREDENTIAL),
-              settings);
+      status = startReplicas(host, disk);
+    }
+  }
+
+  /** Starts a second process on a copy of the disk. */
+  void startDuplicate() {
+    recordDataLoss();
+    var copy = new MemoryDisk(choices.random().nextLong());
+    copy.restoreImage(disk.captureImage());
+    SimulatedHost secondHost = run.simulator().startDuplicateNode(getId(), config.eventLoopCount());
+    secondHost.attachDisk(copy);
+    secondHost.setFailureHandler(this::checkSuperseded);
+    duplicate = new Duplicate(secondHost, startReplicas(secondHost, copy));
+  }
+
+  /** Returns whether a second process may have superseded the latest one. */
+  boolean hasDuplicate() {
+    return duplicate != null;
+  }
+
+  void killDuplicate() {
+    if (duplicate != null) {
+      duplicate.host().killProcess();
     }
   }
 
@@ -338,9 +364,30 @@ final class SimulatedNode {
     disk.wipeFiles();
   }
 
+  void formatDiskAgain() {
+    wipeDisk();
+    removeSpaceLimits();
+    formatDisk();
+  }
+
   @Override
   public String toString() {
     return getName() + (isRunning() ? " " + getGroups() : " is down");
+  }
+
+  private void formatDisk() {
+    Node.formatDataDirectory(disk.getRoot(), initialCluster, getId(), NodeSettings.SMALL);
+  }
+
+  private StatusService startReplicas(SimulatedHost process, MemoryDisk storage) {
+    NodeSettings settings = SettingsGenerator.drawSettings(choices, !dataLost, balancingLoad);
+    return Node.startReplicas(
+        process,
+        () -> cluster,
+        getId(),
+        storage.getRoot(),
+        List.of(SimulatedCluster.CREDENTIAL),
+        settings.withReplication(settings.replication().withMaxClusterVersion(maxClusterVersion)));
   }
 
   private long drawSpaceLimitBytes() {
@@ -379,9 +426,13 @@ final class SimulatedNode {
 
   /** Reads the memory of the latest process, so that neither a pause nor a partition interferes. */
   List<GroupStatus> getLatestGroups() {
+    return listGroups(status);
+  }
+
+  private List<GroupStatus> listGroups(@Nullable StatusService source) {
     List<GroupStatus> groups = new ArrayList<>();
-    for (int loopIndex = 0; status != null && loopIndex < config.eventLoopCount(); loopIndex++) {
-      groups.addAll(status.getGroups(loopIndex));
+    for (int loopIndex = 0; source != null && loopIndex < config.eventLoopCount(); loopIndex++) {
+      groups.addAll(source.getGroups(loopIndex));
     }
     return groups;
   }
@@ -393,7 +444,14 @@ final class SimulatedNode {
     } else if (ioErrorInjected && failure instanceof StorageException) {
       run.coverage().countEvent("node stopped after an I/O error");
     } else {
+      checkSuperseded(failure);
+    }
+  }
+
+  private void checkSuperseded(Throwable failure) {
+    if (!hasDuplicate() || !(failure instanceof SupersededBootException)) {
       throw new AssertionError(getName() + " failed: " + failure, failure);
     }
+    run.coverage().countEvent("superseded process exited");
   }
 }

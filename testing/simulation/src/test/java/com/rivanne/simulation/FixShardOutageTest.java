@@ -95,17 +95,18 @@ class FixShardOutageTest extends FixScenario {
     var network = run.simulator().getNetwork();
     // The confirmation of this report starts a save, behind which the final one is queued.
     quoter.messageObserver =
-        _ ->
-            cluster
-                .getNodes(Role.MATCHING)
-                .forEach(node -> network.blockTraffic(gateway.getId(), node.getId()));
+        _ -> {
+          cluster
+              .getNodes(Role.MATCHING)
+              .forEach(node -> network.blockTraffic(gateway.getId(), node.getId()));
+          // Both precede the timeout of the gateway's links, whose reconnects have random delays.
+          run.schedule(Duration.ofMillis(300), quoter::closeSocket);
+          run.schedule(Duration.ofMillis(600), network::healPartitions);
+        };
     assertMessages(
         quoter.exchangeMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + (1 - STATE_SHARD)),
         "150=0");
     quoter.messageObserver = _ -> {};
-    run.schedule(Duration.ofMillis(300), network::healPartitions);
-
-    quoter.disconnect();
 
     int expectedSequence = quoter.nextExpectedSequence;
     assertMessages(quoter.logOn(gateway, "7002=60000"), "35=A|34=" + expectedSequence);

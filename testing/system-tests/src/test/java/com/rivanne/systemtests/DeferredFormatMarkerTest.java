@@ -56,7 +56,7 @@ class DeferredFormatMarkerTest extends UpFixture {
   }
 
   @Test
-  void shouldDiscardTheMarkerOfANodeWhoseGroupsHaveRun() throws Exception {
+  void shouldRejoinWithTheMarkerOfANodeWhoseGroupsHaveRun() throws Exception {
     commands.runInProcess("up").assertSuccess();
     commands.runInProcess("down", NODE_NAME).assertSuccess();
     Path markerFile = deferFormat();
@@ -64,7 +64,6 @@ class DeferredFormatMarkerTest extends UpFixture {
     new ClusterSetup(cluster).formatLocalNodes(deployment, List.of(deployment.getNode(NODE_NAME)));
 
     assertThat(markerFile).doesNotExist();
-    assertThat(cluster.getDataDirectory(NODE_NAME)).doesNotExist();
     commands.runInProcess("up").assertSuccess();
   }
 

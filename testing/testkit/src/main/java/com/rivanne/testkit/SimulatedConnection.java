@@ -54,7 +54,7 @@ final class SimulatedConnection implements Connection {
 
   static Connection dial(
       Simulator simulator, SimulatedEventLoop loop, Endpoint endpoint, ConnectionHandler handler) {
-    Route route = new Route(loop.getHost().getHostId(), SimulatedNetwork.getHostId(endpoint));
+    Route route = simulator.getNetwork().findRoute(loop.getHost().getHostId(), endpoint);
     int serviceId =
         endpoint instanceof Endpoint.Service target
             ? target.serviceId()

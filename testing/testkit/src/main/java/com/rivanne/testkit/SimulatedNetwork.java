@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<Integer, SimulatedHost> hostsById = new HashMap<>();
   private final Set<Route> blockedRoutes = new HashSet<>();
+  private final Map<Route, Route> redirectedRoutes = new HashMap<>();
   private final Set<Channel> blockedChannels = new HashSet<>();
   private final Set<Integer> isolatedHostIds = new HashSet<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
@@ -74,6 +75,11 @@ public final class SimulatedNetwork {
     isolatedHostIds.add(hostId);
   }
 
+  /** Sends new connections from {@code sourceHostId} to {@code nodeId} to another host. */
+  public void redirectConnections(int sourceHostId, int nodeId, int targetHostId) {
+    redirectedRoutes.put(new Route(sourceHostId, nodeId), new Route(sourceHostId, targetHostId));
+  }
+
   /** Ends every partition. */
   public void healPartitions() {
     blockedRoutes.clear();
@@ -93,7 +99,12 @@ public final class SimulatedNetwork {
     return new Endpoint.ClientPort("simulated", FIRST_CLIENT_PORT + nodeId);
   }
 
-  static int getHostId(Endpoint endpoint) {
+  Route findRoute(int sourceHostId, Endpoint endpoint) {
+    Route route = new Route(sourceHostId, getHostId(endpoint));
+    return redirectedRoutes.getOrDefault(route, route);
+  }
+
+  private static int getHostId(Endpoint endpoint) {
     return switch (endpoint) {
       case Endpoint.Service service -> service.nodeId();
       case Endpoint.ClientPort clientPort -> clientPort.port() - FIRST_CLIENT_PORT;

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  * <p>Between runs, a test may call the objects of any event loop directly.
  */
 public final class Simulator {
+  private static final int FIRST_DUPLICATE_HOST_ID = 500_000;
   private static final int FIRST_CLIENT_HOST_ID = 1_000_000;
 
   private final long seed;
@@ -57,6 +58,19 @@ public final class Simulator {
   /** Starts or restarts the process of {@code nodeId}, which is also its host ID. */
   public SimulatedHost startNode(int nodeId, int loopCount) {
     return network.attachHost(new SimulatedHost(this, nodeId, nodeId, loopCount));
+  }
+
+  /**
+   * Starts a second process of {@code nodeId} on another host, which accepts only the connections
+   * that {@link SimulatedNetwork#redirectConnections} sends to it.
+   */
+  public SimulatedHost startDuplicateNode(int nodeId, int loopCount) {
+    return network.attachHost(
+        new SimulatedHost(this, getDuplicateHostId(nodeId), nodeId, loopCount));
+  }
+
+  public static int getDuplicateHostId(int nodeId) {
+    return FIRST_DUPLICATE_HOST_ID + nodeId;
   }
 
   /** Starts the process of a client or an operator on a new host. */

@@ -3,8 +3,6 @@ package com.rivanne.orchestration;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
-import com.rivanne.cluster.status.GroupStatus;
-import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.ClusterFileWriter;
@@ -18,24 +16,17 @@ import com.rivanne.deployment.planning.Machine;
 import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
-import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The steps that precede a cluster's first start. A marker file, and never an empty data directory,
  * says that the Raft groups have yet to be created.
  */
 public final class ClusterSetup {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
-
   private final ClusterDirectory directory;
 
   /** The requested size of a cluster that may exist already. */
@@ -87,7 +78,6 @@ public final class ClusterSetup {
   private boolean formatNodes(
       Deployment deployment, List<NodeConfig> nodes, List<NodeConfig> deferredNodes)
       throws IOException {
-    cancelObsoleteFormats(deployment, nodes);
     var deferredFormats = new DeferredFormats(directory, deployment);
     try (var _ = directory.lockFiles()) {
       boolean isFirstFormat = directory.isUnformatted();
@@ -129,39 +119,6 @@ public final class ClusterSetup {
             .filter(node -> node.role() != Role.GATEWAY && !localNodes.contains(node))
             .filter(node -> deployment.getAddresses(node).mayBeLocal())
             .toList());
-  }
-
-  /** A node of groups that have run may have voted on another machine, so it must copy its data. */
-  private void cancelObsoleteFormats(Deployment deployment, List<NodeConfig> nodes)
-      throws IOException {
-    var deferredFormats = new DeferredFormats(directory, deployment);
-    List<NodeConfig> deferredNodes = deferredFormats.selectNodes(nodes);
-    if (deferredNodes.isEmpty()) {
-      return;
-    }
-    Set<Integer> startedGroupIds =
-        fetchStartedGroupIds(
-            deferredNodes.stream()
-                .flatMap(node -> deployment.config().getPeers(node.id()).stream())
-                .distinct()
-                .toList());
-    for (NodeConfig node : deferredNodes) {
-      if (startedGroupIds.containsAll(deployment.config().getGroupIds(node.id()))) {
-        deferredFormats.removeNode(node);
-      }
-    }
-  }
-
-  private Set<Integer> fetchStartedGroupIds(List<NodeConfig> peers) throws IOException {
-    try (OperatorConnection connection = OperatorConnection.open(directory)) {
-      return new StatusCollector(connection.getSession(), STATUS_TIMEOUT)
-          .sendRequests(peers, StatusRequest.GET_STATUS).join().stream()
-              .flatMap(report -> Stream.ofNullable(report.status()))
-              .flatMap(status -> status.groups().stream())
-              .filter(replica -> replica.appliedIndex() > 0)
-              .map(GroupStatus::groupId)
-              .collect(Collectors.toSet());
-    }
   }
 
   private void issueCredentials(Deployment deployment) throws IOException {

@@ -38,7 +38,7 @@ public final class DeferredSnapshotLoss {
   /** Notes Raft's {@code damagedState}, and returns it without the mark that the loss caused. */
   public HardState updateHardState(HardState damagedState) {
     hardState = damagedState;
-    return new HardState(damagedState.term(), wasMarkedDamaged, damagedState.membership());
+    return damagedState.withDamaged(wasMarkedDamaged);
   }
 
   /**

@@ -45,11 +45,8 @@ public final class RestoredGroups {
         long round = RecoveryRequest.computeNextRound(snapshot.term());
         long term = new RecoveryRequest(RecoveryRequest.Step.FENCE, groupId, round).getFenceTerm();
         List<byte[]> entries = firstEntries.apply(round);
-        HardState formatted = HardState.forNewGroup(cluster.getReplicaNodeIds(groupId));
-        appender.appendHardState(
-            groupId,
-            WalCodec.encodeHardState(
-                new HardState(term, formatted.damaged(), formatted.membership())));
+        HardState hardState = HardState.forRestoredGroup(term, cluster.getReplicaNodeIds(groupId));
+        appender.appendHardState(groupId, WalCodec.encodeHardState(hardState));
         appender.appendReset(groupId, snapshot.index());
         for (int offset = 0; offset < entries.size(); offset++) {
           appender.appendEntry(groupId, snapshot.index() + 1 + offset, term, entries.get(offset));

@@ -42,8 +42,7 @@ final class WalCodec {
     // Released entries cannot replace a lost snapshot, because the next write may recycle them.
     List<WalEntry> entries = isSnapshotLost ? List.of() : group.getEntries();
     return new StoredState(
-        new HardState(
-            hardState.term(), hardState.damaged() || isSnapshotLost, hardState.membership()),
+        hardState.withDamaged(hardState.damaged() || isSnapshotLost),
         snapshotIndex,
         snapshot == null ? 0 : snapshot.term(),
         entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),

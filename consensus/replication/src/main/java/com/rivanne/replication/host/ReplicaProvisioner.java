@@ -1,5 +1,6 @@
 package com.rivanne.replication.host;
 
+import com.rivanne.raft.BootVector;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.Membership;
 import com.rivanne.raft.Message;
@@ -35,7 +36,7 @@ final class ReplicaProvisioner {
   private final PlacementHistory placements;
   // The groups with a replica, from the start of its creation to the end of its deletion.
   private final Set<Integer> claimedGroupIds = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Membership> tombstoneByGroupId = new ConcurrentHashMap<>();
+  private final Map<Integer, HardState> tombstoneByGroupId = new ConcurrentHashMap<>();
 
   ReplicaProvisioner(Directory root, Executor fileWorker, PlacementHistory placements) {
     this.placements = placements;
@@ -57,7 +58,7 @@ final class ReplicaProvisioner {
         || stored.raftState().snapshotIndex() > 0) {
       return claimedGroupIds.add(stored.groupId());
     }
-    tombstoneByGroupId.put(stored.groupId(), hardState.membership());
+    tombstoneByGroupId.put(stored.groupId(), hardState);
     deleteFiles(stored.snapshots());
     return false;
   }
@@ -76,24 +77,32 @@ final class ReplicaProvisioner {
     if (membership == null || groupId >= context.getCluster().getMovableGroupCount()) {
       return;
     }
+    HardState tombstone = tombstoneByGroupId.get(groupId);
+    BootVector boots = tombstone == null ? BootVector.EMPTY : tombstone.boots();
     if (!membership.isMember(context.nodeId())) {
       // A restarted sole voter waits for every node of its target, with or without a replica.
       if (membership.hasSoleVoter(peerId) && !claimedGroupIds.contains(groupId)) {
-        Membership known = tombstoneByGroupId.getOrDefault(groupId, membership);
+        Membership known = tombstone == null ? membership : tombstone.membership();
         if (!known.isNewerThan(membership)) {
           known = placements.advanceTargetRevision(groupId, membership);
         }
         sendMessage(
-            context, peerId, groupId, Message.createRemovalNotice(known, message.senderBootId()));
+            context,
+            peerId,
+            groupId,
+            Message.createRemovalNotice(known, boots, message.senderBootId()));
       }
       return;
     }
-    Membership tombstone = tombstoneByGroupId.get(groupId);
-    if (tombstone != null && !membership.isNewerThan(tombstone)) {
+    if (tombstone != null && !membership.isNewerThan(tombstone.membership())) {
       // Version 0 is the guess of a replica that lost its log. An outdated tombstone could exclude
       // that replica, and make it delete its files.
       if (membership.version() > 0 && !claimedGroupIds.contains(groupId)) {
-        sendMessage(context, peerId, groupId, Message.createRemovalNotice(tombstone, 0));
+        sendMessage(
+            context,
+            peerId,
+            groupId,
+            Message.createRemovalNotice(tombstone.membership(), boots, 0));
       }
       return;
     }
@@ -101,7 +110,9 @@ final class ReplicaProvisioner {
       return;
     }
     LOGGER.info("Joining {}", context.getCluster().getGroupName(groupId));
-    StoredState state = StoredState.createEmpty(new HardState(message.term(), true, membership));
+    StoredState state =
+        StoredState.createEmpty(
+            HardState.forEmptyReplica(message.term(), membership, message.getBootVector()));
     fileWorker.execute(
         () -> {
           var snapshots =
@@ -130,10 +141,8 @@ final class ReplicaProvisioner {
     int groupId = replica.getGroupId();
     LOGGER.info(
         "Deleting {}, which has moved to other nodes", context.getCluster().getGroupName(groupId));
-    Membership membership = replica.getRaft().getMembership();
-    tombstoneByGroupId.put(groupId, membership);
-    StoredState tombstone =
-        StoredState.createEmpty(new HardState(replica.getRaft().getTerm(), true, membership));
+    StoredState tombstone = StoredState.createEmpty(replica.getRaft().createTombstone());
+    tombstoneByGroupId.put(groupId, tombstone.hardState());
     Runnable deletion =
         () -> {
           deleteFiles(replica.getLifecycle().getStore());

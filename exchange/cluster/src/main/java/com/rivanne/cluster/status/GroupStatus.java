@@ -42,7 +42,14 @@ public record GroupStatus(
     /** Has stopped for an operator, because a majority has lost its storage. */
     MAJORITY_DAMAGED,
     ELECTION,
-    CATCH_UP
+    CATCH_UP,
+    /** Is newly formatted, and counts as damaged until every voter has confirmed a new group. */
+    NEW_GROUP
+  }
+
+  /** Returns whether the replica is damaged, and its group is known not to be new. */
+  public boolean hasLostData() {
+    return damaged && phase != Phase.NEW_GROUP;
   }
 
   static GroupStatus readFrom(ByteReader reader) {

@@ -85,6 +85,7 @@ public final class ReplicaStatusSource implements StatusSource {
           case NONE -> replica.caughtUp() ? Phase.SERVING : Phase.CATCH_UP;
           case HANDSHAKE -> Phase.HANDSHAKE;
           case MAJORITY_DAMAGED -> Phase.MAJORITY_DAMAGED;
+          case NEW_GROUP -> Phase.NEW_GROUP;
           case ELECTION -> Phase.ELECTION;
           case CATCH_UP -> Phase.CATCH_UP;
         };

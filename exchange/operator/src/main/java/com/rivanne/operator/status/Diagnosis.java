@@ -221,6 +221,9 @@ final class Diagnosis {
           + formatNodes(startingNodes)
           + (missingNodes.isEmpty() ? "" : ", and start " + formatNodes(missingNodes));
     }
+    if (!group.findMembers(replica -> replica.phase() == Phase.NEW_GROUP).isEmpty()) {
+      return "a newly formatted replica needs all of its peers; start " + unresponsiveNames;
+    }
     if (group.findMembers(replica -> !replica.damaged()).size() < majority) {
       return NO_MAJORITY_PREFIX + unresponsiveNames;
     }

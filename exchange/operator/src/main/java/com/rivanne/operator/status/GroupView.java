@@ -93,7 +93,7 @@ public record GroupView(
   public boolean isMajorityLost() {
     return findLeader().isEmpty()
         && !hasUnknownVoters
-        && (2 * findMembers(GroupStatus::damaged).size() > members.size()
+        && (2 * findMembers(GroupStatus::hasLostData).size() > members.size()
             || !findMembers(status -> status.phase() == GroupStatus.Phase.MAJORITY_DAMAGED)
                 .isEmpty()
             || isMajorityDamagedOrAbsent());
@@ -101,7 +101,7 @@ public record GroupView(
 
   /** An intact replica with other voters shows that the membership may be superseded. */
   private boolean isMajorityDamagedOrAbsent() {
-    int lostCount = findMembers(GroupStatus::damaged).size() + absentVoterIds.size();
+    int lostCount = findMembers(GroupStatus::hasLostData).size() + absentVoterIds.size();
     Set<Integer> voterIds = new HashSet<>(absentVoterIds);
     members.forEach(member -> voterIds.add(member.id()));
     return 2 * lostCount > voterIds.size()

@@ -3,6 +3,7 @@ package com.rivanne.cli.status;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.cluster.status.GroupStatus.Phase;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
@@ -60,6 +61,8 @@ public final class TrustCommand extends ClusterCommand {
         failures.add(report.failure());
       } else if (isStarting(report)) {
         failures.add(name + " has not started its replicas; see 'rivanne status'");
+      } else if (report.getGroups().stream().anyMatch(group -> group.phase() == Phase.NEW_GROUP)) {
+        failures.add(name + " is newly formatted, and needs all of its peers; start them");
       } else if (report.getGroups().stream().anyMatch(group -> hasLostData(report.node(), group))) {
         failures.add(name + " has lost data, which it must copy from its peers");
       } else {
