@@ -3,3 +3,4 @@
 - [The time of an event](event-times.md)
 - [Client order IDs across trading days](ids-across-days.md)
 - [Closing and archiving a trading day](trading-day.md)
+- [Repeats across a close, by the firm's own transact times](transact-time-bounds.md)

@@ -56,6 +56,7 @@ class InFlightRequestsTest {
     if (random.nextBoolean()) {
       drawId(pending.request.getOriginalClientOrderId());
     }
+    pending.request.setTransactTimeUs(pending.correlationId % 3 == 0 ? pending.deadlineNs : 0);
     return pending;
   }
 

@@ -116,18 +116,31 @@ final class NaiveVenue {
       decisions.put(key, decision);
     }
     boolean conflicting =
-        decision.content() != null && !decision.content().equals(request.toString());
+        decision.content() != null && !decision.content().equals(formatContent(request));
     return conflicting ? Reason.DUPLICATE_CLIENT_ORDER_ID : decision.reason();
   }
 
+  /** Flows expect only one order ID, which no order has, so that cannot make a conflict. */
+  private static String formatContent(OrderRequest request) {
+    return new OrderRequest()
+        .copyFrom(request)
+        .setTransactTimeUs(0)
+        .setResolveOnly(false)
+        .setExpectedOrderId(0)
+        .toString();
+  }
+
   private Decision decideRequest(Key key, OrderRequest request) {
+    if (request.isResolveOnly()) {
+      return new Decision(null, Reason.CANCELLED_BEFORE_ARRIVAL, null);
+    }
     if (request.getAction() == Action.MASS_CANCEL) {
       cancelOrders(order -> isCovered(order, request), CancelCause.MASS_CANCEL);
-      return new Decision(request.toString(), Reason.NONE, null);
+      return new Decision(formatContent(request), Reason.NONE, null);
     }
     Reason violation = request.getAction() == Action.CANCEL ? Reason.NONE : checkControls(request);
     if (violation != Reason.NONE) {
-      return new Decision(request.toString(), violation, null);
+      return new Decision(formatContent(request), violation, null);
     }
     if (request.getAction() == Action.CANCEL
         && request.getOriginalClientOrderId().equals(request.getClientOrderId())) {
@@ -138,10 +151,12 @@ final class NaiveVenue {
     Reason reason = Reason.NONE;
     if (order == null) {
       reason = decisions.containsKey(originalKey) ? Reason.ORDER_NOT_LIVE : Reason.UNKNOWN_ORDER;
-      if (request.getAction() == Action.CANCEL) {
+      if (request.getAction() == Action.CANCEL && request.getExpectedOrderId() == 0) {
         decisions.putIfAbsent(
             originalKey, new Decision(null, Reason.CANCELLED_BEFORE_ARRIVAL, null));
       }
+    } else if (request.getExpectedOrderId() != 0) {
+      reason = Reason.ORDER_ID_MISMATCH;
     } else if (request.getAction() == Action.REPLACE
         && request.getSide() != order.terms.getSide()) {
       reason = Reason.SIDE_MISMATCH;
@@ -156,7 +171,7 @@ final class NaiveVenue {
     } else {
       applyTerms(order, key, request);
     }
-    return new Decision(request.toString(), reason, reason == Reason.NONE ? order : null);
+    return new Decision(formatContent(request), reason, reason == Reason.NONE ? order : null);
   }
 
   private static boolean isCovered(Order order, OrderRequest massCancel) {

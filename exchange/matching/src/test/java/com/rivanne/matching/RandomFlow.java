@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.protocol.DaySource;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.PriceBand;
@@ -20,16 +21,24 @@ final class RandomFlow {
   private final SplittableRandom random;
   private final int priceLevelCount;
   private final List<OrderRequest> requests = new ArrayList<>();
+  private boolean drawsExtensions;
 
   RandomFlow(long seed) {
     random = new SplittableRandom(seed);
     priceLevelCount = random.nextBoolean() ? 8 : 400;
   }
 
+  /** Gives half of the later requests an extension. */
+  RandomFlow enableExtensions() {
+    drawsExtensions = true;
+    return this;
+  }
+
   List<OrderRequest> createBatch() {
     int firstIndex = requests.size();
     for (int remainingCount = random.nextInt(1, 20); remainingCount > 0; remainingCount--) {
-      requests.add(createRequest());
+      OrderRequest request = createRequest();
+      requests.add(drawsExtensions && random.nextBoolean() ? copyWithExtension(request) : request);
     }
     return List.copyOf(requests.subList(firstIndex, requests.size()));
   }
@@ -57,6 +66,15 @@ final class RandomFlow {
                   SessionTable.computeOwnerId(
                       random.nextLong(1, 3), TestShard.DEFAULT_GRACE_PERIOD_MS)));
     };
+  }
+
+  private OrderRequest copyWithExtension(OrderRequest request) {
+    return new OrderRequest()
+        .copyFrom(request)
+        .setTradingDay(1, DaySource.TRANSACT_TIME)
+        .setTransactTimeUs(random.nextLong(1, random.nextBoolean() ? 1000 : Long.MAX_VALUE))
+        .setResolveOnly(random.nextInt(20) == 0)
+        .setExpectedOrderId(request.hasOriginalId() && random.nextInt(4) == 0 ? Long.MAX_VALUE : 0);
   }
 
   private PriceBand createBand() {

@@ -42,9 +42,19 @@ class ShardStatePropertiesTest {
 
   @Property(seed = "3")
   void shouldAgreeWithNaiveVenueAcrossRestarts(@ForAll long seed) {
+    compareWithNaiveVenue(seed, new RandomFlow(seed));
+  }
+
+  @Property(seed = "5")
+  void shouldAgreeWithNaiveVenueOnRequestsWithExtensions(@ForAll long seed) {
+    assertThat(compareWithNaiveVenue(seed, new RandomFlow(seed).enableExtensions()))
+        .contains(Reason.ORDER_ID_MISMATCH, Reason.CANCELLED_BEFORE_ARRIVAL);
+  }
+
+  /** Returns the reasons that occurred. */
+  private static Set<Reason> compareWithNaiveVenue(long seed, RandomFlow flow) {
     TestShard shard = new TestShard(seed, ShardLimits.DEFAULT);
     NaiveVenue model = new NaiveVenue();
-    RandomFlow flow = new RandomFlow(seed);
     Set<Reason> reasons = EnumSet.noneOf(Reason.class);
     Set<CancelCause> causes = EnumSet.noneOf(CancelCause.class);
     for (int batchIndex = 1; batchIndex <= BATCH_COUNT; batchIndex++) {
@@ -97,15 +107,24 @@ class ShardStatePropertiesTest {
             Reason.DUPLICATE_CLIENT_ORDER_ID,
             Reason.UNKNOWN_ORDER,
             Reason.ORDER_NOT_LIVE);
+    return reasons;
   }
 
   /** The replicas differ in hash seeds, worker timing and restarts, and the limits are reached. */
   @Property(seed = "4")
   void shouldKeepReplicasIdenticalUnderExtremeInput(@ForAll long seed) {
+    compareReplicas(seed, new RandomFlow(seed));
+  }
+
+  @Property(seed = "6")
+  void shouldKeepReplicasIdenticalOnRequestsWithExtensions(@ForAll long seed) {
+    compareReplicas(seed, new RandomFlow(seed).enableExtensions());
+  }
+
+  private static void compareReplicas(long seed, RandomFlow flow) {
     ShardLimits limits = new ShardLimits(150, 40, 6);
     TestShard running = new TestShard(seed, limits);
     TestShard restarted = new TestShard(~seed, limits);
-    RandomFlow flow = new RandomFlow(seed);
     SplittableRandom random = new SplittableRandom(seed);
     for (int batchIndex = 1; batchIndex <= BATCH_COUNT; batchIndex++) {
       boolean comparing = batchIndex % 30 == 0;
@@ -165,11 +184,13 @@ class ShardStatePropertiesTest {
       TestShard shard, NaiveVenue.Key key, NaiveVenue.Decision decision) {
     NaiveVenue.Order order = decision.order();
     List<Match> matches = shard.queryOrder(key.firm(), key.instrumentId(), key.clientOrderId());
+    if (key.instrumentId() == TestShard.ALL_INSTRUMENTS) {
+      assertThat(matches).isEmpty();
+      return;
+    }
     if (order == null && decision.reason() == Reason.NONE) {
       Match massCancel = new Match(key.instrumentId(), 0, OrderStatus.CANCELLED, Reason.NONE, 0, 1);
-      assertThat(matches)
-          .isEqualTo(
-              key.instrumentId() == TestShard.ALL_INSTRUMENTS ? List.of() : List.of(massCancel));
+      assertThat(matches).containsExactly(massCancel);
       return;
     }
     assertThat(matches)
