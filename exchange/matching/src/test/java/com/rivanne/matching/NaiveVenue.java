@@ -192,7 +192,12 @@ final class NaiveVenue {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
     long price = request.getPrice();
-    for (Order resting : selectTradingOrders(request, findCounterpartiesInBand(request))) {
+    // A band limits the fills of a market order, but rejects a limit order whole.
+    List<Order> crossed =
+        request.getOrderType() == OrderType.LIMIT
+            ? findCounterparties(request)
+            : findCounterpartiesInBand(request);
+    for (Order resting : selectTradingOrders(request, crossed)) {
       price = Math.max(price, resting.terms.getPrice());
     }
     if (maxValue != 0 && price * request.getQuantity() > maxValue) {

@@ -1,10 +1,10 @@
 package com.rivanne.matching;
 
-import com.rivanne.protocol.DaySource;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
