@@ -24,7 +24,7 @@ final class LegacyShardSnapshotReader {
     shard.checkpoints.restoreState(snapshot);
     shard.commands.restoreState(snapshot);
     TradingDays days = shard.days;
-    days.restoreState(snapshot);
+    days.restoreLegacyState(snapshot);
     if (rules.hasVersion2State()) {
       shard.commands.getBands().restoreState(snapshot);
     }

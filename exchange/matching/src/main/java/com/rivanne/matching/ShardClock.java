@@ -32,7 +32,7 @@ final class ShardClock {
   }
 
   long getLastUsedTimeUs() {
-    return Math.max(lastEventTimeUs, Math.max(days.getOpenTimeUs(), days.getVenueOpenTimeUs()));
+    return Math.max(lastEventTimeUs, days.getOpenTimeUs());
   }
 
   long getLastEventSequence() {
@@ -62,7 +62,7 @@ final class ShardClock {
     if (isFarAheadOf(timeUs)) {
       lastEventTimeUs = Math.min(lastEventTimeUs, timeUs);
       history.resetTime(timeUs);
-      days.limitOpenTimes(timeUs);
+      days.limitOpenTime(timeUs);
     }
   }
 

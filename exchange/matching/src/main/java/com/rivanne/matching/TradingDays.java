@@ -22,7 +22,8 @@ import java.util.function.Consumer;
  * order of the day is live on any shard.
  */
 public final class TradingDays {
-  // Precedes the times of the open in a snapshot. The format without them starts with openDay.
+  // Precedes the times of the open in a snapshot of releases through 0.3.0. The format without them
+  // starts with openDay.
   private static final int FORMAT_WITH_OPEN_TIMES = 0;
 
   private final ShardEpochs epochs;
@@ -38,9 +39,8 @@ public final class TradingDays {
   private final IdReuseDays idReuseDays = new IdReuseDays();
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
-  // The shard's time when it opened openDay, and when it learned that the venue's day was open.
+  // The shard's time when it opened openDay.
   private long openTimeUs;
-  private long venueOpenTimeUs;
   private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
@@ -64,11 +64,6 @@ public final class TradingDays {
   /** Returns the time after which no request was applied on a day before {@link #getOpenDay}. */
   public long getOpenTimeUs() {
     return openTimeUs;
-  }
-
-  /** Returns a time at which every shard had opened {@link #getVenueDay}. */
-  public long getVenueOpenTimeUs() {
-    return venueOpenTimeUs;
   }
 
   /**
@@ -139,9 +134,8 @@ public final class TradingDays {
   }
 
   /** Call when the shard's time falls back to {@code timeUs}, which follows the day's open. */
-  void limitOpenTimes(long timeUs) {
+  void limitOpenTime(long timeUs) {
     openTimeUs = Math.min(openTimeUs, timeUs);
-    venueOpenTimeUs = Math.min(venueOpenTimeUs, timeUs);
   }
 
   /** Call before {@code request} uses its own ID or uses up its original ID. */
@@ -332,11 +326,7 @@ public final class TradingDays {
   Consumer<ByteWriter> captureState() {
     ByteWriter state = new ByteWriter();
     schedule.writeTo(state);
-    if (openDay > 1) {
-      state.writeVarInt(FORMAT_WITH_OPEN_TIMES);
-      state.writeVarLong(openTimeUs);
-      state.writeVarLong(venueOpenTimeUs);
-    }
+    state.writeVarLong(openTimeUs);
     state.writeVarInt(openDay);
     state.writeVarInt(firstRetainedDay);
     return writer -> writer.writeBytes(state);
@@ -344,15 +334,23 @@ public final class TradingDays {
 
   void restoreState(ByteReader reader) {
     schedule = DaySchedule.readFrom(reader);
+    openTimeUs = reader.readVarLong();
+    openDay = reader.readVarInt();
+    firstRetainedDay = reader.readVarInt();
+  }
+
+  /** Reads the state of releases through 0.3.0. */
+  void restoreLegacyState(ByteReader reader) {
+    schedule = DaySchedule.readFrom(reader);
     openDay = reader.readVarInt();
     if (openDay == FORMAT_WITH_OPEN_TIMES) {
       openTimeUs = reader.readVarLong();
-      venueOpenTimeUs = reader.readVarLong();
+      // The time at which every shard had opened the day.
+      reader.readVarLong();
       openDay = reader.readVarInt();
     } else if (openDay > 1) {
       // The time of the snapshot is the earliest known one that follows the open.
       openTimeUs = history.getTimeUs();
-      venueOpenTimeUs = openTimeUs;
     }
     firstRetainedDay = reader.readVarInt();
   }
@@ -368,11 +366,7 @@ public final class TradingDays {
   }
 
   private void sealWithinDay(long throughEpoch, long settledEpoch) {
-    int previousVenueDay = getVenueDay();
     epochs.sealEpochs(throughEpoch, settledEpoch);
-    if (getVenueDay() > previousVenueDay) {
-      venueOpenTimeUs = history.getTimeUs();
-    }
     history.setEpoch(epochs.getOpenEpoch());
   }
 }

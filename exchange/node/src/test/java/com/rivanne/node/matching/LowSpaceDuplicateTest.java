@@ -2,11 +2,11 @@ package com.rivanne.node.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.codec.ClusterVersions;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.node.matching.RecordingGateway.Reply;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.Reason;
@@ -37,7 +37,8 @@ class LowSpaceDuplicateTest extends MatchingRoleFixture {
   }
 
   private void sendOrder(long batchNumber, long transactTimeUs) {
-    RequestRecord record = new RequestRecord().readFrom(new ByteReader(encodeOrders(1, 10).toByteArray()));
+    RequestRecord record =
+        new RequestRecord().readFrom(new ByteReader(encodeOrders(1, 10).toByteArray()));
     record.getRequest().setTradingDay(1, DaySource.TRANSACT_TIME).setTransactTimeUs(transactTimeUs);
     ByteWriter records = new ByteWriter();
     record.writeTo(records);
