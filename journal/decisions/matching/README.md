@@ -3,6 +3,7 @@
 - [Why a shard with a backlog did not catch up](backlog-recovery.md)
 - [What is left in the book and the decoder](book-roofline.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
+- [Final rejections of unlisted firms and instruments](final-rejections.md)
 - [Admission for each entry, and references to requests in flight](grouped-admission.md)
 - [A search holds only its own stream](held-streams.md)
 - [Mass cancel, cancel-on-disconnect and self-trade prevention](mass-cancel.md)
@@ -11,5 +12,6 @@
 - [Price bands](price-bands.md)
 - [What an old retry and a storm of retries cost](retry-costs.md)
 - [From gateway batches to log entries](shard-entries.md)
+- [Old rules off the order path, and snapshot sections](shard-rules.md)
 - [CPU time of the shard state machine](shard-state-machine.md)
 - [The tick window, and what else the book could save](tick-window.md)

@@ -230,4 +230,15 @@
   <sbe:message name="ClusterIdentity" id="21" sinceVersion="1" description="Gateway: precedes a LogonAccepted with history ID 0, if Logon accepts it">
     <field name="clusterId" id="1" type="int64" description="Differs between clusters; never 0"/>
   </sbe:message>
+
+  <sbe:message name="UnlistedRequest" id="22" sinceVersion="1" description="Client: asks for the final rejection of a request whose instrument it does not know. QueryResult answers">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="clientOrderNumber" id="2" type="int64"/>
+    <field name="transactTime" id="3" type="optionalTime"/>
+    <field name="firm" id="4" type="int32"/>
+    <field name="instrumentId" id="5" type="int32" description="-1 with a symbol"/>
+    <field name="tradingDay" id="6" type="optionalDay"/>
+    <data name="clientOrderText" id="7" type="shortText"/>
+    <data name="symbol" id="8" type="shortText" description="Empty with an instrumentId"/>
+  </sbe:message>
 </sbe:messageSchema>

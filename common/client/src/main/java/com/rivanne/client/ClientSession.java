@@ -377,6 +377,7 @@ public final class ClientSession {
             SUBSCRIBE,
             SUBSCRIBE_MARKET_DATA,
             SWAP_CHECKPOINT,
+            UNLISTED_REQUEST,
             QUERY ->
             throw new MalformedDataException("gateway sent the client message " + type);
       }

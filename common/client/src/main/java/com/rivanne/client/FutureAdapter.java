@@ -383,7 +383,7 @@ final class FutureAdapter implements SessionListener {
     Reason immediateReason =
         isListed.test(getSession().getLogon())
             ? Reason.NONE
-            : getSession().getUnlistedRequests().addRequest(isListed, callback);
+            : getSession().getUnlistedRequests().addRequest(isListed, null, callback);
     if (immediateReason != null) {
       callback.accept(immediateReason);
     }

@@ -6,9 +6,11 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,7 @@ final class HeldRequests {
             .getUnlistedRequests()
             .addRequest(
                 logon -> held.resolveShard(logon.referenceData()) >= 0,
+                ReferenceRejection.forUnlistedInstrument(request, symbol),
                 reason -> onListingResult(held, reason));
     if (refusal == null) {
       queue.addLast(held);
@@ -122,10 +125,10 @@ final class HeldRequests {
 
   private void releaseFirstRequest() {
     HeldRequest held = queue.removeFirst();
-    Reason result = held.reason;
+    Reason result = Objects.requireNonNull(held.reason);
     if (result == Reason.NONE) {
       result = routeRequest(held.request, held.resolveShard(getListing()), held.correlationId);
-    } else if (result != Reason.UNKNOWN_INSTRUMENT && router.getOptions().strictOrder()) {
+    } else if (!result.getStatus().isFinal() && router.getOptions().strictOrder()) {
       if (held.symbol == null) {
         undecidedIds.add(held.request.getInstrumentId());
       } else {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A session's unanswered queries. A query changes nothing, so it is sent again after any refusal or
+ * A session's unanswered queries. A query is idempotent, so it is sent again after any refusal or
  * reconnect until its timeout. Owned by the session's event loop.
  */
 final class PendingQueries {
@@ -48,15 +48,22 @@ final class PendingQueries {
 
   void onAnswer(QueryResult result) {
     PendingQuery pending = queriesById.get(result.queryId());
-    if (result.reason().endsRetries()) {
+    if (pending == null) {
+      return;
+    }
+    if (pending.query.isFinishedBy(result.reason())) {
       completeQuery(result);
-    } else if (pending != null) {
+    } else {
+      pending.possiblyApplied |= result.reason() == Reason.TIMEOUT;
       pending.endAttempt(result.reason());
     }
   }
 
   void onDisconnect() {
-    queriesById.values().forEach(pending -> pending.endAttempt(Reason.NO_GATEWAY));
+    for (PendingQuery pending : queriesById.values()) {
+      pending.possiblyApplied |= pending.inFlight;
+      pending.endAttempt(Reason.NO_GATEWAY);
+    }
   }
 
   void onLogon() {
@@ -113,6 +120,7 @@ final class PendingQueries {
     private final long deadlineNs;
     private final Consumer<QueryResult> callback;
     private boolean inFlight;
+    private boolean possiblyApplied;
     private Reason lastReason = Reason.NO_GATEWAY;
 
     PendingQuery(Query query, long deadlineNs, Consumer<QueryResult> callback) {
@@ -127,7 +135,8 @@ final class PendingQueries {
     }
 
     QueryResult createFailure() {
-      return new QueryResult(query.queryId(), inFlight ? Reason.TIMEOUT : lastReason, List.of());
+      boolean unknown = inFlight || (possiblyApplied && query.rejection() != null);
+      return new QueryResult(query.queryId(), unknown ? Reason.TIMEOUT : lastReason, List.of());
     }
   }
 }

@@ -314,7 +314,7 @@ final class ShardSender {
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
     PendingRequest pending = window.removeRequest(sequence);
-    boolean unknown = pending.possiblyApplied && !reason.resolvesEarlierAttempt();
+    boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     if (options.strictOrder() && (unknown || !reason.getStatus().isFinal())) {
       undecided.addRequest(pending.request, sequence, reason);
     }

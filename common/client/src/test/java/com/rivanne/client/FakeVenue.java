@@ -11,6 +11,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
@@ -154,6 +155,7 @@ final class FakeVenue {
           var subscription = decoder.readSubscribeMarketData();
           marketInstrumentIdsByShard.put(subscription.shard(), subscription.instrumentIds());
         }
+        case UNLISTED_REQUEST -> onQuery(decoder.readUnlistedRequest());
         case QUERY -> onQuery(decoder.readQuery());
         default -> throw new AssertionError("client sent a gateway message");
       }
@@ -223,10 +225,16 @@ final class FakeVenue {
               : List.of(
                   new QueryResult.Match(
                       OrderIds.getShard(orderId), orderId, OrderStatus.LIVE, Reason.NONE, 0, 1));
+      ReferenceRejection rejection = query.rejection();
+      boolean isStored =
+          queryReason == Reason.NONE
+              && rejection != null
+              && !shardListing.hasInstrument(rejection.instrumentId())
+              && shardListing.findInstrument(rejection.symbol()) == null;
+      Reason reason = isStored ? Reason.UNKNOWN_INSTRUMENT : queryReason;
       sendMessage(
           writer ->
-              encoder.writeQueryResult(
-                  writer, new QueryResult(query.queryId(), queryReason, matches)));
+              encoder.writeQueryResult(writer, new QueryResult(query.queryId(), reason, matches)));
     }
 
     private void onSubscribe(Subscribe subscribe) {

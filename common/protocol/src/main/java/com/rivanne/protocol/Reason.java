@@ -125,15 +125,6 @@ public enum Reason {
     return status.isFinal() || isUndecidable();
   }
 
-  /**
-   * Returns whether this answer also holds for an unanswered earlier attempt. A missing instrument
-   * can be added before that attempt arrives. So can a firm, but a shard's rejection of it advances
-   * the stream past that attempt.
-   */
-  public boolean resolvesEarlierAttempt() {
-    return endsRetries() && this != UNKNOWN_INSTRUMENT;
-  }
-
   /** Returns the lower-case name that command output uses, which is empty for {@link #NONE}. */
   public String getLabel() {
     return this == NONE ? "" : EnumCodes.getLabel(this);

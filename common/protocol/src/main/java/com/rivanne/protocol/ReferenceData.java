@@ -46,6 +46,11 @@ public final class ReferenceData {
     digest = UUID.nameUUIDFromBytes(content.toByteArray()).getLeastSignificantBits();
   }
 
+  /** Returns whether an instrument can have {@code instrumentId}, now or after an addition. */
+  public static boolean isValidInstrumentId(int instrumentId) {
+    return instrumentId >= 0 && instrumentId < MAX_INSTRUMENT_COUNT;
+  }
+
   /** Returns the instrument ID by which a mass cancel names every instrument of {@code shard}. */
   public static int getWildcardId(int shard) {
     return FIRST_WILDCARD_ID + shard;

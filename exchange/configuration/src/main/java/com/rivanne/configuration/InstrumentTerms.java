@@ -2,6 +2,7 @@ package com.rivanne.configuration;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.console.InputException;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.Prices;
@@ -40,7 +41,7 @@ public record InstrumentTerms(String symbol, long tickSize, @Nullable Integer sh
   }
 
   static @Nullable String findSymbolProblem(String symbol) {
-    if (!InstrumentConfig.isValidSymbol(symbol)) {
+    if (!Instrument.isValidSymbol(symbol)) {
       return "is not 1 to 64 printable ASCII characters";
     }
     return symbol.equalsIgnoreCase(NetChange.CASH_SYMBOL)

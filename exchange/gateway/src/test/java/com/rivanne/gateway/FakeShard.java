@@ -31,6 +31,7 @@ final class FakeShard {
   int pageCount;
   long maxPageSequence = Long.MAX_VALUE;
   Reason refusal = Reason.NONE;
+  Reason unlistedReason = Reason.UNKNOWN_INSTRUMENT;
   List<QueryResult.Match> extraMatches = List.of();
 
   private final Map<ClientOrderId, Long> orderIds = new HashMap<>();
@@ -75,6 +76,10 @@ final class FakeShard {
   }
 
   QueryResponse answerQuery(Query query) {
+    if (query.rejection() != null) {
+      return new QueryResponse(
+          number, query.firm(), new QueryResult(query.queryId(), unlistedReason, List.of()));
+    }
     if (query.listPosition() != null) {
       var end = new ListPosition(number, 1, ListPosition.SCANNED, 0, 0);
       return new QueryResponse(

@@ -2,6 +2,7 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.cluster.control.Listing;
@@ -77,11 +78,12 @@ class OutdatedListingTest {
     GatewayFixture fixture = new GatewayFixture();
     TestClient client = logOnForUnlistedFirms(fixture);
     client.sendOrder(1_001, 0, 1);
+    client.sendOrder(ClusterConfig.MAX_FIRM_COUNT + 1, 0, 2);
     client.sendQuery(1, ADDED.id(), 0, ClientOrderId.of("order"));
     subscribeMarketData(client);
     fixture.runUntil(() -> client.closed);
 
-    assertThat(client.getReasons()).containsExactly(Reason.UNKNOWN_FIRM);
+    assertThat(client.getReasons()).containsExactly(Reason.NOT_AUTHORIZED, Reason.UNKNOWN_FIRM);
     assertThat(client.queryResults)
         .extracting(QueryResult::reason)
         .containsExactly(Reason.UNKNOWN_INSTRUMENT);
@@ -113,6 +115,7 @@ class OutdatedListingTest {
             new Listing(GatewayFixture.FIRM_COUNT, List.of(ADDED)));
     var notice = new ControlsNotice(0, fixture.shards.get(0).tenure, listing, FirmValues.EMPTY);
     fixture.matchingNodes.get(0).broadcastMessage(notice::send);
+    fixture.shards.get(0).unlistedReason = Reason.NONE;
     sender.accept(client);
     fixture.runForMs(100);
     fixture.simulator.getNetwork().healPartitions();

@@ -6,6 +6,7 @@ import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.ImportRejections;
 import com.rivanne.cluster.control.ShardCommand.RevokeTokens;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
@@ -34,10 +35,17 @@ public final class CommandProcessor {
   private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
   private final RevocationTable revocations;
+  private final ReferenceRejections rejections;
   private ShardControls controls = ShardControls.NONE;
   private Outcome lastOutcome;
 
-  CommandProcessor(int shard, Markets markets, MatchingEngine engine, RevocationTable revocations) {
+  CommandProcessor(
+      int shard,
+      Markets markets,
+      MatchingEngine engine,
+      RevocationTable revocations,
+      ReferenceRejections rejections) {
+    this.rejections = rejections;
     this.revocations = revocations;
     this.shard = shard;
     this.markets = markets;
@@ -98,6 +106,7 @@ public final class CommandProcessor {
           case SetBand command -> setBand(command);
           case SetFirmControl command -> setFirmControl(command);
           case ExtendListing command -> extendListing(command);
+          case ImportRejections command -> importRejections(command);
           case ExpireSessions command -> expireSessions(command);
           case RevokeTokens command -> revokeTokens(command);
         };
@@ -173,6 +182,16 @@ public final class CommandProcessor {
           listing.firmCount(),
           listing.instruments().stream().filter(added -> added.shard() == shard).toList());
     }
+    return 0;
+  }
+
+  private int importRejections(ImportRejections command) {
+    // An open instrument has had its import, and may have executed any other request since.
+    command.rejections().stream()
+        .filter(
+            rejection ->
+                rejection.symbol().isEmpty() && !markets.hasMarket(rejection.instrumentId()))
+        .forEach(rejections::addRejection);
     return 0;
   }
 

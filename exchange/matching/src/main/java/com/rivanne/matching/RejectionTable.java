@@ -2,8 +2,8 @@ package com.rivanne.matching;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.RequestTerms;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -78,18 +78,7 @@ final class RejectionTable {
     }
   }
 
-  /** Snapshots hold the content. It omits a cancel's side, which only some interfaces state. */
   private static Key createKey(OrderRequest request, int lastDay) {
-    StringBuilder content = new StringBuilder().append(request.getInstrumentId());
-    content.append('\n').append(request.getAction().ordinal());
-    content.append('\n').append(request.getClientOrderId());
-    if (request.hasOriginalId()) {
-      content.append('\n').append(request.getOriginalClientOrderId());
-    }
-    if (request.getAction() != Action.CANCEL) {
-      content.append('\n').append(request.getAttributes()).append(' ').append(request.getOptions());
-      content.append(' ').append(request.getPrice()).append(' ').append(request.getQuantity());
-    }
-    return new Key(request.getFirm(), lastDay, content.toString());
+    return new Key(request.getFirm(), lastDay, RequestTerms.formatTerms(request));
   }
 }

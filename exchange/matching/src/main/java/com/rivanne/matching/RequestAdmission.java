@@ -9,7 +9,6 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReferenceData;
 import com.rivanne.settlement.ShardEpochs;
 
 /** The admission of the current cluster version. Owned by the shard's event loop. */
@@ -19,7 +18,7 @@ final class RequestAdmission implements Admission {
   private final Markets markets;
   private final StreamTable streams;
   private final MatchingEngine engine;
-  private final CommandProcessor commands;
+  private final ReferenceAdmission references;
   private final SessionTable sessions;
   private final TradingDays days;
   private final TransactTimes transactTimes;
@@ -31,8 +30,8 @@ final class RequestAdmission implements Admission {
     markets = shard.markets;
     streams = shard.streams;
     engine = shard.engine;
-    commands = shard.commands;
-    sessions = commands.getSessions();
+    references = new ReferenceAdmission(shard);
+    sessions = shard.commands.getSessions();
     days = shard.days;
     transactTimes = history.getDays().getTransactTimes();
   }
@@ -53,7 +52,9 @@ final class RequestAdmission implements Admission {
     if (lookup == Lookup.PENDING) {
       return lookup;
     }
-    return !needsLogEntry(request, lookup) && reportDecision(request, lookup, results)
+    return !needsLogEntry(request, lookup)
+            && !references.repeatsRejectedRequest(request, lookup)
+            && reportDecision(request, lookup, results)
         ? Lookup.FOUND
         : Lookup.ABSENT;
   }
@@ -84,6 +85,12 @@ final class RequestAdmission implements Admission {
     if (referenceError == Reason.NONE) {
       transactTimes.addRequest(request);
     }
+    if (referenceError != Reason.NONE || references.repeatsRejectedRequest(request, lookup)) {
+      if (references.answerRequest(request, referenceError, inOrder, results)) {
+        advanceStream(record, inOrder);
+      }
+      return true;
+    }
     Reason refusal = findRefusal(request, inOrder);
     if (reportDecision(request, lookup, results)) {
       // Behind a request that only an archive can decide, those that require it are refused.
@@ -95,23 +102,13 @@ final class RequestAdmission implements Admission {
       }
       return true;
     }
-    if (referenceError == Reason.NONE && refusal == Reason.NONE) {
-      days.trackIdReuse(request);
-    }
-    if (referenceError != Reason.NONE) {
-      if (mustAwaitAddition(request, referenceError, inOrder)) {
-        // Not final, because another attempt may arrive after the addition has finished.
-        results.onResult(Reason.NO_LEADER, OrderIds.NONE, 0);
-        return true;
-      }
-      // Only the send order keeps a delayed attempt from executing after the addition.
-      boolean mayExecute = !inOrder && !streams.hasPassed(record);
-      results.onResult(mayExecute ? Reason.OUT_OF_ORDER : referenceError, OrderIds.NONE, 0);
-    } else if (refusal != Reason.NONE) {
+    if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
       return true;
-    } else if (isPremature(request)) {
+    }
+    days.trackIdReuse(request);
+    if (isPremature(request)) {
       rejectFutureRequest(request, lookup, results);
     } else if (request.isResolveOnly() || isSelfNamingCancel(request)) {
       engine.useUpOwnId(request, results);
@@ -183,19 +180,6 @@ final class RequestAdmission implements Admission {
   private boolean isSelfNamingCancel(OrderRequest request) {
     return request.getAction() == Action.CANCEL
         && request.getOriginalClientOrderId().equals(request.getClientOrderId());
-  }
-
-  /** A gateway forwards a request only for an instrument that some shard has listed. */
-  private boolean mustAwaitAddition(OrderRequest request, Reason referenceError, boolean inOrder) {
-    // A FIX session's reports wait for a cancel's result. Only a refused predecessor can be its
-    // order.
-    if ((request.getAction() == Action.CANCEL || request.isResolveOnly()) && inOrder) {
-      return false;
-    }
-    return referenceError == Reason.UNKNOWN_INSTRUMENT
-        ? request.getInstrumentId() < ReferenceData.MAX_INSTRUMENT_COUNT
-        : request.getFirm() >= 1
-            && request.getFirm() <= commands.getControls().listing().firmCount();
   }
 
   private Reason findRefusal(OrderRequest request, boolean inOrder) {

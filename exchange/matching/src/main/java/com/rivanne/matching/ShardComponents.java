@@ -15,6 +15,7 @@ final class ShardComponents {
   final StreamTable streams;
   final RevocationTable revocations = new RevocationTable();
   final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
+  final ReferenceRejections referenceRejections = new ReferenceRejections();
   final OrderQueries queries;
   final MatchingEngine engine;
   final CommandProcessor commands;
@@ -30,7 +31,8 @@ final class ShardComponents {
     streams = new StreamTable(hashSeed);
     queries = new OrderQueries(markets, history);
     engine = new MatchingEngine(markets, history, epochs, queries);
-    commands = new CommandProcessor(history.getShard(), markets, engine, revocations);
+    commands =
+        new CommandProcessor(history.getShard(), markets, engine, revocations, referenceRejections);
     days = new TradingDays(epochs, history, engine.getBulkCanceller());
     clock = new ShardClock(history, days);
   }

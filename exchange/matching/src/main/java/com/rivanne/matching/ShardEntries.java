@@ -9,6 +9,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.history.index.HashKey;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
 
@@ -34,6 +35,7 @@ import java.util.List;
  *       | 15 confirmedTimeUs:varint entry
  *       | 16 day:varint shiftUs:i64
  *       | 17 timeUs:varint lastSequence:varint openDay:varint
+ *       | 18 referenceRejection
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -71,7 +73,8 @@ public final class ShardEntries {
     CONFIRMED_TIME,
     // Has no effect. Only release 0.3.0 writes it.
     SET_OPEN_SHIFT,
-    RESET_UNUSED_TIME
+    RESET_UNUSED_TIME,
+    REJECTION
   }
 
   private ShardEntries() {}
@@ -151,6 +154,13 @@ public final class ShardEntries {
   public static byte[] encodeSwapCheckpoint(CheckpointRequest request) {
     ByteWriter entry = beginEntry(Type.SWAP_CHECKPOINT, 0);
     request.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry that stores {@code rejection}, unless its instrument is listed by then. */
+  public static byte[] encodeRejection(ReferenceRejection rejection) {
+    ByteWriter entry = beginEntry(Type.REJECTION, 0);
+    rejection.writeTo(entry);
     return entry.toByteArray();
   }
 

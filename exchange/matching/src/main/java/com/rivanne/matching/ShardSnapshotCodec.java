@@ -38,6 +38,7 @@ final class ShardSnapshotCodec {
     TradingDays days = shard.days;
     var sessions = shard.commands.getSessions();
     var bands = shard.commands.getBands();
+    var references = shard.referenceRejections;
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
     var transactTimes = shard.history.getDays().getTransactTimes();
@@ -57,6 +58,7 @@ final class ShardSnapshotCodec {
             "revocations", shard.revocations::captureState, shard.revocations::restoreState),
         new Section("premature-requests", premature::captureState, premature::restoreState),
         new Section("used-id-rejections", usedIds::captureState, usedIds::restoreState),
+        new Section("reference-rejections", references::captureState, references::restoreState),
         new Section("scan-limiter", scanLimiter::captureState, scanLimiter::restoreState),
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),

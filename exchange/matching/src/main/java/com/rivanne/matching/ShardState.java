@@ -16,6 +16,7 @@ import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.settlement.ShardEpochs;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   private final ShardComponents shard;
   private final RequestAdmission admission;
+  private final UnlistedInstruments unlistedInstruments;
   private final BookPreloader bookPreloader;
   private final BatchApplier batchApplier;
   // Empty unless the current entry has verdicts.
@@ -49,6 +51,8 @@ public final class ShardState {
             ? new ShardComponents(history, new ShardEpochs(), hashSeed)
             : ShardSnapshotCodec.restoreSnapshot(history, snapshot, hashSeed);
     admission = new RequestAdmission(shard);
+    unlistedInstruments =
+        new UnlistedInstruments(shard.referenceRejections, shard.commands, shard.days);
     bookPreloader =
         new BookPreloader(
             shard.markets.getOrders(), shard.markets::getBooks, RecordWindow.CAPACITY);
@@ -113,6 +117,14 @@ public final class ShardState {
 
   public RevocationTable getRevocations() {
     return shard.revocations;
+  }
+
+  public ReferenceRejections getReferenceRejections() {
+    return shard.referenceRejections;
+  }
+
+  public UnlistedInstruments getUnlistedInstruments() {
+    return unlistedInstruments;
   }
 
   public CheckpointTable getCheckpoints() {
@@ -187,6 +199,7 @@ public final class ShardState {
       case FENCE_CUTS -> shard.epochs.raiseMinLedgerTerm(entry.readVarLong());
       case SKIP_SEQUENCES -> shard.history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
+      case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
       case SEAL_EPOCH -> {
         if (!shard.days.applySeal(
             entry.readVarLong(), entry.readVarLong(), DaySchedule.readFrom(entry))) {

@@ -13,6 +13,7 @@ import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExpireSessions;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.ImportRejections;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.day.DaySchedule;
@@ -26,6 +27,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
@@ -300,7 +302,7 @@ class ControlsTest {
   }
 
   @Test
-  void shouldRejectAnUnknownFirmOnlyIfNoEarlierAttemptOfTheStreamCanExecute() {
+  void shouldRejectAnUnknownFirmInSendOrder() {
     var first = TestShard.createRecord(createBuy("first", 1, 100), 77, 1, false);
     var unlisted = TestShard.createRecord(createBuy("unlisted", 1, 100).setFirm(6), 77, 2, true);
 
@@ -310,7 +312,7 @@ class ControlsTest {
     assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.UNKNOWN_FIRM);
     shard.applyCommand(new ExtendListing(new Listing(6, List.of()), true));
 
-    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.OUT_OF_ORDER);
+    assertThat(shard.submitRecord(unlisted).reason()).isEqualTo(Reason.UNKNOWN_FIRM);
   }
 
   @Test
@@ -325,17 +327,18 @@ class ControlsTest {
   }
 
   @Test
-  @ExpectedToFail("An unknown_firm rejection does not record the client order ID")
   void shouldNotExecuteARejectedRequestAfterItsFirmIsAdded() {
     assertRejectionSurvivesListingExtension(
         createBuy("order", 1, 100).setFirm(6), Reason.UNKNOWN_FIRM);
   }
 
   @Test
-  @ExpectedToFail("An unknown_instrument rejection does not record the client order ID")
   void shouldNotExecuteARejectedRequestAfterItsInstrumentIsAdded() {
-    assertRejectionSurvivesListingExtension(
-        createBuy("order", 1, 100).setInstrumentId(3), Reason.UNKNOWN_INSTRUMENT);
+    OrderRequest order = createBuy("order", 1, 100).setInstrumentId(3);
+    var rejection = ReferenceRejection.forRequest(order, Reason.UNKNOWN_INSTRUMENT);
+    shard.applyCommand(new ImportRejections(List.of(rejection)));
+
+    assertRejectionSurvivesListingExtension(order, Reason.UNKNOWN_INSTRUMENT);
   }
 
   @Test

@@ -75,7 +75,7 @@ public final class Simulation {
     cluster.getNodes().forEach(SimulatedNode::restartProcess);
     waitUntil(
         "a new cluster starts", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
-    workload.start();
+    workload.startWithAdditionRacers();
     SimulatedOperator operator = new SimulatedOperator(run, cluster);
     operator.start();
     CredentialRotator credentials = new CredentialRotator(run, cluster);

@@ -58,10 +58,6 @@ final class Trader {
   }
 
   void submitRequest(Request request) {
-    if (!getReferenceData().hasInstrument(request.key().instrumentId())) {
-      // An application cannot name an instrument that is not in its reference data.
-      return;
-    }
     var session =
         new Submission.Session(traderIndex, client.getRestartCount(), client.cancelsOnDisconnect());
     long number = ++submissionCount;
@@ -218,11 +214,12 @@ final class Trader {
     history.getTradingDays().getSentIds().addId(firm, shard, id, getCurrentDay());
   }
 
+  /** Also holds for an instrument that is yet to be added. */
   private int getShard(Request.Key key) {
-    return cluster.getConfig().instruments().get(key.instrumentId()).shard();
+    return key.instrumentId() % cluster.getConfig().getShardCount();
   }
 
-  private ReferenceData getReferenceData() {
+  ReferenceData getReferenceData() {
     return client.getSession().getLogon().referenceData();
   }
 

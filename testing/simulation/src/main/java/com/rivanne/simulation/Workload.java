@@ -5,6 +5,7 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,16 @@ final class Workload {
     }
   }
 
+  /** As {@link #start}, for a run with a {@link SimulatedOperator}. */
+  void startWithAdditionRacers() {
+    start();
+    new AdditionRacers(run, cluster.getConfig(), this).start();
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
   void stop() {
     stopped = true;
   }
@@ -108,7 +119,11 @@ final class Workload {
       trader.queryRequest(generator.pickKey(), choices);
     } else {
       for (int count = choices.drawInt(1, choices.drawPercent(1) ? 200 : 3); count > 0; count--) {
-        trader.submitRequest(generator.drawRequest());
+        Request request = generator.drawRequest();
+        // A burst keeps its send order only for the instruments that its client knows.
+        if (trader.getReferenceData().hasInstrument(request.key().instrumentId())) {
+          trader.submitRequest(request);
+        }
       }
     }
   }

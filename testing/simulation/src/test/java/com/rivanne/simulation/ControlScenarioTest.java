@@ -311,7 +311,8 @@ class ControlScenarioTest {
     scenario.runFor(Duration.ofSeconds(5));
 
     assertThat(scenario.awaitResult(observer.queryOrders(query))).isEmpty();
-    assertThat(scenario.awaitResult(client.submitRequest(order)).isAccepted()).isTrue();
+    assertThat(scenario.awaitResult(client.submitRequest(order)).reason())
+        .isEqualTo(Reason.UNKNOWN_FIRM);
   }
 
   @Test

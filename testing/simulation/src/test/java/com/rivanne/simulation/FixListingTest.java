@@ -64,6 +64,20 @@ class FixListingTest extends FixScenario {
   }
 
   @Test
+  void shouldRepeatTheRejectionOfAnUnlistedSymbolAfterItsAddition() {
+    assertAnswers(buyer, ORDER + "11=a|55=NEW", "150=8|58=unknown_instrument");
+    assertAnswers(buyer, "35=q|11=m|530=1|55=NEW", "35=r|531=0|532=1");
+    missAddition("NEW");
+    run.simulator().getNetwork().healPartitions();
+    runFor(3);
+
+    assertAnswers(buyer, ORDER + "11=b|55=NEW", "150=0");
+    assertAnswers(buyer, ORDER + "11=a|55=NEW", "150=8|58=unknown_instrument");
+    assertAnswers(buyer, ORDER + "97=Y|11=a|55=NEW", "150=8|58=unknown_instrument");
+    assertAnswers(buyer, "35=q|11=m|530=1|55=NEW", "35=r|531=0|532=1");
+  }
+
+  @Test
   void shouldAcceptTheLogonOfAnAddedFirm() {
     missAddition("NEW");
 

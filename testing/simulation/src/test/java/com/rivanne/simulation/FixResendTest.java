@@ -59,7 +59,7 @@ class FixResendTest extends FixScenario {
     buyer.sendMessage("35=F|11=c|41=a|55=SIM0|54=1");
     runFor(10);
 
-    assertMessages(buyer.received, "150=0", "35=j|58=unknown: unknown_instrument", "150=4");
+    assertMessages(buyer.received, "150=0", "150=8|58=unknown_instrument", "150=4");
   }
 
   @Test

@@ -27,6 +27,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
@@ -90,6 +91,17 @@ class ClientProtocolFuzzTest {
                               0,
                               OrderIds.createOrderId(0, 1),
                               new ClientOrderId())));
+              Query unlisted =
+                  Query.forRejection(
+                      new ReferenceRejection(
+                          Reason.UNKNOWN_INSTRUMENT,
+                          1,
+                          ReferenceRejection.BY_SYMBOL,
+                          "NEW",
+                          ClientOrderId.of("a"),
+                          2,
+                          3));
+              frames.addFrame(frame -> encoder.writeQuery(frame, unlisted));
               var marketData = new SubscribeMarketData(0, 0, BitSet.valueOf(new long[] {1}));
               frames.addFrame(frame -> encoder.writeSubscribeMarketData(frame, marketData));
               frames.addFrame(
@@ -219,6 +231,7 @@ class ClientProtocolFuzzTest {
             case CHECKPOINT -> decoder.readCheckpoint();
             case QUERY -> decoder.readQuery();
             case QUERY_RESULT -> decoder.readQueryResult();
+            case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
             case CLUSTER_IDENTITY -> decoder.readClusterId();
             case HEARTBEAT -> {}
           }

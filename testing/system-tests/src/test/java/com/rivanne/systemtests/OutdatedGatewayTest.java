@@ -103,30 +103,38 @@ class OutdatedGatewayTest {
   }
 
   @Test
-  void shouldResolveTheLetterCaseOfASymbolThatIsAddedDuringAReplay(@TempDir Path directory)
+  void shouldSendNothingOfAFileWithAnUnlistedSymbolOrFirm(@TempDir Path directory)
       throws IOException, InterruptedException {
     String listedSymbol = cluster.getConfig().instruments().getFirst().symbol();
-    var rows = new StringBuilder("1,typo,new,TYPO,buy,limit,day,1,1,\n");
-    rows.append("1,marker,new,%s,buy,limit,day,1,1,\n".formatted(listedSymbol));
-    for (int index = 0; index < 100; index++) {
-      String symbol = index % 2 == 0 ? "LATE" : "late";
-      rows.append("1,row%d,new,%s,buy,limit,day,1,1,\n".formatted(index, symbol));
-    }
-    Path orders = UpFixture.writeOrderFile(directory, rows.toString());
-    CompletableFuture<CommandOutput> replay =
-        CompletableFuture.supplyAsync(
-            () -> commands.runInProcess("replay --rate 25", orders), Thread::startVirtualThread);
-    Polling.waitUntil(
-        "the replay has sent the row after its first unlisted symbol",
-        () -> commands.runInProcess("order list --firm 1").stdout().contains("marker"));
+    String firstRow = "1,marker,new,%s,buy,limit,day,1,1,\n".formatted(listedSymbol);
+    Path firmOrders =
+        UpFixture.writeOrderFile(
+            directory, firstRow + "999,row,new,%s,buy,limit,day,1,1,\n".formatted(listedSymbol));
+    CommandOutput firmRefusal = commands.runInProcess("replay", firmOrders);
+    Path orders =
+        UpFixture.writeOrderFile(directory, firstRow + "1,row,new,late,buy,limit,day,1,1,\n");
+    CommandOutput symbolRefusal = commands.runInProcess("replay", orders);
 
+    assertThat(firmRefusal.exitCode()).isEqualTo(2);
+    assertThat(firmRefusal.stderr()).contains("line 3", "'firm add'");
+    assertThat(symbolRefusal.exitCode()).isEqualTo(2);
+    assertThat(symbolRefusal.stderr()).contains("line 3", "'instrument add'");
+    assertThat(commands.runInProcess("order list --firm 1").stdout()).doesNotContain("marker");
     callAfterMissedAddition("instrument add LATE --tick-size 1", List.of());
+    assertThat(commands.runInProcess("replay", orders).stderr()).contains("2 accepted");
+  }
 
-    List<String> results = replay.join().stdout().lines().skip(3).toList();
-    assertThat(results).hasSize(100);
-    // Only the rows that precede the addition may be denied.
-    assertThat(results.stream().dropWhile(row -> row.contains("unknown_instrument")))
-        .noneMatch(row -> row.contains("unknown_instrument"));
+  @Test
+  void shouldRepeatTheRejectionOfAnUnlistedSymbolAfterItsAddition() throws InterruptedException {
+    String command = "order submit --firm 1 --side buy --price 1 --quantity 1 --instrument final";
+    assertThat(commands.runInProcess(command + " --client-order-id early").stdout())
+        .contains("unknown_instrument");
+
+    callAfterMissedAddition("instrument add FINAL --tick-size 1", List.of());
+
+    assertThat(commands.runInProcess(command + " --client-order-id early").stdout())
+        .contains("unknown_instrument");
+    commands.runInProcess(command + " --client-order-id late").assertSuccess();
   }
 
   private void assertNotDeniedOverHttp(String addition, String... paths)

@@ -15,6 +15,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.buffer.WireBuffer;
@@ -36,6 +37,7 @@ import com.rivanne.protocol.sbe.SessionErrorDecoder;
 import com.rivanne.protocol.sbe.SubscribeDecoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataDecoder;
 import com.rivanne.protocol.sbe.SwapCheckpointDecoder;
+import com.rivanne.protocol.sbe.UnlistedRequestDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -275,6 +277,24 @@ public final class MessageDecoder {
 
   public QueryResult readQueryResult() {
     return readRecord(this::decodeQueryResult);
+  }
+
+  /** Returns the message as a {@link Query#forRejection}. */
+  public Query readUnlistedRequest() {
+    var decoder = new UnlistedRequestDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    ClientOrderId id = readId(decoder.clientOrderNumber(), new ClientOrderId());
+    ReferenceRejection rejection =
+        readRecord(
+            () ->
+                new ReferenceRejection(
+                    Reason.UNKNOWN_INSTRUMENT,
+                    decoder.firm(),
+                    decoder.instrumentId(),
+                    readShortText(),
+                    id,
+                    decoder.tradingDay(),
+                    decoder.transactTime()));
+    return Query.forRejection(rejection).withQueryId(decoder.queryId());
   }
 
   public SwapCheckpoint readSwapCheckpoint() {

@@ -9,6 +9,7 @@ import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointEncoder;
 import com.rivanne.protocol.sbe.ClusterIdentityEncoder;
@@ -29,6 +30,7 @@ import com.rivanne.protocol.sbe.SessionErrorEncoder;
 import com.rivanne.protocol.sbe.SubscribeEncoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataEncoder;
 import com.rivanne.protocol.sbe.SwapCheckpointEncoder;
+import com.rivanne.protocol.sbe.UnlistedRequestEncoder;
 import java.util.List;
 import java.util.Objects;
 
@@ -257,6 +259,10 @@ public final class MessageEncoder {
   }
 
   public void writeQuery(ByteWriter writer, Query query) {
+    if (query.rejection() != null) {
+      writeUnlistedRequest(writer, query.queryId(), query.rejection());
+      return;
+    }
     ListPosition position = Objects.requireNonNullElse(query.listPosition(), NO_LISTING);
     ClientOrderId id = query.clientOrderId();
     QueryEncoder encoder =
@@ -274,6 +280,23 @@ public final class MessageEncoder {
             .listAfterSequence(position.afterSequence())
             .listThroughSequence(position.throughSequence())
             .putClientOrderText(id.getTextBytes(), 0, id.getTextLength());
+    appendMessage(writer, encoder.limit());
+  }
+
+  private void writeUnlistedRequest(ByteWriter writer, long queryId, ReferenceRejection rejection) {
+    ensureCapacity(rejection.symbol().length());
+    ClientOrderId id = rejection.clientOrderId();
+    UnlistedRequestEncoder encoder =
+        new UnlistedRequestEncoder()
+            .wrapAndApplyHeader(buffer, 0, header)
+            .queryId(queryId)
+            .clientOrderNumber(id.getNumber())
+            .transactTime(rejection.transactTimeUs())
+            .firm(rejection.firm())
+            .instrumentId(rejection.instrumentId())
+            .tradingDay(rejection.tradingDay())
+            .putClientOrderText(id.getTextBytes(), 0, id.getTextLength())
+            .symbol(rejection.symbol());
     appendMessage(writer, encoder.limit());
   }
 

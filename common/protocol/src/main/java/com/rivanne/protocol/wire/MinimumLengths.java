@@ -16,6 +16,7 @@ import com.rivanne.protocol.sbe.SessionErrorDecoder;
 import com.rivanne.protocol.sbe.SubscribeDecoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataDecoder;
 import com.rivanne.protocol.sbe.SwapCheckpointDecoder;
+import com.rivanne.protocol.sbe.UnlistedRequestDecoder;
 
 /**
  * The shortest blocks that a peer may send. The literals are the lengths in schema version 0 and
@@ -54,6 +55,7 @@ final class MinimumLengths {
       case SWAP_CHECKPOINT -> original ? 8 : SwapCheckpointDecoder.BLOCK_LENGTH;
       case CHECKPOINT -> original ? 9 : CheckpointDecoder.BLOCK_LENGTH;
       case CLUSTER_IDENTITY -> ClusterIdentityDecoder.BLOCK_LENGTH;
+      case UNLISTED_REQUEST -> UnlistedRequestDecoder.BLOCK_LENGTH;
       case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }

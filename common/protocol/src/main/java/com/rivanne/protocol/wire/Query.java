@@ -3,6 +3,7 @@ package com.rivanne.protocol.wire;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param detailSequence if positive, each match has its {@link OrderDetails} just before the report
  *     with this sequence
  * @param listPosition if not null, the query has no ID, and asks for the next page of live orders
+ * @param rejection if not null, the query is one of {@link #forRejection}
  */
 public record Query(
     long queryId,
@@ -19,7 +21,8 @@ public record Query(
     long orderId,
     ClientOrderId clientOrderId,
     long detailSequence,
-    @Nullable ListPosition listPosition) {
+    @Nullable ListPosition listPosition,
+    @Nullable ReferenceRejection rejection) {
   public static final int ANY_INSTRUMENT = -1;
 
   /** With an order ID only: matches the order if the credential may act for its firm. */
@@ -31,6 +34,17 @@ public record Query(
   public Query(
       long queryId, int firm, int instrumentId, long orderId, ClientOrderId clientOrderId) {
     this(queryId, firm, instrumentId, orderId, clientOrderId, NO_DETAILS, null);
+  }
+
+  public Query(
+      long queryId,
+      int firm,
+      int instrumentId,
+      long orderId,
+      ClientOrderId clientOrderId,
+      long detailSequence,
+      @Nullable ListPosition listPosition) {
+    this(queryId, firm, instrumentId, orderId, clientOrderId, detailSequence, listPosition, null);
   }
 
   public static Query forList(int firm, int instrumentId, ListPosition position) {
@@ -46,6 +60,19 @@ public record Query(
   public static Query forListingBarrier(int shard) {
     long orderId = OrderIds.createOrderId(shard, OrderIds.getReportSequence(Long.MAX_VALUE));
     return new Query(0, ANY_FIRM, ANY_INSTRUMENT, orderId, new ClientOrderId());
+  }
+
+  /**
+   * Returns a {@link #forListingBarrier} of shard 0 that also stores {@code rejection}, unless its
+   * instrument is listed. The reason of the result is {@link Reason#UNKNOWN_INSTRUMENT} if it is
+   * stored, {@link Reason#NONE} if the instrument is listed, and {@link Reason#RATE_LIMITED} if the
+   * shard stores no more today. After any other refusal it is not stored, and after {@link
+   * Reason#TIMEOUT} it may be.
+   */
+  public static Query forRejection(ReferenceRejection rejection) {
+    long orderId = forListingBarrier(0).orderId();
+    return new Query(
+        0, ANY_FIRM, ANY_INSTRUMENT, orderId, new ClientOrderId(), NO_DETAILS, null, rejection);
   }
 
   /**
@@ -66,8 +93,13 @@ public record Query(
     return new Query(0, firm, instrumentId, OrderIds.NONE, clientOrderId, LATEST, null);
   }
 
+  /** Returns whether an answer with {@code reason} ends the attempts of this query. */
+  public boolean isFinishedBy(Reason reason) {
+    return reason.endsRetries() || (rejection != null && reason == Reason.RATE_LIMITED);
+  }
+
   public Query withQueryId(long value) {
     return new Query(
-        value, firm, instrumentId, orderId, clientOrderId, detailSequence, listPosition);
+        value, firm, instrumentId, orderId, clientOrderId, detailSequence, listPosition, rejection);
   }
 }

@@ -20,6 +20,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
@@ -244,7 +245,6 @@ class MessageCodecTest {
     var logon = new Logon("token", -5, 6, 7);
     var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
     var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true, true);
-    var query = new Query(1, 2, Query.ANY_INSTRUMENT, 0, ClientOrderId.of("q"));
     var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30, 2);
     var details =
         new OrderDetails(
@@ -304,10 +304,22 @@ class MessageCodecTest {
       case SWAP_CHECKPOINT -> new Sample(SWAP, writer -> encoder.writeSwapCheckpoint(writer, SWAP));
       case CHECKPOINT ->
           new Sample(CHECKPOINT, writer -> encoder.writeCheckpoint(writer, CHECKPOINT));
-      case QUERY -> new Sample(query, writer -> encoder.writeQuery(writer, query));
+      case QUERY, UNLISTED_REQUEST -> createQuerySample(type);
       case QUERY_RESULT ->
           new Sample(queryResult, writer -> encoder.writeQueryResult(writer, queryResult));
     };
+  }
+
+  private Sample createQuerySample(MessageType type) {
+    ClientOrderId id = ClientOrderId.of("q");
+    var rejection =
+        new ReferenceRejection(
+            Reason.UNKNOWN_INSTRUMENT, 1, ReferenceRejection.BY_SYMBOL, "NEW", id, 2, 3);
+    Query query =
+        type == MessageType.QUERY
+            ? new Query(1, 2, Query.ANY_INSTRUMENT, 0, id)
+            : Query.forRejection(rejection).withQueryId(4);
+    return new Sample(query, writer -> encoder.writeQuery(writer, query));
   }
 
   private static Sample createPackedSample(
@@ -350,6 +362,7 @@ class MessageCodecTest {
     return switch (type) {
       case LOGON -> decoder.readLogon();
       case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
+      case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
       case CLUSTER_IDENTITY -> decoder.readClusterId();
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();

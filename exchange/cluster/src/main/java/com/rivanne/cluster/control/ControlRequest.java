@@ -11,15 +11,25 @@ import org.jspecify.annotations.Nullable;
  * @param expectedRevision the command has no effect at any other {@link ShardControls#revision}, so
  *     a delayed copy cannot undo a later command
  * @param command null for a linearizable read
+ * @param rejectionIndex unless {@link #NO_REJECTIONS}, the read asks for the {@link
+ *     ControlResponse.RejectionPage} that starts at this index
  */
-public record ControlRequest(int shard, long expectedRevision, @Nullable ShardCommand command) {
-  private static final int VERSION = 1;
+public record ControlRequest(
+    int shard, long expectedRevision, int rejectionIndex, @Nullable ShardCommand command) {
+  public static final int NO_REJECTIONS = -1;
+
+  private static final int VERSION = 2;
+
+  public ControlRequest(int shard, long expectedRevision, @Nullable ShardCommand command) {
+    this(shard, expectedRevision, NO_REJECTIONS, command);
+  }
 
   public static ControlRequest readFrom(ByteReader frame) {
     FormatVersions.checkVersion(frame, VERSION, "control protocol");
     return new ControlRequest(
         frame.readVarInt(),
         frame.readVarLong(),
+        frame.readVarInt() - 1,
         frame.hasRemaining() ? ShardCommand.readFrom(frame) : null);
   }
 
@@ -27,6 +37,7 @@ public record ControlRequest(int shard, long expectedRevision, @Nullable ShardCo
     frame.writeByte(VERSION);
     frame.writeVarInt(shard);
     frame.writeVarLong(expectedRevision);
+    frame.writeVarInt(rejectionIndex + 1);
     if (command != null) {
       command.writeTo(frame);
     }

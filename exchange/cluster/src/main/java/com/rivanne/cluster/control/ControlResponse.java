@@ -3,6 +3,8 @@ package com.rivanne.cluster.control;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.ReferenceRejection;
 import java.util.List;
 
 /** The answer to a {@link ControlRequest}, in the version of that request. */
@@ -10,14 +12,20 @@ public sealed interface ControlResponse {
   void writeTo(ByteWriter frame);
 
   static ControlResponse readFrom(ByteReader frame) {
-    return frame.readBoolean()
-        ? new Outcome(
-            frame.readBoolean(),
-            frame.readVarInt(),
-            ShardListing.readFrom(frame),
-            ShardControls.readFrom(frame),
-            ListCodec.readList(frame, InstrumentBand::readFrom))
-        : new Refusal(frame.readString());
+    int type = frame.readByte();
+    return switch (type) {
+      case Refusal.TYPE -> new Refusal(frame.readString());
+      case Outcome.TYPE ->
+          new Outcome(
+              frame.readBoolean(),
+              frame.readVarInt(),
+              ShardListing.readFrom(frame),
+              ShardControls.readFrom(frame),
+              ListCodec.readList(frame, InstrumentBand::readFrom));
+      case RejectionPage.TYPE ->
+          new RejectionPage(ListCodec.readList(frame, ReferenceRejection::readFrom));
+      default -> throw new MalformedDataException("unknown control response type " + type);
+    };
   }
 
   /**
@@ -34,9 +42,11 @@ public sealed interface ControlResponse {
       ShardControls controls,
       List<InstrumentBand> bands)
       implements ControlResponse {
+    static final int TYPE = 1;
+
     @Override
     public void writeTo(ByteWriter frame) {
-      frame.writeBoolean(true);
+      frame.writeByte(TYPE);
       frame.writeBoolean(applied);
       frame.writeVarInt(cancelledOrderCount);
       listing.writeTo(frame);
@@ -45,11 +55,27 @@ public sealed interface ControlResponse {
     }
   }
 
-  /** The replica cannot answer. A command may still commit. */
-  record Refusal(String reason) implements ControlResponse {
+  /** Consecutive rejections, in the order in which the shard stored them. Empty at the end. */
+  record RejectionPage(List<ReferenceRejection> rejections) implements ControlResponse {
+    /** Keeps a page, and a command with its rejections, below 1 MiB. */
+    public static final int MAX_COUNT = 4_096;
+
+    static final int TYPE = 2;
+
     @Override
     public void writeTo(ByteWriter frame) {
-      frame.writeBoolean(false);
+      frame.writeByte(TYPE);
+      ListCodec.writeList(frame, rejections, ReferenceRejection::writeTo);
+    }
+  }
+
+  /** The replica cannot answer. A command may still commit. */
+  record Refusal(String reason) implements ControlResponse {
+    static final int TYPE = 0;
+
+    @Override
+    public void writeTo(ByteWriter frame) {
+      frame.writeByte(TYPE);
       frame.writeString(reason);
     }
   }

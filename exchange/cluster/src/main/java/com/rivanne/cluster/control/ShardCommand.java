@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.ReferenceRejection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public sealed interface ShardCommand {
                 ListCodec.readList(reader, ByteReader::readVarInt), PriceBand.readNullable(reader));
         case RevokeTokens.TYPE ->
             new RevokeTokens(ListCodec.readList(reader, ByteReader::readLong), reader.readString());
+        case ImportRejections.TYPE ->
+            new ImportRejections(ListCodec.readList(reader, ReferenceRejection::readFrom));
         default -> throw new MalformedDataException("unknown shard command type " + type);
       };
     } catch (IllegalArgumentException e) {
@@ -103,6 +106,25 @@ public sealed interface ShardCommand {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       ListCodec.writeList(writer, ownerIds, (id, target) -> target.writeLong(id));
+    }
+  }
+
+  /**
+   * Gives the shard the rejections that shard 0 has stored for instruments before they were listed.
+   * It must precede the {@link ExtendListing} that opens them.
+   */
+  record ImportRejections(List<ReferenceRejection> rejections) implements ShardCommand {
+    static final int TYPE = 8;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      ListCodec.writeList(writer, rejections, ReferenceRejection::writeTo);
+    }
+
+    @Override
+    public String toString() {
+      return "ImportRejections[count=" + rejections.size() + "]";
     }
   }
 

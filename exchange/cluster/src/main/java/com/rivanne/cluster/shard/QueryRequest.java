@@ -3,6 +3,7 @@ package com.rivanne.cluster.shard;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.Connection;
@@ -19,7 +20,8 @@ public record QueryRequest(int shard, Query query) {
             frame.readVarLong(),
             new ClientOrderId().readFrom(frame),
             frame.readVarLong(),
-            ListPosition.readNullable(frame)));
+            ListPosition.readNullable(frame),
+            frame.readBoolean() ? ReferenceRejection.readFrom(frame) : null));
   }
 
   public void send(Connection connection) {
@@ -32,6 +34,10 @@ public record QueryRequest(int shard, Query query) {
     query.clientOrderId().writeTo(frame);
     frame.writeVarLong(query.detailSequence());
     ListPosition.writeNullable(frame, query.listPosition());
+    frame.writeBoolean(query.rejection() != null);
+    if (query.rejection() != null) {
+      query.rejection().writeTo(frame);
+    }
     connection.endFrame();
   }
 }

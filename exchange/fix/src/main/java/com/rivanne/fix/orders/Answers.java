@@ -74,6 +74,13 @@ public final class Answers {
     return createRejection(request, reason, describeRefusal(reason), null);
   }
 
+  /** Refuses a request for a symbol that has no live order as far as this gateway knows. */
+  static Message createUnlistedRefusal(FixRequest request, Reason reason) {
+    return request.getType().equals(MsgType.ORDER_SINGLE) && !request.isPossibleDuplicate()
+        ? createOrderRefusal(request, reason)
+        : createBusinessRefusal(request, reason);
+  }
+
   /** Returns the answer to an attempt whose result is not final. It states no order's status. */
   static Message createBusinessRefusal(FixRequest request, Reason reason) {
     if (request.isPossibleDuplicate() && !request.isStatusRequest()) {

@@ -99,9 +99,7 @@ final class DirectAnswers {
 
   /** Returns whether no shard stores this rejection, and its cause can begin or end at any time. */
   static boolean isProvisional(Reason reason) {
-    return reason == Reason.NOT_AUTHORIZED
-        || reason == Reason.UNKNOWN_INSTRUMENT
-        || reason == Reason.UNKNOWN_FIRM;
+    return reason == Reason.NOT_AUTHORIZED;
   }
 
   /** Call before an answer with {@code reason}, which a resend must not undo. */

@@ -11,7 +11,6 @@ import java.util.function.IntFunction;
 import quickfix.Message;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassStatusReqType;
-import quickfix.field.MsgType;
 import quickfix.field.Symbol;
 
 /**
@@ -81,9 +80,7 @@ public final class ListingBarrier {
   }
 
   public Message createRefusal(FixRequest request) {
-    return request.getType().equals(MsgType.ORDER_SINGLE) && !request.isPossibleDuplicate()
-        ? Answers.createOrderRefusal(request, queryReason)
-        : Answers.createBusinessRefusal(request, queryReason);
+    return Answers.createUnlistedRefusal(request, queryReason);
   }
 
   /** A placeholder such as NA can be a symbol, except in a request for all orders. */

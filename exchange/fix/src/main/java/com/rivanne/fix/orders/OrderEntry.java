@@ -16,6 +16,7 @@ import com.rivanne.protocol.Action;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ public final class OrderEntry {
   private final RequestTracker tracker;
   private final OrderRequests orders;
   private final MassCancels massCancels;
+  private final UnlistedSymbols unlistedSymbols;
   // A request that waits for a lookup delays the later ones of its shard.
   private final ShardQueues submissions;
   private long belowLimitAtNs;
@@ -82,6 +84,7 @@ public final class OrderEntry {
     tracker = new RequestTracker(context, lookup, sequencer, answers);
     orders = new OrderRequests(context, submissions, days, tracker, lookup, answers);
     massCancels = new MassCancels(context, submissions, days, answers, sequencer);
+    unlistedSymbols = new UnlistedSymbols(client, answers);
     relay.setGate(tracker);
   }
 
@@ -145,18 +148,42 @@ public final class OrderEntry {
         default -> throw new UnsupportedMessageType();
       }
     } catch (InvalidFieldException e) {
-      // Another connection may have had other firms, or a later listing.
-      boolean mayHaveExecuted =
-          request.isPossibleDuplicate()
-              && !request.isStatusRequest()
-              && DirectAnswers.isProvisional(e.getReason());
-      answers.recordIfProvisional(request, e.getReason());
-      answers.sendNow(
-          request,
-          mayHaveExecuted
-              ? Answers.createUnknownOutcome(request, e.getText())
-              : Answers.createRejection(request, e.getReason(), e.getText(), null));
+      if (e.getReason() == Reason.UNKNOWN_INSTRUMENT && !request.isStatusRequest()) {
+        rejectUnlistedSymbol(request, message, e);
+      } else {
+        rejectRequest(request, e);
+      }
     }
+  }
+
+  private void rejectUnlistedSymbol(
+      FixRequest request, Message message, InvalidFieldException cause) throws FieldNotFound {
+    try {
+      ReferenceRejection rejection = parser.parseUnlistedRequest(message);
+      if (rejection == null) {
+        rejectRequest(request, cause);
+      } else if (getPendingWeight() >= MAX_PENDING_REQUESTS) {
+        answers.refuseAsBusy(request);
+      } else {
+        unlistedSymbols.rejectRequest(request, rejection);
+      }
+    } catch (InvalidFieldException e) {
+      rejectRequest(request, e);
+    }
+  }
+
+  private void rejectRequest(FixRequest request, InvalidFieldException cause) {
+    // Another connection may have had other firms.
+    boolean mayHaveExecuted =
+        request.isPossibleDuplicate()
+            && !request.isStatusRequest()
+            && DirectAnswers.isProvisional(cause.getReason());
+    answers.recordIfProvisional(request, cause.getReason());
+    answers.sendNow(
+        request,
+        mayHaveExecuted
+            ? Answers.createUnknownOutcome(request, cause.getText())
+            : Answers.createRejection(request, cause.getReason(), cause.getText(), null));
   }
 
   /** Call while reports are flowing. */

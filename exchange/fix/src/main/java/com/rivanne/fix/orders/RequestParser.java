@@ -16,6 +16,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
@@ -95,6 +96,23 @@ final class RequestParser {
       parseTerms(message, request);
     }
     return RequestDate.parseFields(message).applyTo(request.clearIgnoredFields());
+  }
+
+  /**
+   * Returns the rejection of a request whose symbol is unlisted, or null if no addition can make
+   * its symbol and ClOrdID valid.
+   */
+  @Nullable ReferenceRejection parseUnlistedRequest(Message message)
+      throws FieldNotFound, InvalidFieldException {
+    String id = Fields.getText(message, ClOrdID.FIELD, "");
+    if (!ClientOrderId.isValid(id)) {
+      return null;
+    }
+    OrderRequest request = new OrderRequest().setFirm(parseFirm(message));
+    request.getClientOrderId().setText(id);
+    return ReferenceRejection.forUnlistedInstrument(
+        RequestDate.parseFields(message).applyTo(request),
+        Fields.getText(message, Symbol.FIELD, ""));
   }
 
   MassCancel parseMassCancel(Message message) throws FieldNotFound, InvalidFieldException {

@@ -1,6 +1,5 @@
 package com.rivanne.gateway.dispatch;
 
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -18,6 +17,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
@@ -32,8 +32,10 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes, authorizes and dispatches the messages of all clients of one loop. Loop-owned. */
 public final class SessionProtocol {
@@ -51,6 +53,7 @@ public final class SessionProtocol {
   private final SessionRegistry registry;
   private final ShardRouter router;
   private final OrderPermits permits;
+  private final ReferenceChecker references;
   private final MessageDecoder decoder = new MessageDecoder();
   private final RequestRecord requestRecord = new RequestRecord();
 
@@ -59,6 +62,7 @@ public final class SessionProtocol {
     this.registry = registry;
     this.router = router;
     permits = new OrderPermits(context.throttle(), context.loop());
+    references = new ReferenceChecker(context, router.getQueries());
     context.listing().setListener(this::announceGrowth);
     context.listing().setDayListener(this::announceTradingDay);
   }
@@ -175,6 +179,7 @@ public final class SessionProtocol {
           case SUBSCRIBE_MARKET_DATA ->
               handleSubscribeMarketData(decoder.readSubscribeMarketData());
           case QUERY -> handleQuery(decoder.readQuery());
+          case UNLISTED_REQUEST -> handleUnlistedRequest(decoder.readUnlistedRequest());
           case SWAP_CHECKPOINT -> {
             hasReadPositions = true;
             session.pinToLoop();
@@ -318,26 +323,47 @@ public final class SessionProtocol {
       long sequence = decoder.readRequest(request);
       boolean requiresPredecessor = decoder.isPredecessorRequired();
       int shard = context.referenceData().findShard(request);
-      if (shard < 0 || isUnlistedFirm(request.getFirm())) {
-        routeAfterConfirmation(new OrderRequest().copyFrom(request), sequence, requiresPredecessor);
+      if (shard < 0) {
+        routeUnlistedRequest(new OrderRequest().copyFrom(request), sequence, requiresPredecessor);
       } else {
         routeRequest(shard, sequence, requiresPredecessor);
       }
     }
 
-    /** A gateway with a later listing may have forwarded an earlier attempt of {@code request}. */
-    private void routeAfterConfirmation(
+    private void routeUnlistedRequest(
         OrderRequest request, long sequence, boolean requiresPredecessor) {
-      confirmListing(
+      rejectIfUnlisted(
+          request.getFirm(),
+          ReferenceRejection.forUnlistedInstrument(request, null),
           reason -> {
-            int shard = context.referenceData().findShard(request);
             if (reason == Reason.NONE) {
               requestRecord.getRequest().copyFrom(request);
-              routeRequest(shard, sequence, requiresPredecessor);
+              routeRequest(
+                  context.referenceData().findShard(request), sequence, requiresPredecessor);
             } else {
-              refuseRequest(shard < 0 ? NO_SHARD : shard, sequence, reason);
+              refuseRequest(NO_SHARD, sequence, reason);
             }
           });
+    }
+
+    private void handleUnlistedRequest(Query query) {
+      session.chargeWork(1);
+      ReferenceRejection rejection = Objects.requireNonNull(query.rejection());
+      rejectIfUnlisted(rejection.firm(), rejection, reason -> refuseQuery(query, reason));
+    }
+
+    private void rejectIfUnlisted(
+        int firm, @Nullable ReferenceRejection rejection, Consumer<Reason> callback) {
+      Reason refusal = authorizeRequest(firm);
+      if (refusal == Reason.NONE) {
+        references.rejectIfUnlisted(session, rejection, callback);
+      } else {
+        callback.accept(refusal);
+      }
+    }
+
+    private Reason authorizeRequest(int firm) {
+      return readOnly ? Reason.NOT_AUTHORIZED : ReferenceChecker.authorizeFirm(session, firm);
     }
 
     private void confirmListing(Consumer<Reason> callback) {
@@ -354,17 +380,7 @@ public final class SessionProtocol {
 
     private void routeRequest(int shard, long sequence, boolean requiresPredecessor) {
       OrderRequest request = requestRecord.getRequest();
-      if (shard < 0) {
-        refuseRequest(NO_SHARD, sequence, Reason.UNKNOWN_INSTRUMENT);
-        return;
-      }
-      Reason refusal = readOnly ? Reason.NOT_AUTHORIZED : authorizeFirm(request.getFirm());
-      if (refusal == Reason.UNKNOWN_FIRM
-          && isUnlistedFirm(request.getFirm())
-          && request.getFirm() <= ClusterConfig.MAX_FIRM_COUNT) {
-        // The firm can be added. The shard's rejection advances the stream past earlier attempts.
-        refusal = Reason.NONE;
-      }
+      Reason refusal = authorizeRequest(request.getFirm());
       if (refusal == Reason.NONE && !permits.tryAdmitRequest(shard, request)) {
         refusal = Reason.RATE_LIMITED;
       }
@@ -500,10 +516,9 @@ public final class SessionProtocol {
     }
 
     private Reason authorizeFirm(int firm) {
-      if (firm < 1 || firm > context.listing().getFirmCount()) {
-        return Reason.UNKNOWN_FIRM;
-      }
-      return session.getPermittedFirms().contains(firm) ? Reason.NONE : Reason.NOT_AUTHORIZED;
+      return isUnlistedFirm(firm)
+          ? Reason.UNKNOWN_FIRM
+          : ReferenceChecker.authorizeFirm(session, firm);
     }
   }
 }

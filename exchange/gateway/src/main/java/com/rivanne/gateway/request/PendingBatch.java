@@ -130,7 +130,7 @@ final class PendingBatch {
     senders[offset] = ANSWERED;
     Reason sentReason = reason;
     if (reason != Reason.NONE) {
-      sentReason = possiblyApplied && !reason.resolvesEarlierAttempt() ? Reason.TIMEOUT : reason;
+      sentReason = possiblyApplied && !reason.endsRetries() ? Reason.TIMEOUT : reason;
       context.activity().recordRefusal(sentReason);
     }
     AnswerBuffers buffers = sessions.getBuffers();

@@ -11,6 +11,7 @@ import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
@@ -77,6 +78,17 @@ public final class QueryRouter {
     }
   }
 
+  /** Calls {@code callback} once, with the reason that {@link Query#forRejection} describes. */
+  public void storeRejection(
+      Session session, ReferenceRejection rejection, Consumer<Reason> callback) {
+    Reason refusal =
+        offerQuery(
+            session, Query.forRejection(rejection), result -> callback.accept(result.reason()));
+    if (refusal != Reason.NONE) {
+      callback.accept(refusal);
+    }
+  }
+
   private Reason offerQuery(Session session, Query query, Consumer<QueryResult> callback) {
     int heldCount = session.getUsage().getShardQueryCount();
     // A few flooding credentials leave no free capacity, so each credential's first query passes.
@@ -106,7 +118,7 @@ public final class QueryRouter {
   public void onTick() {
     for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
       if (++pending.ageTicks >= TIMEOUT_TICKS) {
-        pending.finishQuery(Reason.TIMEOUT);
+        pending.failQuery(Reason.TIMEOUT);
       } else if (pending.forwarded) {
         pending.sendRequests();
       }
@@ -150,6 +162,7 @@ public final class QueryRouter {
     private @Nullable ListPosition listPosition;
     private int ageTicks;
     private boolean forwarded;
+    private boolean sent;
 
     PendingQuery(Session session, Query original, long queryId, Consumer<QueryResult> callback) {
       this.session = session;
@@ -174,7 +187,7 @@ public final class QueryRouter {
       if (queriedGenerations.keySet().stream()
           .map(leaders::get)
           .anyMatch(LeaderTracker::isUnavailable)) {
-        finishQuery(Reason.NO_LEADER);
+        failQuery(Reason.NO_LEADER);
         return;
       }
       for (Map.Entry<Integer, Integer> entry : queriedGenerations.entrySet()) {
@@ -183,6 +196,7 @@ public final class QueryRouter {
         Connection connection = leader.getConnection();
         if (connection != null && entry.getValue() != leader.getGeneration()) {
           entry.setValue(leader.getGeneration());
+          sent = true;
           new QueryRequest(entry.getKey(), query).send(connection);
         }
       }
@@ -191,7 +205,7 @@ public final class QueryRouter {
 
     void addResponse(QueryResponse response) {
       Reason reason = response.result().reason();
-      if (reason == Reason.TRADING_DAY_ARCHIVED || reason == QueryResult.TOO_MANY_MATCHES) {
+      if (reason != Reason.NONE && query.isFinishedBy(reason)) {
         finishQuery(reason);
       } else if (reason != Reason.NONE) {
         queriedGenerations.replace(response.shard(), NOT_SENT);
@@ -220,6 +234,15 @@ public final class QueryRouter {
       matchBytes += byteCount;
       matches.addAll(result.matches());
       return true;
+    }
+
+    /** A rejection that has reached a shard may be stored, and one that has not is refused. */
+    void failQuery(Reason reason) {
+      if (query.rejection() == null) {
+        finishQuery(reason);
+      } else {
+        finishQuery(sent ? Reason.TIMEOUT : Reason.NO_LEADER);
+      }
     }
 
     void finishQuery(Reason reason) {

@@ -76,7 +76,8 @@ public final class CommandProposer {
       ControlService.sendResponse(requester, new Refusal("the shard is not configured yet"));
     } else if (command == null) {
       replica.confirmRead(
-          confirmed -> ControlService.sendResponse(requester, readControls(confirmed)));
+          confirmed ->
+              ControlService.sendResponse(requester, confirmed ? readState(request) : NOT_LEADER));
     } else if (commandsByLogIndex.size() + requestersAwaitingFence.size() >= MAX_PENDING_COMMANDS) {
       ControlService.sendResponse(
           requester, new Refusal(MAX_PENDING_COMMANDS + " commands are pending already"));
@@ -99,8 +100,10 @@ public final class CommandProposer {
     };
   }
 
-  private ControlResponse readControls(boolean confirmed) {
-    return confirmed ? state.getCommands().describeState() : NOT_LEADER;
+  private ControlResponse readState(ControlRequest request) {
+    return request.rejectionIndex() == ControlRequest.NO_REJECTIONS
+        ? state.getCommands().describeState()
+        : state.getReferenceRejections().readPage(request.rejectionIndex());
   }
 
   private void proposeEntry(Requester requester, long expectedRevision, ShardCommand command) {

@@ -7,6 +7,7 @@ import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Host;
@@ -65,7 +66,7 @@ public final class ControlService {
 
   /** A listing cannot be withdrawn, and one with such an instrument would stop every gateway. */
   private void checkInstrument(InstrumentConfig instrument) {
-    if (instrument.shard() >= shardCount || !InstrumentConfig.isValidSymbol(instrument.symbol())) {
+    if (instrument.shard() >= shardCount || !Instrument.isValidSymbol(instrument.symbol())) {
       throw new MalformedDataException("invalid " + instrument + " for shardCount " + shardCount);
     }
   }

@@ -179,6 +179,7 @@ final class ShardLeader {
     feeds.flushFeeds();
     marketPublisher.flushFeeds();
     checkpoints.answerSwaps(index);
+    reads.onEntryApplied(index);
     return applied;
   }
 

@@ -5,11 +5,13 @@ import com.rivanne.cluster.shard.QueryResponse;
 import com.rivanne.matching.ShardState;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Serves a leader's order queries. Owned by the shard's event loop. */
 final class ShardReads {
@@ -18,6 +20,7 @@ final class ShardReads {
   private final Executor connectionLoop;
   private final Replica replica;
   private final ShardState state;
+  private final RejectionProposer rejections;
   private int pendingQueryCount;
   private boolean stopped;
 
@@ -25,6 +28,7 @@ final class ShardReads {
     this.connectionLoop = connectionLoop;
     this.replica = replica;
     this.state = state;
+    rejections = new RejectionProposer(replica, state.getUnlistedInstruments());
   }
 
   static void refuseQuery(Connection connection, QueryRequest request, Reason reason) {
@@ -54,6 +58,10 @@ final class ShardReads {
         });
   }
 
+  void onEntryApplied(long index) {
+    rejections.onEntryApplied(index);
+  }
+
   /** Pending reads may now finish on another event loop than the one that owns the connections. */
   void stop() {
     stopped = true;
@@ -73,6 +81,20 @@ final class ShardReads {
   }
 
   private void runQuery(Connection connection, QueryRequest request) {
+    ReferenceRejection rejection = request.query().rejection();
+    if (rejection != null) {
+      Consumer<Reason> sender =
+          reason -> {
+            pendingQueryCount--;
+            sendAnswer(() -> refuseQuery(connection, request, reason));
+          };
+      if (stopped) {
+        sender.accept(Reason.NO_LEADER);
+      } else {
+        rejections.decideRejection(rejection, sender);
+      }
+      return;
+    }
     if (request.query().listPosition() != null) {
       state
           .getQueries()

@@ -5,6 +5,7 @@ import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
+import com.rivanne.cluster.control.ControlResponse.RejectionPage;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.operator.GroupCaller;
@@ -46,6 +47,11 @@ public final class ControlClient {
     return readControls().thenCompose(controls -> submitFrom(controls.revision(), command));
   }
 
+  /** Returns a page that reflects every command that was completed before this call. */
+  CompletableFuture<RejectionPage> readRejections(int firstIndex) {
+    return sendRequest(new ControlRequest(shard, 0, firstIndex, null), RejectionPage.class);
+  }
+
   private CompletableFuture<Outcome> submitFrom(long revision, ShardCommand command) {
     return sendRequest(new ControlRequest(shard, revision, command))
         .thenCompose(
@@ -56,18 +62,23 @@ public final class ControlClient {
   }
 
   private CompletableFuture<Outcome> sendRequest(ControlRequest request) {
-    return caller
-        .sendRequest(
-            request::writeTo,
-            frame ->
-                switch (ControlResponse.readFrom(frame)) {
-                  case Outcome outcome -> outcome;
-                  case Refusal refusal -> throw new UnusableResponseException(refusal.reason());
-                })
+    return sendRequest(request, Outcome.class)
         .thenApply(
             outcome -> {
               session.addListing(outcome.listing());
               return outcome;
             });
+  }
+
+  private <T> CompletableFuture<T> sendRequest(ControlRequest request, Class<T> responseType) {
+    return caller.sendRequest(
+        request::writeTo,
+        frame -> {
+          ControlResponse response = ControlResponse.readFrom(frame);
+          if (response instanceof Refusal refusal) {
+            throw new UnusableResponseException(refusal.reason());
+          }
+          return responseType.cast(response);
+        });
   }
 }

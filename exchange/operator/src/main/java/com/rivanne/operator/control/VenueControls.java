@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -145,7 +146,17 @@ public final class VenueControls {
     // The log of shard 0 decides between concurrent calls, which would assign the same IDs.
     return submitListing(IntStream.of(0), listing, false)
         .thenCompose(_ -> submitListing(streamShards().skip(1), listing, false))
+        .thenCompose(_ -> readStates())
+        .thenCompose(answers -> transferRejections(listing, answers.requireAll(REPEAT_ADVICE)))
         .thenCompose(_ -> submitListing(streamShards(), listing, true));
+  }
+
+  private CompletableFuture<Void> transferRejections(Listing listing, Collection<Outcome> shards) {
+    Set<InstrumentConfig> opened = new HashSet<>();
+    shards.forEach(shard -> opened.addAll(shard.listing().openInstruments()));
+    List<InstrumentConfig> unopened =
+        listing.instruments().stream().filter(instrument -> !opened.contains(instrument)).toList();
+    return new RejectionTransfer(clients, unopened).copyRejections();
   }
 
   private static Listing findLatestListing(Collection<ShardControls> shards) {

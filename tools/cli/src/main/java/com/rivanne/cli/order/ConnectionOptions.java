@@ -41,8 +41,12 @@ final class ConnectionOptions {
             ? credentialFile
             : directory.requireCluster().getOperatorCredentialFile();
     try {
-      return RivanneClient.connect(ClientCredential.load(file), options.withRequestTimeout(timeout))
-          .join();
+      RivanneClient client =
+          RivanneClient.connect(ClientCredential.load(file), options.withRequestTimeout(timeout))
+              .join();
+      // The client's thread resolves a symbol that is added while its request waits.
+      client.setSymbolResolver(new CachingSymbolResolver()::resolveSymbol);
+      return client;
     } catch (CompletionException exception) {
       throw exception.getCause() instanceof ClientException cause ? cause : exception;
     }

@@ -29,8 +29,13 @@ final class ListingChecks {
    * request for {@code symbol}.
    */
   static Reason tryConfirmSymbol(RivanneClient client, String symbol) {
+    return awaitReason(() -> confirmSymbols(client, List.of(symbol)));
+  }
+
+  /** Returns {@link Reason#NONE} if the blocking {@code query} succeeds, or else why it failed. */
+  static Reason awaitReason(Runnable query) {
     try {
-      confirmSymbols(client, List.of(symbol));
+      query.run();
       return Reason.NONE;
     } catch (CompletionException exception) {
       return exception.getCause() instanceof ClientException cause

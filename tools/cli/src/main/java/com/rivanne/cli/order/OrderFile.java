@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** An order file that can be read more than once: first to validate it, and then to send it. */
@@ -72,8 +73,7 @@ final class OrderFile {
   /** Passes each row to its consumer in file order. */
   void readRequests(Consumer<Request> consumer, Consumer<MassCancel> massCancelConsumer)
       throws IOException {
-    try (CsvReader reader =
-        CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, ignoredColumns)) {
+    try (CsvReader reader = openReader()) {
       var fields = new RowFields(reader);
       while (reader.readRow()) {
         Action action = reader.getEnum("action", Action.class);
@@ -87,6 +87,26 @@ final class OrderFile {
         }
       }
     }
+  }
+
+  /**
+   * Throws {@link InputException} at the first row with one of {@code symbols} or an unlisted firm.
+   */
+  void refuseUnlistedReferences(Set<String> symbols, int firstUnlistedFirm) throws IOException {
+    try (CsvReader row = openReader()) {
+      while (row.readRow()) {
+        if (symbols.contains(row.getText("instrument").strip())) {
+          throw row.createError("instrument", "is not listed; correct it or run 'instrument add'");
+        }
+        if (parseFirm(row) >= firstUnlistedFirm) {
+          throw row.createError("firm", "is not listed; correct it or run 'firm add'");
+        }
+      }
+    }
+  }
+
+  private CsvReader openReader() throws IOException {
+    return CsvReader.open(file, sourceName, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, ignoredColumns);
   }
 
   /** Refuses a last row that would be another request if its last cell had been longer. */

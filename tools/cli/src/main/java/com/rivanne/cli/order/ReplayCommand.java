@@ -52,10 +52,10 @@ public final class ReplayCommand extends ClusterCommand {
     }
     OrderFile orders = OrderFile.open(file, ignoreOption.getColumns());
     // The first pass sends nothing, so a malformed file has no effect.
-    orders.readRequests(_ -> {}, _ -> {});
+    FileReferences references = new FileReferences(orders);
     Map<ResultStatus, Long> counts;
     try (RowWriter writer = ResultRow.openWriter(format.getFormat(), getOut())) {
-      counts = sendRequests(orders, writer);
+      counts = sendRequests(orders, references, writer);
     }
     StringJoiner summary = new StringJoiner(", ").setEmptyValue("the file has no rows");
     counts.forEach((status, count) -> summary.add(count + " " + status.getLabel()));
@@ -65,10 +65,11 @@ public final class ReplayCommand extends ClusterCommand {
         : ExitCode.FAILURE;
   }
 
-  private Map<ResultStatus, Long> sendRequests(OrderFile orders, RowWriter writer)
-      throws IOException {
+  private Map<ResultStatus, Long> sendRequests(
+      OrderFile orders, FileReferences references, RowWriter writer) throws IOException {
     try (RivanneClient client =
         connection.connectClient(getClusterDirectory(), ReplayPipeline.CLIENT_OPTIONS)) {
+      references.checkListing(client);
       ReplayPipeline pipeline = new ReplayPipeline(client, dayOption, rowsPerSecond, writer);
       orders.readRequests(pipeline::sendRequest, pipeline::sendMassCancel);
       Map<ResultStatus, Long> counts = pipeline.awaitResults();

@@ -62,8 +62,6 @@ final class ReplayPipeline {
     this.dayOption = dayOption;
     tradingDay = dayOption.selectDay(client);
     this.writer = writer;
-    // The client's thread resolves a symbol that is unlisted here, once it has been added.
-    client.setSymbolResolver(new CachingSymbolResolver()::resolveSymbol);
     sendIntervalNs = Math.round(TimeUnit.SECONDS.toNanos(1) / rowsPerSecond);
     allShards = client.getReferenceData().getShardCount();
     unprintedCountByShard = new int[allShards + 1];

@@ -16,6 +16,7 @@ import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.verification.event.Restriction;
+import com.rivanne.verification.recorder.RecordedAdditions;
 import com.rivanne.verification.recorder.RecorderOptions;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +67,10 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
     int firstId = initial.instruments().size();
     List<InstrumentConfig> added =
         IntStream.range(firstId, firstId + count)
-            .mapToObj(id -> new InstrumentConfig(id, "ADDED" + id, 1, id % initial.getShardCount()))
+            .mapToObj(
+                id ->
+                    new InstrumentConfig(
+                        id, RecordedAdditions.getAddedSymbol(id), 1, id % initial.getShardCount()))
             .toList();
     return new VenueControls(session, COMMAND_TIMEOUT)
         .extendListing(_ -> new Listing(initial.firmCount() + count, added));

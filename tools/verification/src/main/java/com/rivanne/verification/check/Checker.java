@@ -55,6 +55,8 @@ public final class Checker {
       case Event.MassCancelled call -> "mass cancel " + call.reason().getStatus().getLabel();
       case Event.DayClosed _ -> "day closed";
       case Event.AdditionUsed use -> "added firm " + use.reason().getStatus().getLabel();
+      case Event.AdditionRaced race ->
+          "order before an addition " + race.reason().getStatus().getLabel();
       case Event.CredentialChanged change -> change.revoked() ? "token revoked" : "token issued";
       case Event.LogonDecided logon -> logon.accepted() ? "token accepted" : "token refused";
       case Event.Sent _ -> "attempt";

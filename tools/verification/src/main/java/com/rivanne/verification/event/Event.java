@@ -60,6 +60,10 @@ public sealed interface Event {
   /** The result of the one order of an added firm and instrument, or of a retry of that order. */
   record AdditionUsed(long timeNs, int firm, Reason reason, long orderId) implements Event {}
 
+  /** The result of any attempt of an order that was first sent before its addition. */
+  record AdditionRaced(long timeNs, Request request, Reason reason, long orderId)
+      implements Event {}
+
   /** A query, with null {@code matches} if it failed. */
   record Queried(long timeNs, long sentNs, OrderQuery query, @Nullable List<OrderState> matches)
       implements Event {}

@@ -3,6 +3,7 @@ package com.rivanne.verification.recorder;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.Request;
+import com.rivanne.client.Result;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.protocol.Side;
 import com.rivanne.verification.event.Event;
@@ -10,13 +11,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /**
  * Adds a firm and an instrument at random times. One client keeps repeating one order of each such
- * pair, through its failovers. Owned by the recorder's event loop.
+ * pair, through its failovers, and the orders that it has sent while an addition was running. Owned
+ * by the recorder's event loop.
  */
-final class RecordedAdditions {
+public final class RecordedAdditions {
+  private static final int RACING_ORDER_COUNT = 4;
   private static final int MAX_PAUSE_MS = 10_000;
   private static final Duration ORDER_INTERVAL = Duration.ofMillis(200);
 
@@ -24,6 +28,7 @@ final class RecordedAdditions {
   private final ClientCredential credential;
   private final Scope scope;
   private final List<Request> orders = new ArrayList<>();
+  private final List<Request> racingOrders = new ArrayList<>();
   private boolean stopped;
   private boolean adding;
 
@@ -31,6 +36,11 @@ final class RecordedAdditions {
     this.context = context;
     this.credential = credential;
     this.scope = scope;
+  }
+
+  /** Returns the symbol that an adder must give the instrument with {@code instrumentId}. */
+  public static String getAddedSymbol(int instrumentId) {
+    return "ADDED" + instrumentId;
   }
 
   void startAdding(int maxCount, IntFunction<CompletableFuture<?>> adder) {
@@ -60,10 +70,40 @@ final class RecordedAdditions {
         () -> {
           adding = !stopped && orders.size() < maxCount;
           if (adding) {
+            sendRacingOrders(client);
             repeatAddition(
                 adder,
                 () -> awaitAddition(client, () -> scheduleAddition(client, maxCount, adder)));
           }
+        });
+  }
+
+  /** Names the firm that is added next, with the next instrument or the last added one. */
+  private void sendRacingOrders(RivanneClient client) {
+    int firm = scope.lastFirm() + orders.size() + 1;
+    int nextId = scope.instruments().getLast().id() + orders.size() + 1;
+    for (int index = 0; index < RACING_ORDER_COUNT; index++) {
+      String symbol = getAddedSymbol(orders.isEmpty() ? nextId : nextId - index % 2);
+      racingOrders.add(Request.createMarketOrder(firm, "race" + index, symbol, Side.BUY, 1));
+      submitRacingOrder(client, racingOrders.getLast());
+    }
+  }
+
+  private void submitRacingOrder(RivanneClient client, Request order) {
+    submitOrder(
+        client,
+        order,
+        (timeNs, result) ->
+            new Event.AdditionRaced(timeNs, order, result.reason(), result.orderId()));
+  }
+
+  private void submitOrder(
+      RivanneClient client, Request order, BiFunction<Long, Result, Event> eventFactory) {
+    context.handleCompletion(
+        client.submitRequest(order),
+        result -> context.recordEvent(timeNs -> eventFactory.apply(timeNs, result)),
+        failure -> {
+          throw new IllegalStateException("submitRequest failed for " + order, failure);
         });
   }
 
@@ -92,16 +132,12 @@ final class RecordedAdditions {
   private void repeatOrder(RivanneClient client) {
     if (!orders.isEmpty()) {
       Request order = context.drawElement(orders);
-      context.handleCompletion(
-          client.submitRequest(order),
-          result ->
-              context.recordEvent(
-                  timeNs ->
-                      new Event.AdditionUsed(
-                          timeNs, order.firm(), result.reason(), result.orderId())),
-          failure -> {
-            throw new IllegalStateException("submitRequest failed for " + order, failure);
-          });
+      submitOrder(
+          client,
+          order,
+          (timeNs, result) ->
+              new Event.AdditionUsed(timeNs, order.firm(), result.reason(), result.orderId()));
+      submitRacingOrder(client, context.drawElement(racingOrders));
     }
     if (!stopped) {
       context.scheduleTask(ORDER_INTERVAL, () -> repeatOrder(client));

@@ -568,6 +568,13 @@ class CheckerTest {
     assertViolated(Promise.DURABILITY);
   }
 
+  @Test
+  void shouldDetectExecutionOfARequestThatWasRejectedBeforeAnAddition() {
+    record.addEvent(now -> new Event.AdditionRaced(now, SELL, Reason.UNKNOWN_INSTRUMENT, 0));
+    record.addEvent(now -> new Event.AdditionRaced(now, SELL, Reason.NONE, 7));
+    assertViolated(Promise.IDEMPOTENCE);
+  }
+
   private void reportUnsettledFill() {
     record.acceptOrder(SELL);
     record.acceptOrder(BUY);
