@@ -135,6 +135,23 @@ class DiskHealthTest {
   }
 
   @Test
+  void shouldApplyOnAFollowerWhoseDiskFillsWhileTheOtherCatchesUp() {
+    cluster.runUntilStable();
+    ListMachine lagging = cluster.machines[1];
+    lagging.suspended = true;
+    cluster.commitValues(2);
+    cluster.runUntilStable();
+
+    cluster.setFreeBytes(1500, 2);
+    cluster.runUntilStable();
+    cluster.commitValues(1);
+    cluster.runUntilStable();
+
+    assertThat(lagging.values).isEmpty();
+    assertThat(cluster.machines[2].values).hasSize(3);
+  }
+
+  @Test
   void shouldDownloadASnapshotOnAFollowerThatLacksSpaceOnceTheLeaderNeedsIt() {
     cluster.setFreeBytes(2400, 2);
     cluster.commitValues(100);

@@ -80,7 +80,7 @@ class DivergenceTest {
   }
 
   private static ReplicaReport createReport(DigestSample confirmed) {
-    return new ReplicaReport(2, 2, confirmed, confirmed, false, false, false, false);
+    return new ReplicaReport(2, 2, confirmed, confirmed, false, false, false);
   }
 
   private List<Integer> findDivergedNodeIds() {

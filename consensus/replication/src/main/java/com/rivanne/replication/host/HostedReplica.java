@@ -222,7 +222,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
    */
   void checkHealth(long loopBacklogBytes) {
     followPlacement();
-    compatibility.checkPeers(workerStalled);
+    compatibility.checkPeers();
     lifecycle.pollTransitions();
     lifecycle.getBackupPin().checkLease();
     snapshotRequests.pollStateMachine();

@@ -28,6 +28,8 @@ public final class CompatibilityMonitor {
   private static final int REPORT_EXPIRY_IN_CHECKS = 10 * CHECKS_PER_REPORT;
   // Voters notice a failover of the consumer at different times.
   private static final int CONSUMER_GRACE_IN_REPORTS = 10;
+  // A voter that trails the commit index by more delays the consumer.
+  private static final int MAX_LAG_IN_REPORTS = 10;
 
   private record PeerSupport(ReplicaReport report, long expiryCheckCount) {}
 
@@ -38,6 +40,8 @@ public final class CompatibilityMonitor {
   private final VoterDisks voterDisks;
   private final int maxClusterVersion;
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
+  // The commit index at each of the last reports.
+  private final long[] recentCommitIndexes = new long[MAX_LAG_IN_REPORTS];
   private long checkCount;
   private long reportsWithoutConsumerMajority;
   // The commit index when this leader last lacked a majority with space. 0 once one has applied it.
@@ -46,7 +50,6 @@ public final class CompatibilityMonitor {
   private long divergedIndex;
   private long proposalTerm;
   private int proposedVersion;
-  private boolean applyStalled;
   private volatile boolean halted;
 
   public CompatibilityMonitor(
@@ -96,9 +99,8 @@ public final class CompatibilityMonitor {
   }
 
   /** Called periodically. */
-  public void checkPeers(boolean workerStalled) {
+  public void checkPeers() {
     StateMachineDriver driver = findDriver();
-    applyStalled = workerStalled && driver != null && driver.getHandle().isSuspended();
     haltIfIncompatible();
     raiseVersion();
     if (driver != null) {
@@ -171,7 +173,6 @@ public final class CompatibilityMonitor {
             confirmed,
             checkLowSpaceVotersNeeded(),
             isConnectedToConsumer(context.nodeId()),
-            applyStalled,
             driver != null && driver.checkApplySlow());
     for (int peerId : listPeerIds()) {
       PeerNetwork.Route route = context.network().openRoute(peerId);
@@ -200,41 +201,35 @@ public final class CompatibilityMonitor {
 
   /** A voter that returns replaces one without space only after it has applied what it missed. */
   private boolean checkLowSpaceVotersNeeded() {
-    if (checkMajorityMissing()) {
+    int slot = (int) (checkCount / CHECKS_PER_REPORT % MAX_LAG_IN_REPORTS);
+    long dueIndex = recentCommitIndexes[slot];
+    recentCommitIndexes[slot] = raft.getCommitIndex();
+    if (checkMajorityMissing(dueIndex)) {
       catchUpIndex = raft.getCommitIndex();
       return true;
     }
-    if (!raft.isLeader() || voterDisks.hasWritableMajority(this::hasAppliedCatchUpIndex)) {
+    if (!raft.isLeader() || voterDisks.hasWritableMajority(id -> hasApplied(id, catchUpIndex))) {
       catchUpIndex = 0;
     }
     return catchUpIndex != 0;
   }
 
-  private boolean hasAppliedCatchUpIndex(int nodeId) {
+  private boolean hasApplied(int nodeId, long index) {
     ReplicaReport report = findReport(nodeId);
     return nodeId == binding.getContext().nodeId()
-        || (report != null && report.latest().index() >= catchUpIndex);
+        || (report != null && report.latest().index() >= index);
   }
 
   /** If no voter is connected to the consumer, a further up-to-date replica would not help it. */
-  private boolean checkMajorityMissing() {
+  private boolean checkMajorityMissing(long dueIndex) {
     boolean consumerLacksMajority =
         raft.isLeader()
             && raft.getMembership().voterIds().stream().anyMatch(this::isConnectedToConsumer)
             && !voterDisks.hasWritableMajority(
-                id -> isConnectedToConsumer(id) && !isApplyStalled(id));
+                id -> isConnectedToConsumer(id) && hasApplied(id, dueIndex));
     reportsWithoutConsumerMajority = consumerLacksMajority ? reportsWithoutConsumerMajority + 1 : 0;
     return reportsWithoutConsumerMajority > CONSUMER_GRACE_IN_REPORTS
-        || (raft.isLeader() && !voterDisks.hasWritableMajority(id -> !isApplyStalled(id)));
-  }
-
-  /** Such a replica gives the consumer no output, and drops entries once its backlog is full. */
-  private boolean isApplyStalled(int nodeId) {
-    if (nodeId == binding.getContext().nodeId()) {
-      return applyStalled;
-    }
-    ReplicaReport report = findReport(nodeId);
-    return report != null && report.applyStalled();
+        || (raft.isLeader() && !voterDisks.hasWritableMajority(id -> hasApplied(id, dueIndex)));
   }
 
   private boolean isConnectedToConsumer(int nodeId) {

@@ -13,7 +13,6 @@ import com.rivanne.codec.ByteWriter;
  * @param needsLowSpaceVoters whether the sender leads, and cannot commit or deliver its output
  *     without voters that lack space
  * @param connectedToConsumer see {@code StateMachine.isConnectedToConsumer}
- * @param applyStalled whether the sender's state machine is suspended while a worker is stalled
  * @param applySlow whether the sender would need seconds to apply its committed entries
  */
 public record ReplicaReport(
@@ -23,7 +22,6 @@ public record ReplicaReport(
     DigestSample confirmed,
     boolean needsLowSpaceVoters,
     boolean connectedToConsumer,
-    boolean applyStalled,
     boolean applySlow) {
 
   static ReplicaReport readFrom(ByteReader reader) {
@@ -32,7 +30,6 @@ public record ReplicaReport(
         reader.readVarInt(),
         DigestSample.readFrom(reader),
         DigestSample.readFrom(reader),
-        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
@@ -45,7 +42,6 @@ public record ReplicaReport(
     confirmed.writeTo(writer);
     writer.writeBoolean(needsLowSpaceVoters);
     writer.writeBoolean(connectedToConsumer);
-    writer.writeBoolean(applyStalled);
     writer.writeBoolean(applySlow);
   }
 }
