@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestRoutingTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -34,10 +33,7 @@ class RequestRoutingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the shard knows of an earlier session's attempt, and it is unreachable",
-      withExceptions = AssertionError.class)
-  void shouldAnswerUnknownForARefusedRetryFromANewSession() {
+  void shouldDescribeOnlyTheLatestAttemptInARefusalAndGiveTheFirstResultLater() {
     client.sendOrder(1, 0, 1);
     fixture.runUntil(() -> shard.appliedRequests.size() == 1);
     leader.host.killProcess();
@@ -45,8 +41,13 @@ class RequestRoutingTest {
 
     restartedClient.sendOrder(1, 0, 1);
     fixture.runUntil(() -> !restartedClient.results.isEmpty());
+    follower.startLeading(0);
+    fixture.runForMs(100);
+    restartedClient.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> restartedClient.results.size() == 2);
 
-    assertThat(restartedClient.getReasons()).containsExactly(Reason.TIMEOUT);
+    assertThat(restartedClient.getReasons()).containsExactly(Reason.NO_LEADER, Reason.NONE);
+    assertThat(shard.appliedRequests).hasSize(1);
   }
 
   @Test

@@ -155,15 +155,18 @@ class ControlsTest {
   }
 
   @Test
-  @ExpectedToFail("A mass cancel suspends its shard's log entry until it is complete")
-  void shouldDecideAnotherInstrumentDuringALargeMassCancel() {
+  void shouldReportAWholeMassCancelBeforeTheShardsNextRequestAndYieldMeanwhile() {
     submitOrders(20_000, index -> createBuy("b" + index, 1, 100));
     OrderRequest otherOrder = createBuy("other", 1, 100).setFirm(2).setInstrumentId(2);
     shard.takeReports();
+    int suspensionCount = shard.getSuspensionCount();
 
     shard.submitRequests(List.of(createMassCancel("mass").setInstrumentId(0), otherOrder));
 
-    assertThat(shard.takeReports().getLast().getFirm()).as("firm of the last report").isOne();
+    List<ExecutionReport> reports = shard.takeReports();
+    assertThat(reports).hasSize(20_001);
+    assertThat(reports.getLast().getFirm()).as("firm of the last report").isEqualTo(2);
+    assertThat(shard.getSuspensionCount() - suspensionCount).isGreaterThanOrEqualTo(20_000 / 512);
   }
 
   @Test

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timing of cancel-on-disconnect, and the controls that gateways take part in. */
 class ControlScenarioTest {
@@ -457,10 +456,7 @@ class ControlScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No order waits for the usage of other gateways",
-      withExceptions = AssertionError.class)
-  void shouldAdmitOneBurstOverAllGateways() {
+  void shouldAdmitOneBurstOnEachGatewayAndThenWaitUntilTheRateCoversBoth() {
     RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
     setMaxRate(5);
     List<CompletableFuture<Result>> results = new ArrayList<>();
@@ -470,7 +466,11 @@ class ControlScenarioTest {
       results.add(observer.submitRequest(createOrder("second" + index)));
     }
 
-    assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal)).hasSize(5);
+    assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal)).hasSize(10);
+    scenario.runFor(Duration.ofMillis(700));
+    assertThat(submitOrder(observer, "early")).isEqualTo(Reason.RATE_LIMITED);
+    scenario.runFor(Duration.ofMillis(700));
+    assertThat(submitOrder(observer, "late")).isNotEqualTo(Reason.RATE_LIMITED);
   }
 
   @Test

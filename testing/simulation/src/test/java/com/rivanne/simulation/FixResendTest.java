@@ -24,6 +24,21 @@ class FixResendTest extends FixScenario {
   private static final int ORDER_COUNT = 20;
 
   @Test
+  void shouldAnswerRejectedOrderAfterResetOnlyIfItIsSentAgain() {
+    String order = buyer.addTransactTime("35=D|11=a|55=SIM0|54=1|40=2|44=10|38=0");
+    buyer.sendMessage(order);
+    buyer.endConnection(false);
+    runFor(3);
+    buyer.resetSequences();
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    runFor(3);
+    assertThat(buyer.received).isEmpty();
+
+    assertAnswers(buyer, order, "11=a|150=8|58=invalid_quantity");
+  }
+
+  @Test
   void shouldNotCountStaleOrdersAgainstOrderRate() {
     submitCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_RATE, 10));
     disconnectBuyer();

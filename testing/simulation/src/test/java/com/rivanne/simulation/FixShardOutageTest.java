@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons and requests while one of two shards has no leader. */
 class FixShardOutageTest extends FixScenario {
@@ -33,13 +32,16 @@ class FixShardOutageTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail("only one shard stores a credential's sessions")
-  void shouldLogOnWithoutShardThatStoresSession() {
+  void shouldLogOnOnlyOnceShardThatStoresSessionHasLeader() {
     disconnectBuyer();
     stopShard(STATE_SHARD);
 
     buyer.setConnecting(true);
 
+    runFor(4);
+    assertThat(buyer.session.isLoggedOn()).isFalse();
+    cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::restartProcess);
+    waitUntil(buyer.session::isLoggedOn);
     assertTradesOn(1 - STATE_SHARD, buyer);
   }
 

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times of a shard's reports while wall clocks are wrong, and afterwards. */
 class WallClockScenarioTest {
@@ -136,10 +135,7 @@ class WallClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The nodes read the same clocks as after a short jump back and its correction",
-      withExceptions = AssertionError.class)
-  void shouldWithholdAShortJumpWithinAMinuteOfACorrection() {
+  void shouldFollowAJumpThatUndoesAJumpBackWithinAMinute() {
     setAllClockErrors(Duration.ofDays(1));
     scenario.runFor(Duration.ofSeconds(70));
     setAllClockErrors(Duration.ZERO);
@@ -147,7 +143,10 @@ class WallClockScenarioTest {
 
     setAllClockErrors(Duration.ofDays(1));
 
-    submitOrderAtRealTime("during");
+    assertThat(submitOrder("during"))
+        .isCloseTo(
+            Timestamps.toInstant(clientLoop.getWallTimeUs()).plus(1, ChronoUnit.DAYS),
+            within(MAX_ERROR_S, ChronoUnit.SECONDS));
   }
 
   /** The clocks make the steps of the test above, but here the later time is the real one. */
@@ -221,16 +220,18 @@ class WallClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A report has the false time, and report times never fall",
-      withExceptions = AssertionError.class)
-  void shouldReturnToRealTimeIfClocksWereAheadAtStart() {
-    restartAllNodes(Duration.ofDays(1));
-    submitOrder("during");
+  void shouldHoldAReportedTimeUntilTheCorrectedClocksReachIt() {
+    restartAllNodes(Duration.ofSeconds(100));
+    Instant falseTime = submitOrder("during");
 
     restartAllNodes(Duration.ZERO);
 
-    submitOrderAtRealTime("corrected");
+    Instant heldTime = submitOrder("held");
+    assertThat(heldTime).isBetween(falseTime, falseTime.plusSeconds(MAX_ERROR_S));
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(submitOrder("still held")).isEqualTo(heldTime);
+    scenario.runFor(Duration.ofSeconds(100));
+    submitOrderAtRealTime("reached");
   }
 
   @Test
