@@ -7,6 +7,7 @@
 - [`recover` timed out on a survivor that saved space](dry-run-behind-a-postponed-download.md)
 - [Shards ignored every cut after a stopped recovery of the ledger](fence-of-a-stopped-recovery.md)
 - [Restores 6 days apart shared IDs after further recoveries](further-recoveries-of-a-restore.md)
+- [`recover` refused a ledger that lacked fills](ledger-rebuild.md)
 - [`recover` refused a ledger that had missed a day close](ledger-recovery-across-a-day-close.md)
 - [An operator's bundle from before a restored machine's first start never connected](operator-bundle-after-a-restore.md)
 - [A refused `trust` still took effect](partial-trust.md)
@@ -19,3 +20,4 @@
 - [`restore` wrote to the backup](restore-from-read-only-media.md)
 - [Two restores were indistinguishable](restore-identity.md)
 - [Restores of two backups shared IDs after one recovery between them](restores-of-two-backups.md)
+- [Restores shared order IDs after recoveries](sequence-clock.md)

@@ -9,6 +9,7 @@
 - [`drain` moved replicas to a node without space](drain-into-a-full-node.md)
 - [A failed stat hid a file](failed-stat.md)
 - [Refusals on a full disk, and the heap of ID filters](full-disk-refusals.md)
+- [Settlement waited for a lagging follower if the other's disk filled](full-follower-beside-a-lagging-one.md)
 - [A gateway with a full disk could not reach new nodes](gateway-with-a-full-disk.md)
 - [An interrupted save kept the space that a download needed](interrupted-snapshot-save.md)
 - [A group of full nodes could change neither its leader nor its members](leadership-without-a-reserve.md)

@@ -24,3 +24,4 @@
 - [A second clock jump within a minute of a correction gives a false time](second-clock-jump.md)
 - [`day close` did not name a silent gateway](silent-gateway-at-close.md)
 - [Refusals for an archived day were called rejections](undecidable-requests.md)
+- [A final rejection became `unknown` after an archiving](unrecordable-rejections.md)

@@ -1,5 +1,6 @@
 # Decisions: structure of the code
 
+- [Known issues that are defined behaviour](defined-behaviour.md)
 - [The code against the specifications of what it relies on](dependency-assumptions.md)
 - [Design review](design-review.md)
 - [The five directories as layers](layers.md)

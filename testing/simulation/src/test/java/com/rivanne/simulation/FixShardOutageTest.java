@@ -40,7 +40,9 @@ class FixShardOutageTest extends FixScenario {
 
     runFor(4);
     assertThat(buyer.session.isLoggedOn()).isFalse();
-    cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::restartProcess);
+    cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::restartProcess);
     waitUntil(buyer.session::isLoggedOn);
     assertTradesOn(1 - STATE_SHARD, buyer);
   }
