@@ -32,11 +32,6 @@ public record Membership(
     learnerIds = List.copyOf(learnerIds);
   }
 
-  public Membership(
-      long term, long version, List<Integer> voterIds, List<Integer> learnerIds, Placement target) {
-    this(term, version, voterIds, learnerIds, target, Math.max(1, voterIds.size() - 1));
-  }
-
   public static Membership readFrom(ByteReader reader) {
     long term = reader.readVarLong();
     long version = reader.readVarLong();

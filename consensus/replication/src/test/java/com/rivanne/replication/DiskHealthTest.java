@@ -97,6 +97,8 @@ class DiskHealthTest {
   void shouldCommitOnAFollowerThatLacksSpaceWhileTheOtherNeedsASnapshot() {
     cluster.cutPower(1);
     cluster.commitValues(3000);
+    // The first shortage makes the node free its log, which may restore its reserve.
+    cluster.setFreeBytes(2400, 2);
     cluster.setFreeBytes(2400, 2);
     cluster.startNode(1);
     cluster.hosts[1].stallWorkers(WorkerKind.BACKGROUND);

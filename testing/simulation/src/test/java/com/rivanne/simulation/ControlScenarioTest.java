@@ -289,8 +289,15 @@ class ControlScenarioTest {
 
   @Test
   void shouldNotExecuteTheDelayedAttemptOfARejectedOrderAfterTheAdditionOfItsFirm() {
-    RivanneClient client = connectClient(ports, ClientOptions.DEFAULT);
-    int clientHostId = scenario.cluster.getClientHosts().getLast().getHostId();
+    var clientHost = scenario.cluster.startClientHost();
+    int clientHostId = clientHost.getHostId();
+    // A client starts at a random gateway, and this one must use the first.
+    network.blockTraffic(clientHostId, gateways.getLast().getId());
+    RivanneClient client =
+        scenario.awaitResult(
+            RivanneClient.connect(
+                clientHost.getEventLoop(0), ports, SimulatedCluster.TOKEN, ClientOptions.DEFAULT));
+    network.healPartitions();
     Request order =
         Request.createLimitOrder(firm + 1, "delayed", SYMBOL, Side.BUY, BigDecimal.ONE, 1);
     OrderQuery query = OrderQuery.ofClientOrderId(firm + 1, "delayed").withInstrument(SYMBOL);

@@ -85,11 +85,6 @@ final class PlacementHistory implements TopologyView {
         || !span.nodeIds().equals(target.nodeIds())) {
       return membership;
     }
-    return new Membership(
-        membership.term(),
-        membership.version(),
-        membership.voterIds(),
-        membership.learnerIds(),
-        new Placement(span.lastRevision(), target.nodeIds()));
+    return membership.withTarget(new Placement(span.lastRevision(), target.nodeIds()));
   }
 }
