@@ -38,7 +38,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases of docs/matching.md and docs/controls.md that the comparison with a model omits. */
 class ControlsTest {

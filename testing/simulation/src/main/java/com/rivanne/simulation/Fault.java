@@ -19,6 +19,8 @@ enum Fault {
   WIPED_DISK,
   ROLLED_BACK_DISK,
   PAUSE,
+  /** Every matching node is paused for so long that the gateways replace their links. */
+  MATCHING_PAUSE,
   CLOCK_JUMP,
   ISOLATION,
   /** A node is cut off from a random half of the others, each link in one or both directions. */

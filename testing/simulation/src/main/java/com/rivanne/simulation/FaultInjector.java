@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /**
@@ -19,7 +20,10 @@ import java.util.SequencedSet;
  * lost data at a time.
  */
 final class FaultInjector {
-  private static final Duration LEDGER_OUTAGE_DURATION = Duration.ofSeconds(11);
+  // A run has each of these at most once.
+  private static final Map<Fault, Duration> LONG_FAULT_DURATIONS =
+      Map.of(
+          Fault.LEDGER_OUTAGE, Duration.ofSeconds(11), Fault.MATCHING_PAUSE, Duration.ofSeconds(6));
   private static final Duration MIN_DELAY = Duration.ofNanos(20_000);
   private static final Duration USUAL_MAX_DELAY = Duration.ofNanos(300_000);
 
@@ -40,7 +44,7 @@ final class FaultInjector {
     network = run.simulator().getNetwork();
     choices = run.createChoices();
     for (Fault fault : Fault.values()) {
-      if (choices.drawPercent(fault == Fault.LEDGER_OUTAGE ? 15 : 50)) {
+      if (choices.drawPercent(LONG_FAULT_DURATIONS.containsKey(fault) ? 15 : 50)) {
         enabledFaults.add(fault);
       }
     }
@@ -58,9 +62,9 @@ final class FaultInjector {
       if (node.isRunning() && !enabledFaults.isEmpty()) {
         Fault fault = choices.pickOne(enabledFaults);
         Duration faultDuration = choices.drawDuration(5, 3000);
-        if (fault == Fault.LEDGER_OUTAGE) {
+        if (LONG_FAULT_DURATIONS.containsKey(fault)) {
           enabledFaults.remove(fault);
-          faultDuration = LEDGER_OUTAGE_DURATION;
+          faultDuration = LONG_FAULT_DURATIONS.get(fault);
           endTimeNs += faultDuration.toNanos();
         }
         if (isApplicable(fault, node)) {
@@ -144,6 +148,7 @@ final class FaultInjector {
       case DUPLICATE_PROCESS -> startDuplicate(node);
       case STALLED_DISK -> stallWorkers(host);
       case PAUSE -> pauseHost(host);
+      case MATCHING_PAUSE -> pauseNodes(cluster.getNodes(Role.MATCHING));
       case PAUSED_CLIENT -> pauseHost(choices.pickOne(cluster.getClientHosts()));
       case CLOCK_JUMP -> {
         host.advanceClock(choices.drawDuration(10, 100_000));
@@ -223,6 +228,15 @@ final class FaultInjector {
   private static Runnable pauseHost(SimulatedHost host) {
     host.pauseProcess();
     return host::resumeProcess;
+  }
+
+  private static Runnable pauseNodes(List<SimulatedNode> nodes) {
+    List<Runnable> repairs =
+        nodes.stream()
+            .filter(SimulatedNode::isRunning)
+            .map(node -> pauseHost(node.getHost()))
+            .toList();
+    return () -> repairs.forEach(Runnable::run);
   }
 
   private Runnable cutPower(List<SimulatedNode> nodes) {
