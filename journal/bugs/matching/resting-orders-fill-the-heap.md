@@ -40,7 +40,7 @@ size from seven eighths of its capacity (`OrderStoreTest`). And a node with 64 s
 exceeded the reserve of a third. The limit now leaves room for these caches (`HeapBudgetTest`). Both lower the number of orders that a small heap accepts:
 with text IDs in 64 shards, refusals start at about 470,000 orders with 512 MiB, and at 1,850,000 instead of 2,120,000 with 1 GiB. No node exited in these runs.
 
-**What remains.**
+**What remained,** until [a later fix](uncounted-heap.md).
 
 - 64 shards exhaust a heap of 256 MiB with their caches alone, and `up` gives a node that little on a machine with 2 GiB. `MachineTest` has an expected failure.
   A fix must shrink the caches, because such a machine cannot hold three larger heaps.

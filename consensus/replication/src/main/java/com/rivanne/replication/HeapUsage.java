@@ -7,7 +7,15 @@ package com.rivanne.replication;
  * @param filterBytes what grows with the retained files, including its next step
  * @param stateBytes what the state has allocated
  * @param snapshotBytes what is needed in addition while a snapshot is saved
+ * @param backupBytes what is needed in addition while one backup runs
  */
-public record HeapUsage(long cacheBytes, long filterBytes, long stateBytes, long snapshotBytes) {
-  public static final HeapUsage NONE = new HeapUsage(0, 0, 0, 0);
+public record HeapUsage(
+    long cacheBytes, long filterBytes, long stateBytes, long snapshotBytes, long backupBytes) {
+  public static final HeapUsage NONE = new HeapUsage(0, 0, 0, 0, 0);
+
+  /** Returns this usage with a {@code backupBytes} of at least {@code heldBytes}. */
+  public HeapUsage withHeldBackups(long heldBytes) {
+    return new HeapUsage(
+        cacheBytes, filterBytes, stateBytes, snapshotBytes, Math.max(backupBytes, heldBytes));
+  }
 }

@@ -82,6 +82,11 @@ public interface Replica {
     return false;
   }
 
+  /** Returns the maximum heap of this replica's node. */
+  default long getMaxHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Stops the state machine and restores it once its retained files are repaired. */
   void reportCorruption(String fileName);
 

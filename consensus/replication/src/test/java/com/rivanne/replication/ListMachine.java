@@ -104,7 +104,7 @@ final class ListMachine implements StateMachine {
 
   @Override
   public HeapUsage estimateHeapUsage() {
-    return new HeapUsage(0, 0, heapBytes, 0);
+    return new HeapUsage(0, 0, heapBytes, 0, 0);
   }
 
   @Override

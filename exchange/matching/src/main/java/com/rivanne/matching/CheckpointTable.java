@@ -23,6 +23,9 @@ public final class CheckpointTable {
   static final int RESERVED_NAMES = 16;
   private static final int RESERVED_BYTES = 64 << 10;
 
+  // An entry's key, record and tree node.
+  private static final int OVERHEAD_BYTES_PER_NAME = 256;
+
   // The key is the owner, a line feed and the name. Owners have no control characters.
   private final NavigableMap<String, Entry> entries = new TreeMap<>();
 
@@ -50,6 +53,27 @@ public final class CheckpointTable {
     return entry == null
         ? new Checkpoint(name, 0, limitReached, new byte[0])
         : new Checkpoint(name, entry.version(), limitReached, entry.value());
+  }
+
+  public long estimateHeapBytes() {
+    return byteCount + (long) entries.size() * OVERHEAD_BYTES_PER_NAME;
+  }
+
+  /** Returns the total length of the values of {@code owner}. */
+  public int getStoredBytes(String owner) {
+    return getUsage(owner).byteCount();
+  }
+
+  /** Returns by how much {@code request} may lengthen its value, also after pending swaps. */
+  public int getAddedBytes(CheckpointRequest request) {
+    SwapCheckpoint swap = request.swap();
+    Entry entry = entries.get(toKey(request.owner(), swap.name()));
+    if (entry == null) {
+      return swap.value().length;
+    }
+    return swap.expectedVersion() < entry.version()
+        ? 0
+        : Math.max(0, swap.value().length - entry.value().length);
   }
 
   void applySwap(CheckpointRequest request) {

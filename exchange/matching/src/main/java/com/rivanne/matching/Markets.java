@@ -142,6 +142,12 @@ final class Markets {
     };
   }
 
+  /** Reads the start of the output of {@link #captureState}, and returns the least heap of its books. */
+  static long estimateRestoredBytes(ByteReader reader) {
+    int bookCount = ShardConfig.readFrom(reader).instruments().size();
+    return OrderStore.estimateMinHeapBytes(reader.readCount(), bookCount);
+  }
+
   /** Loads the output of {@link #captureState} into this unconfigured instance. */
   void restoreState(ByteReader reader) {
     applyConfig(ShardConfig.readFrom(reader));

@@ -112,6 +112,21 @@ final class ShardSnapshotCodec {
     return shard;
   }
 
+  /** Consumes what precedes the markets, which are the first part of every version. */
+  static void skipToMarkets(ByteReader snapshot) {
+    int version = FormatVersions.readVersion(snapshot, 1, VERSION, "shard snapshot");
+    if (version >= 2) {
+      snapshot.readVarInt();
+      snapshot.readLong();
+    }
+    ShardEpochs.readFrom(snapshot);
+    if (version == VERSION) {
+      snapshot.readCount();
+      snapshot.readString();
+      snapshot.readInt();
+    }
+  }
+
   /** Returns a section of a few bytes, which {@code encoder} writes during the capture. */
   private static Section createEagerSection(
       String tag, Consumer<ByteWriter> encoder, Consumer<ByteReader> restore) {

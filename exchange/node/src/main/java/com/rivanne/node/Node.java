@@ -1,5 +1,6 @@
 package com.rivanne.node;
 
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
@@ -113,6 +114,9 @@ public final class Node {
     }
     ClusterClock clock =
         node.role() == Role.MATCHING ? ClockExchange.startSampling(host, cluster, nodeId) : null;
+    var heapGuard =
+        new StartupHeapGuard(
+            host, cluster.getConfig().getGroupIds(nodeId), settings.matching());
     startLoops(
         host,
         status,
@@ -127,7 +131,7 @@ public final class Node {
                         node,
                         settings.matching(),
                         services,
-                        Objects.requireNonNull(clock));
+                        Objects.requireNonNull(clock), heapGuard);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
                     replicas,

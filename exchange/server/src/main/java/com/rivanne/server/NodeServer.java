@@ -1,5 +1,7 @@
 package com.rivanne.server;
 
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
@@ -81,6 +83,7 @@ public final class NodeServer {
     NodeConfig node = resolver.getDeployment().getNode(nodeName);
     requireFormatted(resolver.getDeployment(), node);
     LayoutGuard.checkLayout(directory);
+    requireHeap(resolver.getConfig(), node);
     // A second of CPU time, which is not worth it where nodes share their CPUs.
     if (options.pinLoops() && node.role() != Role.LEDGER) {
       ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
@@ -182,6 +185,16 @@ public final class NodeServer {
     }
     // A marker for another address would apply again if that edit of the address were undone.
     deferredFormats.removeNode(node);
+  }
+
+  private static void requireHeap(ClusterConfig cluster, NodeConfig node) {
+    long minHeapMib = StartupHeapGuard.getMinHeapMib(cluster, node);
+    long maxHeapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (maxHeapMib < minHeapMib) {
+      throw new CommandException(
+          "the maximum heap of %d MiB is too small for the shards of %s, which need %d MiB; %s"
+              .formatted(maxHeapMib, node.name(), minHeapMib, StartupHeapGuard.ADVICE));
+    }
   }
 
   private boolean shouldWarmUp(WarmUpPolicy policy) {

@@ -1,5 +1,11 @@
 package com.rivanne.simulation;
 
+import java.util.concurrent.CompletableFuture;
+import com.rivanne.archive.backup.Backup;
+import com.rivanne.archive.backup.BackupWriter;
+import com.rivanne.operator.AsyncLoop;
+import com.rivanne.testkit.disk.MemoryDisk;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.ClientOptions;
@@ -27,7 +33,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resting orders on matching nodes whose heaps hold only a few thousand. */
 class HeapLimitTest {
@@ -123,9 +128,6 @@ class HeapLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The heap limit neither counts checkpoints nor refuses their swaps",
-      withExceptions = AssertionError.class)
   void shouldRefuseCheckpointsThatExceedTheHeap() {
     List<Checkpoint> answers = new ArrayList<>();
     SessionListener listener =
@@ -157,12 +159,14 @@ class HeapLimitTest {
     assertThat(answers.stream().filter(answer -> answer.version() == 1).count())
         .as("stored checkpoints")
         .isLessThan(swapCount / 4);
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .anyMatch(line -> line.contains("is near its heap limit"));
+    assertThat(submitOrder(firstFirm, "other")).isEqualTo(Reason.NONE);
+    loop.execute(() -> session.swapCheckpoint(new SwapCheckpoint("name-0", 1, value)));
+    scenario.waitUntil(() -> answers.getLast().version() == 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The heap limit does not count the tables of each instrument's price levels",
-      withExceptions = AssertionError.class)
   void shouldRefuseOrdersIfEmptyPriceLevelsExceedTheHeap() {
     // An empty book takes over 5 KiB.
     int instrumentCount = (int) (MAX_HEAP_BYTES / (5 << 10));
@@ -174,6 +178,48 @@ class HeapLimitTest {
     scenario.runFor(Duration.ofSeconds(2));
 
     assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
+  }
+
+  @Test
+  void shouldCompleteABackupAtTheLimitAndTwoThatStartTogether() {
+    submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+
+    assertThat(scenario.awaitResult(startBackup()).settledEpoch()).isPositive();
+    assertThat(scenario.awaitResult(AsyncLoop.collectAll(List.of(startBackup(), startBackup()))))
+        .allMatch(backup -> backup.settledEpoch() > 0);
+  }
+
+  @Test
+  void shouldRestartWithTheHeapThatHasReachedItsLimit() {
+    submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+    SimulatedNode node = getLeader();
+
+    restartNode(node, MAX_HEAP_BYTES);
+
+    assertThat(scenario.describeProblems())
+        .anyMatch(line -> line.startsWith(node.getName() + " has too little heap"));
+  }
+
+  @Test
+  void shouldRefuseAStartWhoseSnapshotsExceedTheHeap() {
+    int orderCount = submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+
+    // The snapshot's bytes alone would fit.
+    assertThatThrownBy(() -> restartNode(getLeader(), orderCount * 100L))
+        .hasMessageContaining("is too small for this node's snapshots");
+  }
+
+  private void restartNode(SimulatedNode node, long maxHeapBytes) {
+    node.restartProcess();
+    node.getHost().setMaxHeapBytes(maxHeapBytes);
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private CompletableFuture<Backup> startBackup() {
+    var operator = scenario.operator;
+    var root = new MemoryDisk(1).getRoot();
+    return new BackupWriter(operator, root, operator.getEventLoop(), Duration.ofSeconds(15), 1 << 20)
+        .writeBackup();
   }
 
   private void addInstruments(List<InstrumentConfig> instruments) {

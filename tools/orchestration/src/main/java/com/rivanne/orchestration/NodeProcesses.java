@@ -79,8 +79,7 @@ public final class NodeProcesses {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readCommonJvmOptions());
     List<NodeConfig> localNodes = deployment.addLocalNodes(List.of(node));
-    int shardCount = deployment.config().getShardCount();
-    command.addAll(Machine.detectResources().getJvmOptions(node, localNodes, shardCount));
+    command.addAll(Machine.detectResources().getJvmOptions(node, localNodes, deployment.config()));
     command.addAll(extraJvmOptions);
     Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node.name()));
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));

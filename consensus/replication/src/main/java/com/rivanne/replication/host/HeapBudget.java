@@ -6,9 +6,10 @@ import java.util.List;
 /**
  * Compares the heap that a node's state machines need with its maximum.
  *
- * @param stateBytes the allocated states, and the largest snapshots that can be saved at once
+ * @param stateBytes the allocated states, the largest snapshots that can be saved at once, and {@code backupBytes}
+ * @param backupBytes what the running backups hold, or one backup would if that is more
  */
-record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long stateBytes) {
+record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long stateBytes, long backupBytes) {
   // What must remain of a large heap, for logs, caches and the collector.
   private static final long MAX_RESERVE_BYTES = 4L << 30;
 
@@ -19,11 +20,13 @@ record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long sta
             .sorted()
             .skip(Math.max(0, usages.size() - concurrentSaveCount))
             .sum();
+    long backupBytes = usages.stream().mapToLong(HeapUsage::backupBytes).sum();
     return new HeapBudget(
         maxHeapBytes,
         usages.stream().mapToLong(HeapUsage::cacheBytes).sum(),
         usages.stream().mapToLong(HeapUsage::filterBytes).sum(),
-        usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes);
+        usages.stream().mapToLong(HeapUsage::stateBytes).sum() + snapshotBytes + backupBytes,
+        backupBytes);
   }
 
   boolean isExceeded() {
@@ -31,14 +34,24 @@ record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long sta
         || stateBytes > getMaxStateBytes();
   }
 
-  /** Returns whether the states have taken three quarters of what the filters leave them. */
+  /** Returns whether the states have taken two thirds of what the filters leave them. */
   boolean isStateNearLimit() {
-    return stateBytes > getMaxStateBytes() / 4 * 3;
+    return stateBytes > getNearLimitBytes();
   }
 
   /** Returns whether the states have taken half. Compaction thus starts before any refusal. */
   boolean needsCompaction() {
     return stateBytes > getMaxStateBytes() / 2;
+  }
+
+  /** Returns how many backups may run at once: one, and those that would cause no refusal. */
+  long getMaxBackupCount() {
+    return 1 + Math.max(0, getNearLimitBytes() - stateBytes) / Math.max(1, backupBytes);
+  }
+
+  private long getNearLimitBytes() {
+    // The rest holds the orders that arrive until a leader learns of a follower's estimate.
+    return getMaxStateBytes() / 3 * 2;
   }
 
   private long getMaxStateBytes() {

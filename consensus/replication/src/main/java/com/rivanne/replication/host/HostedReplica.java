@@ -229,7 +229,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     StateMachineDriver driver = lifecycle.getDriver();
     workerStalled = driver != null && driver.getHandle().detectStall();
     if (driver != null) {
-      heapUsage = driver.getMachine().estimateHeapUsage();
+      HeapUsage usage = driver.getMachine().estimateHeapUsage();
+      heapUsage = usage.withHeldBackups(lifecycle.getBackupPin().estimateHeapBytes(usage.backupBytes()));
     }
     boolean diskHealthy = getDiskCondition() == DiskCondition.HEALTHY;
     boolean healthy =

@@ -233,6 +233,7 @@ public final class ReplicaHost {
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
       for (HostedReplica replica : replicas) {
         replica.getRaft().setHostNodeIds(getHostNodeIds());
+        replica.getLifecycle().getBackupPin().setMaxBackupCount(budget.getMaxBackupCount());
         replica.checkHealth(backlogBytes);
       }
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);

@@ -32,13 +32,14 @@ public final class BackupPin {
   private static final long LEASE_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final int MAX_LEASE_COUNT = 4;
-  // With MAX_LEASE_COUNT leases, a further backup waits unless one has been unused for this long.
+  // With maxLeaseCount leases, a further backup waits unless one has been unused for this long.
   private static final long EVICTION_AGE_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final LoopBinding binding;
   private final SnapshotStore store;
   private final Executor worker;
   private final List<Lease> leases = new ArrayList<>();
+  private int maxLeaseCount = 1;
 
   private static final class Lease {
     final BackupRequest pinRequest;
@@ -123,11 +124,23 @@ public final class BackupPin {
     releaseIdleLease(LEASE_NS);
   }
 
+  /** Limits the leases to {@code backupCount}, for which the node has heap. Ends none. */
+  public void setMaxBackupCount(long backupCount) {
+    maxLeaseCount = Math.clamp(backupCount, 1, MAX_LEASE_COUNT);
+  }
+
+  /** Returns the heap of all leases. One whose snapshot is pending takes {@code pendingBytes}. */
+  public long estimateHeapBytes(long pendingBytes) {
+    return leases.stream()
+        .mapToLong(lease -> lease.pinned == null ? pendingBytes : lease.pinned.snapshot().length)
+        .sum();
+  }
+
   private void addLease(Lease lease) {
-    if (leases.size() == MAX_LEASE_COUNT) {
+    if (leases.size() >= maxLeaseCount) {
       releaseIdleLease(EVICTION_AGE_NS);
     }
-    if (leases.size() < MAX_LEASE_COUNT) {
+    if (leases.size() < maxLeaseCount) {
       leases.add(lease);
     }
   }

@@ -202,6 +202,11 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return binding.getContext().host().getMaxHeapBytes();
+  }
+
+  @Override
   public boolean isStateNearHeapLimit() {
     return voterDisks.hasStateNearHeapLimit();
   }

@@ -23,12 +23,17 @@ final class LevelTree {
   private static final int QUEUE = 2;
   private static final int ENTRY_WORDS = 3;
 
+  private final LevelMemory memory;
   private Node root = new Node(true);
   private long bestRank = NO_RANK;
   private int levelCount;
   // The selected level, valid until the next call that adds or removes a level.
   private Node selectedLeaf = root;
   private int selectedIndex;
+
+  LevelTree(LevelMemory memory) {
+    this.memory = memory;
+  }
 
   int getLevelCount() {
     return levelCount;
@@ -56,6 +61,7 @@ final class LevelTree {
       node.insertEntry(++index, rank, quantity);
       bestRank = Math.max(bestRank, rank);
       levelCount++;
+      memory.addFarLevels(1);
     }
     selectLevel(node, index);
   }
@@ -114,6 +120,7 @@ final class LevelTree {
   void removeSelectedLevel() {
     long rank = selectedLeaf.getRank(selectedIndex);
     levelCount--;
+    memory.addFarLevels(-1);
     if (root.leaf) {
       root.removeEntry(selectedIndex);
     } else {

@@ -27,8 +27,13 @@ public final class OrderBook extends PriceLevels {
 
   /** The price of every resting order must be a multiple of {@code tickSize}. */
   public OrderBook(OrderStore orders, long tickSize) {
-    super(tickSize);
+    super(tickSize, orders.getLevelMemory());
     this.orders = orders;
+  }
+
+  @Override
+  LevelMemory getLevelMemory() {
+    return orders.getLevelMemory();
   }
 
   public long getFillCount() {

@@ -29,6 +29,9 @@ public final class OrderStore {
   public static final int NONE = RecordPool.NONE;
   public static final long NO_SESSION = 0;
 
+  /** The buffer of a snapshot doubles as it grows, and its content is then copied. */
+  public static final int ENCODED_COPY_COUNT = 3;
+
   // Each link has its own word, so that relinking a neighbor is a store that waits for no load.
   // The links of NONE absorb the stores for a missing neighbor.
   private static final int PREVIOUS = 0;
@@ -47,12 +50,13 @@ public final class OrderStore {
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
   private static final int COUNTED_RECORDS_PER_ORDER = 16;
 
-  // An order's share of the price levels, the session IDs and the index by firm.
+  // An order's share of the session IDs and the index by firm.
   private static final long AUXILIARY_BYTES_PER_ORDER = 32;
   // In a snapshot, without the text of its ID.
   private static final long ENCODED_BYTES_PER_ORDER = 32;
-  // The encoder's buffer doubles as it grows, and its content is then copied.
-  private static final int ENCODED_COPY_COUNT = 3;
+  // Less than the estimates count for an order: its record, a copy, and half of its 4 index slots.
+  private static final long MIN_BYTES_PER_ORDER =
+      (2 * WORD_COUNT + 2) * Long.BYTES + AUXILIARY_BYTES_PER_ORDER;
   // A firm dominates a shard with more than this many orders, and this fraction of all.
   private static final int DOMINANT_ORDER_COUNT = 256;
   private static final int DOMINANT_SHARE_DIVISOR = 4;
@@ -65,6 +69,7 @@ public final class OrderStore {
   private RecordPool records;
   private ClientOrderIdPool clientOrderIds;
   private final HashIndex keyIndex = new HashIndex();
+  private final LevelMemory levelMemory = new LevelMemory();
   private final KeyMatcher keyMatcher = new KeyMatcher();
   private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
@@ -133,6 +138,7 @@ public final class OrderStore {
   public long estimateHeapBytes() {
     return estimatePoolBytes()
         + keyIndex.estimateHeapBytes()
+        + levelMemory.estimateHeapBytes()
         + orderCount * AUXILIARY_BYTES_PER_ORDER;
   }
 
@@ -141,6 +147,21 @@ public final class OrderStore {
     long textCount = estimateTextCount();
     long encodedBytes = orderCount * ENCODED_BYTES_PER_ORDER + textCount * ClientOrderId.MAX_LENGTH;
     return estimatePoolBytes() + ENCODED_COPY_COUNT * encodedBytes;
+  }
+
+  /** Returns the heap of the records that a backup copies, which exceeds that of their encoding. */
+  public long estimateCopyBytes() {
+    return (long) getHandleLimit() * WORD_COUNT * Long.BYTES
+        + (long) estimateTextCount() * ClientOrderId.MAX_LENGTH;
+  }
+
+  /** Returns a lower bound of {@link #estimateHeapBytes} plus {@link #estimateCopyBytes}. */
+  public static long estimateMinHeapBytes(int orderCount, int bookCount) {
+    return orderCount * MIN_BYTES_PER_ORDER + bookCount * LevelMemory.BOOK_BYTES;
+  }
+
+  LevelMemory getLevelMemory() {
+    return levelMemory;
   }
 
   /** Prevents compaction while the caller keeps handles across two tasks of the event loop. */
@@ -152,12 +173,13 @@ public final class OrderStore {
    * Moves the orders to new pools of their own size, if at least half of the records are free, the
    * pause is short and no handles are pinned. No order's handle increases, so a descending scan
    * misses none. A copy from {@link #captureCopy} keeps the old pools, which are never written
-   * again.
+   * again. In any case, empty books release their grown windows.
    *
    * @param findBook returns the book of an instrument ID
    * @return the number of moved orders, which is 0 if nothing was done
    */
   public int compactOrders(IntFunction<@Nullable OrderBook> findBook) {
+    levelMemory.shrinkEmptyBooks();
     int freeCount = getHandleLimit() - orderCount;
     if (handlesPinned
         || orderCount > MAX_MOVED_ORDERS

@@ -42,14 +42,14 @@ abstract class PriceLevels {
   private static final int FAR_LEVEL = FIRST_BITMAP + 2 * MAX_WINDOW_TICKS / GROUP_TICKS;
   private static final int FIRST_WINDOW = FAR_LEVEL + LEVEL_WORDS;
 
-  private final LevelTree[] farLevels = {new LevelTree(), new LevelTree()};
+  private final LevelTree[] farLevels;
   private final long tickSize;
   // The inverse, modulo 2^64, of the odd factor of tickSize.
   private final long tickInverse;
   private int windowTicks;
   private long[] words;
 
-  PriceLevels(long tickSize) {
+  PriceLevels(long tickSize, LevelMemory memory) {
     if (tickSize < 1) {
       throw new IllegalArgumentException("tickSize " + tickSize + " is not positive");
     }
@@ -57,6 +57,19 @@ abstract class PriceLevels {
     tickInverse = invertOdd(tickSize >>> Long.numberOfTrailingZeros(tickSize));
     windowTicks = GROUP_TICKS;
     words = createWords(windowTicks);
+    farLevels = new LevelTree[] {new LevelTree(memory), new LevelTree(memory)};
+    memory.addBookBytes(LevelMemory.BOOK_BYTES);
+  }
+
+  abstract LevelMemory getLevelMemory();
+
+  /** Returns whether there is no level. The windows then have their initial size. */
+  final boolean shrinkWindowsIfEmpty() {
+    boolean isEmpty = getBestRank(0) == NO_RANK && getBestRank(1) == NO_RANK;
+    if (isEmpty) {
+      replaceWindows(GROUP_TICKS);
+    }
+    return isEmpty;
   }
 
   /** Returns whether a non-negative {@code price} is a multiple of the tick size. */
@@ -222,14 +235,23 @@ abstract class PriceLevels {
   private void growWindows() {
     demoteLevels(0);
     demoteLevels(1);
-    windowTicks *= GROWTH_FACTOR;
-    words = createWords(windowTicks);
+    if (windowTicks == GROUP_TICKS) {
+      getLevelMemory().addGrownBook(this);
+    }
+    replaceWindows(windowTicks * GROWTH_FACTOR);
     for (int side = 0; side < farLevels.length; side++) {
       if (farLevels[side].getBestRank() != NO_RANK) {
         moveWindow(side, farLevels[side].getBestRank());
         promoteLevels(side, getRank(side, 0));
       }
     }
+  }
+
+  private void replaceWindows(int newWindowTicks) {
+    long[] newWords = createWords(newWindowTicks);
+    getLevelMemory().addBookBytes((long) (newWords.length - words.length) * Long.BYTES);
+    windowTicks = newWindowTicks;
+    words = newWords;
   }
 
   /** Continues below a group of ticks whose last level was the best and has been removed. */

@@ -17,7 +17,7 @@ class LevelTreeTest {
   @Property(tries = 10, seed = "2")
   void shouldAgreeWithSortedMap(@ForAll long seed, @ForAll @IntRange(min = -9, max = 9) int drift) {
     SplittableRandom random = new SplittableRandom(seed);
-    LevelTree tree = new LevelTree();
+    LevelTree tree = new LevelTree(new LevelMemory());
     NavigableMap<Long, Long> expected = new TreeMap<>();
     for (int step = 0; step < 4 * STEPS_PER_PHASE; step++) {
       int addPercent = step / STEPS_PER_PHASE % 2 == 0 ? 80 : 15;

@@ -1,5 +1,6 @@
 package com.rivanne.matching.book;
 
+import com.rivanne.protocol.Side;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.protocol.ClientOrderId;
@@ -39,6 +40,29 @@ class OrderStoreTest {
 
     assertThat(IntStream.rangeClosed(1, FIRM_COUNT).map(orders::getOrderCount).toArray())
         .isEqualTo(expectedCounts);
+  }
+
+  @Test
+  void shouldCountPriceLevelsAndReleaseThoseOfAnEmptyBook() {
+    OrderStore orders = new OrderStore(1);
+    OrderBook book = new OrderBook(orders, 1);
+    LevelMemory levels = orders.getLevelMemory();
+    for (int round = 0; round < 2; round++) {
+      int[] handles = new int[5000];
+      for (int index = 0; index < handles.length; index++) {
+        OrderRequest request = new OrderRequest().setFirm(1).setPrice(9000 - index).setQuantity(1);
+        request.getClientOrderId().setNumber(index + 1);
+        handles[index] = book.addOrder(index + 1, request, 1);
+      }
+      orders.compactOrders(_ -> book);
+      assertThat(book.sumTradableQuantity(Side.SELL, 1)).isEqualTo(handles.length);
+      assertThat(levels.estimateHeapBytes()).isGreaterThan((32 << 10) + 4000 * 24);
+
+      IntStream.of(handles).forEach(book::cancelOrder);
+      assertThat(levels.estimateHeapBytes()).isBetween(32L << 10, 40L << 10);
+      orders.compactOrders(_ -> book);
+      assertThat(levels.estimateHeapBytes()).isEqualTo(LevelMemory.BOOK_BYTES);
+    }
   }
 
   /** Evenly loaded shards grow together, faster than a node can start to refuse orders. */

@@ -24,6 +24,12 @@ final class CheckpointProposer {
   // For each owner. FIX sessions must still log on, to cancel.
   private static final int LOW_SPACE_BYTES_PER_SECOND = 16 << 10;
   private static final long LOW_SPACE_BURST_NS = TimeUnit.SECONDS.toNanos(4);
+  // Each owner may add this fraction of the heap while a voter is near its limit, for that reason.
+  private static final int LOW_HEAP_GROWTH_DIVISOR = 4096;
+  // Each owner may add this fraction of the heap in a second, so that it cannot pass both of the
+  // heap's limits between two health checks and stop all orders.
+  private static final int GROWTH_RATE_DIVISOR = 32;
+  private static final long GROWTH_BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final Replica replica;
@@ -31,6 +37,8 @@ final class CheckpointProposer {
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final Map<String, Integer> pendingCountsByOwner = new HashMap<>();
   private final Map<String, RateLimiter> lowSpaceLimitersByOwner = new HashMap<>();
+  private final Map<String, Long> lowHeapMaxBytesByOwner = new HashMap<>();
+  private final Map<String, RateLimiter> growthLimitersByOwner = new HashMap<>();
 
   private record Proposal(long index, Connection connection, CheckpointRequest request) {}
 
@@ -46,6 +54,10 @@ final class CheckpointProposer {
         >= MAX_PENDING_SWAPS - proposals.size()) {
       return;
     }
+    int addedBytes = table.getAddedBytes(request);
+    if (addedBytes > 0 && !tryAcquireHeap(request.owner(), addedBytes)) {
+      return;
+    }
     byte[] payload = ShardEntries.encodeSwapCheckpoint(request);
     if (replica.isDiskSpaceLow() && !tryAcquireLowSpace(request.owner(), payload.length)) {
       return;
@@ -57,11 +69,36 @@ final class CheckpointProposer {
     }
   }
 
+  private boolean tryAcquireHeap(String owner, int byteCount) {
+    long heapBytes = replica.getMaxHeapBytes();
+    if (replica.isStateNearHeapLimit() || replica.isMemoryLow()) {
+      long storedBytes = table.getStoredBytes(owner);
+      long maxBytes =
+          lowHeapMaxBytesByOwner.computeIfAbsent(
+              owner, _ -> storedBytes + heapBytes / LOW_HEAP_GROWTH_DIVISOR);
+      if (storedBytes + byteCount > maxBytes) {
+        return false;
+      }
+    } else {
+      lowHeapMaxBytesByOwner.clear();
+    }
+    double bytesPerSecond = (double) heapBytes / GROWTH_RATE_DIVISOR;
+    return tryAcquireBytes(
+        growthLimitersByOwner.computeIfAbsent(
+            owner, _ -> new RateLimiter(bytesPerSecond, GROWTH_BURST_NS, loop.getTimeNs())),
+        byteCount);
+  }
+
   private boolean tryAcquireLowSpace(String owner, int byteCount) {
-    long nowNs = loop.getTimeNs();
-    RateLimiter limiter =
+    return tryAcquireBytes(
         lowSpaceLimitersByOwner.computeIfAbsent(
-            owner, _ -> new RateLimiter(LOW_SPACE_BYTES_PER_SECOND, LOW_SPACE_BURST_NS, nowNs));
+            owner,
+            _ -> new RateLimiter(LOW_SPACE_BYTES_PER_SECOND, LOW_SPACE_BURST_NS, loop.getTimeNs())),
+        byteCount);
+  }
+
+  private boolean tryAcquireBytes(RateLimiter limiter, int byteCount) {
+    long nowNs = loop.getTimeNs();
     if (limiter.getDelayNs(nowNs) > 0) {
       return false;
     }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MatchingRole implements StateMachineFactory {
   private final MatchingContext context;
+  private final StartupHeapGuard heapGuard;
   private final long hashSeed;
 
   public MatchingRole(
@@ -42,7 +43,8 @@ public final class MatchingRole implements StateMachineFactory {
       NodeConfig node,
       MatchingConfig config,
       OperatorServices operatorServices,
-      ClusterClock clock) {
+      ClusterClock clock, StartupHeapGuard heapGuard) {
+    this.heapGuard = heapGuard;
     EventLoop loop = host.getEventLoops().get(loopIndex);
     ClusterConfig cluster = view.getConfig();
     hashSeed = loop.getRandom().nextLong();
@@ -112,6 +114,7 @@ public final class MatchingRole implements StateMachineFactory {
     ShardHistory history =
         ShardHistory.restore(
             replica, executor, context.retryCache(), retainedFiles, historyConfig, state);
+    heapGuard.reserveHeap(replica.getGroupId(), state);
     return new ShardStateMachine(
         context,
         executor,

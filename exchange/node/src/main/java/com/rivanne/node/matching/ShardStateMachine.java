@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.matching.book.OrderStore;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.RecoveryTarget;
@@ -139,11 +140,13 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public HeapUsage estimateHeapUsage() {
+    long checkpointBytes = state.getCheckpoints().estimateHeapBytes();
     return new HeapUsage(
         context.config().history().estimateCacheBytes(),
         state.getHistory().estimateFilterBytes(),
-        state.getOrders().estimateHeapBytes(),
-        state.getOrders().estimateSnapshotBytes());
+        state.getOrders().estimateHeapBytes() + checkpointBytes,
+        state.getOrders().estimateSnapshotBytes() + OrderStore.ENCODED_COPY_COUNT * checkpointBytes,
+        state.getOrders().estimateCopyBytes() + checkpointBytes);
   }
 
   @Override

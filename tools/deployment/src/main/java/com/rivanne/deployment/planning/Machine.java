@@ -1,5 +1,7 @@
 package com.rivanne.deployment.planning;
 
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.sun.management.OperatingSystemMXBean;
@@ -78,15 +80,16 @@ public record Machine(int coreCount, long memoryBytes) {
     return localNodes.stream().mapToInt(NodeConfig::eventLoopCount).sum() <= coreCount;
   }
 
-  public List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes, int shardCount) {
+  public List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes, ClusterConfig cluster) {
     // Each JVM would otherwise size its collector and compiler threads for the whole machine.
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + getMaxHeapMib(node, localNodes) + "m");
+    int minHeapMib = StartupHeapGuard.getMinHeapMib(cluster, node);
+    options.add("-Xmx" + Math.max(minHeapMib, getMaxHeapMib(node, localNodes)) + "m");
     if (isOversubscribed(node, localNodes)) {
       options.add("-XX:TieredStopAtLevel=1");
     }
-    options.add("-Xms" + getInitialHeapMib(node, localNodes, shardCount) + "m");
+    options.add("-Xms" + getInitialHeapMib(node, localNodes, cluster.getShardCount()) + "m");
     options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {

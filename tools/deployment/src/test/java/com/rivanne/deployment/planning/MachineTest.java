@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.NodeConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineTest {
   private final Machine machine = new Machine(32, 128L << 30);
@@ -32,9 +31,6 @@ class MachineTest {
 
   /** A node with 64 shards uses 300 MiB after 2,000,000 requests, without any resting order. */
   @Test
-  @ExpectedToFail(
-      value = "The minimum heap of a matching node does not depend on its shard count",
-      withExceptions = AssertionError.class)
   void shouldGiveAMatchingNodeOnASmallMachineTheHeapThatItsShardsNeed() {
     assertThat(readSizeMib(new Machine(2, 2L << 30), "-Xmx", 64)).isGreaterThanOrEqualTo(512);
   }
@@ -44,7 +40,8 @@ class MachineTest {
   }
 
   private int readSizeMib(Machine target, String prefix, int shardCount) {
-    return target.getJvmOptions(nodes.getFirst(), nodes, shardCount).stream()
+    var cluster = new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(target).config();
+    return target.getJvmOptions(nodes.getFirst(), nodes, cluster).stream()
         .filter(option -> option.startsWith(prefix))
         .mapToInt(option -> Integer.parseInt(option.replaceAll("\\D", "")))
         .findFirst()
