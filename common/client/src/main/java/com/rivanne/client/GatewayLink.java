@@ -71,7 +71,6 @@ final class GatewayLink {
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
-  private boolean acceptsPackedRequests;
   private @Nullable String drainReason;
   private boolean returning;
   // From the planned end of a working connection until the next logon or failure.
@@ -202,12 +201,7 @@ final class GatewayLink {
     remainingResponseNs = LOGON_TIMEOUT_FACTOR * heartbeatTimeoutNs;
   }
 
-  boolean acceptsPackedRequests() {
-    return acceptsPackedRequests;
-  }
-
-  void markLoggedOn(int gatewaySchemaVersion) {
-    acceptsPackedRequests = gatewaySchemaVersion >= PackedRequests.SINCE_VERSION;
+  void markLoggedOn() {
     loggedOn = true;
     switching = false;
     loggedOnAtNs = resources.loop.getTimeNs();

@@ -99,7 +99,7 @@ final class KeepaliveLink implements GatewayLink.Handler {
       return;
     }
     if (type == MessageType.LOGON_ACCEPTED && !link.isLoggedOn()) {
-      link.markLoggedOn(resources.decoder.getSchemaVersion());
+      link.markLoggedOn();
     } else if (type == MessageType.SESSION_ERROR) {
       SessionError error = resources.decoder.readSessionError();
       if (error.code().isRetryable()) {

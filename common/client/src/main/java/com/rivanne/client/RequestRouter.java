@@ -212,7 +212,7 @@ final class RequestRouter implements PackedResults.Handler {
   void writeRequest(
       OrderRequest request, int tradingDay, long sequence, boolean requiresPredecessor) {
     Connection connection = link.getConnection();
-    if (link.acceptsPackedRequests() && PackedRequests.canPack(request, sequence)) {
+    if (PackedRequests.canPack(request, sequence)) {
       ByteWriter frame = connection.beginOrExtendFrame(PackedRequests.MESSAGE_HEADER);
       PackedRequests.writeRequest(frame, request, tradingDay, sequence, requiresPredecessor);
     } else {

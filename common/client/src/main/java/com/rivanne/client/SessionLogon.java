@@ -187,7 +187,7 @@ final class SessionLogon {
     lastLogonHadChangedListing = false;
     logon = accepted;
     resources.referenceData = accepted.referenceData();
-    link.markLoggedOn(resources.decoder.getSchemaVersion());
+    link.markLoggedOn();
     listener.onLogon(accepted);
   }
 }

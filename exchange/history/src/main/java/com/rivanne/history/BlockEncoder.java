@@ -7,7 +7,7 @@ interface BlockEncoder {
   /** Returns an encoder that continues {@code payload} after the events through a sequence. */
   static BlockEncoder resumeBlock(byte[] payload, long throughSequence) {
     EventDecoder decoder = new EventDecoder(payload);
-    BlockEncoder encoder = decoder.isPacked() ? new EventRows() : new VarintBlockEncoder();
+    BlockEncoder encoder = decoder.isPacked() ? new EventRows() : new LegacyBlockEncoder();
     encoder.startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
     while (decoder.getNextSequence() <= throughSequence && decoder.readNextEvent()) {
       encoder.writeEvent(decoder.getEvent());

@@ -80,7 +80,7 @@ final class EventDecoder {
   /** Decodes the next event, or returns false at the end of the block. */
   boolean readNextEvent() {
     if (body == null) {
-      body = packed ? new BlockUnpacker(block, event) : new VarintBlockDecoder(block, event);
+      body = packed ? new BlockUnpacker(block, event) : new LegacyBlockDecoder(block, event);
     }
     if (!body.readEvent(nextSequence)) {
       return false;

@@ -23,7 +23,7 @@ final class EventLog {
   private final BlockLog blockLog;
   // The complete blocks just before the open one, including every block that is not written yet.
   private final List<byte[]> cachedBlocks = new ArrayList<>();
-  private BlockEncoder encoder = new VarintBlockEncoder();
+  private BlockEncoder encoder = new LegacyBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
   private long writtenBlockCount;
@@ -175,7 +175,7 @@ final class EventLog {
   }
 
   private void startBlock(long firstSequence, long fillCount) {
-    if (packing && encoder instanceof VarintBlockEncoder) {
+    if (packing && encoder instanceof LegacyBlockEncoder) {
       encoder = new EventRows();
     }
     encoder.startBlock(firstSequence, fillCount);

@@ -20,7 +20,7 @@ final class BlockCodecBenchmark {
 
   private final List<byte[]> packedBlocks = new ArrayList<>();
   private final List<byte[]> varintBlocks = new ArrayList<>();
-  private final VarintBlockEncoder varints = new VarintBlockEncoder();
+  private final LegacyBlockEncoder varints = new LegacyBlockEncoder();
   private final EventRows rows = new EventRows();
   private long requestCount;
 

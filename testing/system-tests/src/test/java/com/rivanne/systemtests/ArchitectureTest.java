@@ -97,6 +97,12 @@ class ArchitectureTest {
     slices().matching("com.rivanne.(**)").should().beFreeOfCycles().check(PRODUCT);
   }
 
+  /** The readers and rules of earlier releases' stored data gain no users in other packages. */
+  @Test
+  void shouldKeepLegacyClassesPackagePrivate() {
+    noClasses().that().haveSimpleNameStartingWith("Legacy").should().bePublic().check(PRODUCT);
+  }
+
   @Test
   void shouldParseCommandLinesOnlyInCli() {
     noClasses()

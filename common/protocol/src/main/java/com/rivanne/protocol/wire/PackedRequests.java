@@ -18,9 +18,6 @@ public final class PackedRequests {
   public static final long MESSAGE_HEADER =
       WireBits.packEmptyHeader(PackedRequestsEncoder.TEMPLATE_ID);
 
-  /** The first schema version whose gateways accept packed requests. */
-  public static final int SINCE_VERSION = 1;
-
   private static final int OPTIONS_SHIFT = 8;
   private static final int DAY_SHIFT = 16;
   private static final int FIRM_SHIFT = 32;

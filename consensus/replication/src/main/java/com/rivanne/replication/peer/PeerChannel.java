@@ -26,8 +26,7 @@ public final class PeerChannel implements ConnectionHandler {
   /** The ordinal is the code on the wire. */
   private enum FrameType {
     /**
-     * The sender's {@link DiskCondition}, and whether its states are near its heap limit. Earlier
-     * releases omit and ignore the second field.
+     * The sender's {@link DiskCondition}, and whether its states are near its heap limit.
      */
     KEEPALIVE,
     /** A group ID and a Raft message. */
@@ -146,7 +145,7 @@ public final class PeerChannel implements ConnectionHandler {
     switch (frame.readEnum(FRAME_TYPES)) {
       case KEEPALIVE -> {
         peerDisk = frame.readEnum(DiskCondition.values());
-        peerNearHeapLimit = frame.hasRemaining() && frame.readBoolean();
+        peerNearHeapLimit = frame.readBoolean();
       }
       case MESSAGE ->
           listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));

@@ -16,13 +16,10 @@ import java.util.List;
  * @param unreachableShards on a gateway, the shards for which some event loop knows no leader
  * @param ledgerUnreachable whether a gateway's polls of the ledger's leader go unanswered, or a
  *     matching node receives no cuts from it
- * @param frozenShards the shards whose time is far ahead of the clocks; omitted on the wire if
- *     empty
- * @param spaceLow whether its disk is below the reserve, also if it has no replica; omitted on the
- *     wire if false
- * @param nearHeapLimit whether its shards refuse dominant firms; omitted on the wire if false
- * @param downloadExceedsSpace whether a snapshot download waits for free disk space; omitted on the
- *     wire if false
+ * @param frozenShards the shards whose time is far ahead of the clocks
+ * @param spaceLow whether its disk is below the reserve, also if it has no replica
+ * @param nearHeapLimit whether its shards refuse dominant firms
+ * @param downloadExceedsSpace whether a snapshot download waits for free disk space
  */
 public record NodeStatus(
     long processId,
@@ -54,10 +51,10 @@ public record NodeStatus(
         reader.readBoolean(),
         reader.readVarLong(),
         Activity.readFrom(reader),
-        reader.hasRemaining() ? ListCodec.readList(reader, ByteReader::readVarInt) : List.of(),
-        reader.hasRemaining() && reader.readBoolean(),
-        reader.hasRemaining() && reader.readBoolean(),
-        reader.hasRemaining() && reader.readBoolean());
+        ListCodec.readList(reader, ByteReader::readVarInt),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -72,18 +69,10 @@ public record NodeStatus(
     writer.writeBoolean(ledgerUnreachable);
     writer.writeVarLong(uptimeMs);
     activity.writeTo(writer);
-    if (!frozenShards.isEmpty() || spaceLow || nearHeapLimit || downloadExceedsSpace) {
-      ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
-    }
-    if (spaceLow || nearHeapLimit || downloadExceedsSpace) {
-      writer.writeBoolean(spaceLow);
-    }
-    if (nearHeapLimit || downloadExceedsSpace) {
-      writer.writeBoolean(nearHeapLimit);
-    }
-    if (downloadExceedsSpace) {
-      writer.writeBoolean(true);
-    }
+    ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
+    writer.writeBoolean(spaceLow);
+    writer.writeBoolean(nearHeapLimit);
+    writer.writeBoolean(downloadExceedsSpace);
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

@@ -151,7 +151,7 @@ public final class ClockExchange {
       long nowNs = loop.getTimeNs();
       if (nowNs - response.readLong() <= MAX_ROUND_TRIP_NS) {
         long wallTimeUs = response.readLong();
-        sample = new Sample(wallTimeUs, nowNs, response.hasRemaining() ? response.readLong() : 0);
+        sample = new Sample(wallTimeUs, nowNs, response.readLong());
         updateClock();
       }
     }

@@ -10,7 +10,7 @@ import org.agrona.collections.Int2IntHashMap;
  * Encodes blocks of version 1. Replaying entries of cluster version 1 must give the bytes that
  * other replicas have stored for them.
  */
-final class VarintBlockEncoder implements BlockEncoder {
+final class LegacyBlockEncoder implements BlockEncoder {
   private static final int NO_SLOT = -1;
 
   private final ByteWriter block = new ByteWriter();

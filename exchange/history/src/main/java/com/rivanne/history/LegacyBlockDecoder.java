@@ -10,14 +10,14 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 
-/** Decodes the events that {@link VarintBlockEncoder} wrote. Not thread-safe. */
-final class VarintBlockDecoder implements EventDecoder.Body {
+/** Decodes the events that {@link LegacyBlockEncoder} wrote. Not thread-safe. */
+final class LegacyBlockDecoder implements EventDecoder.Body {
   private final ByteReader block;
   private final Event event;
   private final InstrumentSlots slots = new InstrumentSlots();
 
   /** {@code block} is positioned after its header. */
-  VarintBlockDecoder(ByteReader block, Event event) {
+  LegacyBlockDecoder(ByteReader block, Event event) {
     this.block = block;
     this.event = event;
   }
