@@ -3,7 +3,6 @@ package com.rivanne.client;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.wire.MessageType;
-import com.rivanne.protocol.wire.PackedRequests;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;

@@ -142,7 +142,10 @@ final class Markets {
     };
   }
 
-  /** Reads the start of the output of {@link #captureState}, and returns the least heap of its books. */
+  /**
+   * Reads the start of the output of {@link #captureState}, and returns the least heap of its
+   * books.
+   */
   static long estimateRestoredBytes(ByteReader reader) {
     int bookCount = ShardConfig.readFrom(reader).instruments().size();
     return OrderStore.estimateMinHeapBytes(reader.readCount(), bookCount);

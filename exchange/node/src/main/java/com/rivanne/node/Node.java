@@ -1,6 +1,5 @@
 package com.rivanne.node;
 
-import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
@@ -20,6 +19,7 @@ import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.ledger.LedgerRole;
 import com.rivanne.node.matching.MatchingRole;
 import com.rivanne.node.matching.OperatorServices;
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.node.status.ReplicaStatusSource;
 import com.rivanne.node.status.StatusService;
 import com.rivanne.node.status.StatusSource;
@@ -115,8 +115,7 @@ public final class Node {
     ClusterClock clock =
         node.role() == Role.MATCHING ? ClockExchange.startSampling(host, cluster, nodeId) : null;
     var heapGuard =
-        new StartupHeapGuard(
-            host, cluster.getConfig().getGroupIds(nodeId), settings.matching());
+        new StartupHeapGuard(host, cluster.getConfig().getGroupIds(nodeId), settings.matching());
     startLoops(
         host,
         status,
@@ -131,7 +130,8 @@ public final class Node {
                         node,
                         settings.matching(),
                         services,
-                        Objects.requireNonNull(clock), heapGuard);
+                        Objects.requireNonNull(clock),
+                        heapGuard);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
                     replicas,

@@ -1,7 +1,6 @@
 package com.rivanne.server;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
@@ -23,6 +22,7 @@ import com.rivanne.console.FatalErrors;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.node.status.StatusService;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;

@@ -1,13 +1,10 @@
 package com.rivanne.simulation;
 
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.archive.backup.BackupWriter;
-import com.rivanne.operator.AsyncLoop;
-import com.rivanne.testkit.disk.MemoryDisk;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.MassCancel;
@@ -19,16 +16,19 @@ import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.SwapCheckpoint;
+import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,7 +218,8 @@ class HeapLimitTest {
   private CompletableFuture<Backup> startBackup() {
     var operator = scenario.operator;
     var root = new MemoryDisk(1).getRoot();
-    return new BackupWriter(operator, root, operator.getEventLoop(), Duration.ofSeconds(15), 1 << 20)
+    return new BackupWriter(
+            operator, root, operator.getEventLoop(), Duration.ofSeconds(15), 1 << 20)
         .writeBackup();
   }
 

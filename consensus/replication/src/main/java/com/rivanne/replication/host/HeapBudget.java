@@ -6,10 +6,12 @@ import java.util.List;
 /**
  * Compares the heap that a node's state machines need with its maximum.
  *
- * @param stateBytes the allocated states, the largest snapshots that can be saved at once, and {@code backupBytes}
+ * @param stateBytes the allocated states, the largest snapshots that can be saved at once, and
+ *     {@code backupBytes}
  * @param backupBytes what the running backups hold, or one backup would if that is more
  */
-record HeapBudget(long maxHeapBytes, long cacheBytes, long filterBytes, long stateBytes, long backupBytes) {
+record HeapBudget(
+    long maxHeapBytes, long cacheBytes, long filterBytes, long stateBytes, long backupBytes) {
   // What must remain of a large heap, for logs, caches and the collector.
   private static final long MAX_RESERVE_BYTES = 4L << 30;
 

@@ -230,7 +230,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     workerStalled = driver != null && driver.getHandle().detectStall();
     if (driver != null) {
       HeapUsage usage = driver.getMachine().estimateHeapUsage();
-      heapUsage = usage.withHeldBackups(lifecycle.getBackupPin().estimateHeapBytes(usage.backupBytes()));
+      heapUsage =
+          usage.withHeldBackups(lifecycle.getBackupPin().estimateHeapBytes(usage.backupBytes()));
     }
     boolean diskHealthy = getDiskCondition() == DiskCondition.HEALTHY;
     boolean healthy =

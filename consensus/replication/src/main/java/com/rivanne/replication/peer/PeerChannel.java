@@ -25,9 +25,7 @@ public final class PeerChannel implements ConnectionHandler {
 
   /** The ordinal is the code on the wire. */
   private enum FrameType {
-    /**
-     * The sender's {@link DiskCondition}, and whether its states are near its heap limit.
-     */
+    /** The sender's {@link DiskCondition}, and whether its states are near its heap limit. */
     KEEPALIVE,
     /** A group ID and a Raft message. */
     MESSAGE,

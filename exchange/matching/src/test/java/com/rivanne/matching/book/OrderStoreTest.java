@@ -1,10 +1,10 @@
 package com.rivanne.matching.book;
 
-import com.rivanne.protocol.Side;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Side;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

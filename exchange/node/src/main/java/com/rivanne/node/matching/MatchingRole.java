@@ -43,7 +43,8 @@ public final class MatchingRole implements StateMachineFactory {
       NodeConfig node,
       MatchingConfig config,
       OperatorServices operatorServices,
-      ClusterClock clock, StartupHeapGuard heapGuard) {
+      ClusterClock clock,
+      StartupHeapGuard heapGuard) {
     this.heapGuard = heapGuard;
     EventLoop loop = host.getEventLoops().get(loopIndex);
     ClusterConfig cluster = view.getConfig();

@@ -1,6 +1,5 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.matching.book.OrderStore;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.RecoveryTarget;
@@ -13,6 +12,7 @@ import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
+import com.rivanne.matching.book.OrderStore;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.HeapUsage;

@@ -1,11 +1,11 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.transport.Host;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.matching.SnapshotHeap;
+import com.rivanne.transport.Host;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -55,7 +55,11 @@ public final class StartupHeapGuard {
     if (neededHeapBytes > maxHeapBytes) {
       throw new IllegalStateException(
           "the maximum heap of %d MiB is too small for this node's snapshots, which need at least %d MiB (unread shards: %d); %s"
-              .formatted(maxHeapBytes >> 20, Math.ceilDiv(neededHeapBytes, 1 << 20), unrestoredShards.size(), ADVICE));
+              .formatted(
+                  maxHeapBytes >> 20,
+                  Math.ceilDiv(neededHeapBytes, 1 << 20),
+                  unrestoredShards.size(),
+                  ADVICE));
     }
   }
 }

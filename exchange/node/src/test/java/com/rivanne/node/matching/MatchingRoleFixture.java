@@ -69,7 +69,8 @@ abstract class MatchingRoleFixture {
                   CLUSTER.getNode(0),
                   MatchingConfig.SMALL,
                   new OperatorServices(matchingHost, CLUSTER.getShardCount()),
-                  new ClusterClock(matchingHost.getEventLoop(0), 0), new StartupHeapGuard(matchingHost, List.of(0), MatchingConfig.SMALL));
+                  new ClusterClock(matchingHost.getEventLoop(0), 0),
+                  new StartupHeapGuard(matchingHost, List.of(0), MatchingConfig.SMALL));
           machine = role.restoreMachine(replica, new MemoryDisk(1).getRoot(), null);
           machine.onStart();
         });

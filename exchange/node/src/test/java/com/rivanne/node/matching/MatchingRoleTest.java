@@ -482,7 +482,8 @@ class MatchingRoleTest extends MatchingRoleFixture {
                     cluster.getNode(0),
                     MatchingConfig.SMALL,
                     new OperatorServices(host, 1),
-                    new ClusterClock(host.getEventLoop(0), 0), new StartupHeapGuard(host, List.of(0), MatchingConfig.SMALL))
+                    new ClusterClock(host.getEventLoop(0), 0),
+                    new StartupHeapGuard(host, List.of(0), MatchingConfig.SMALL))
                 .restoreMachine(newReplica, new MemoryDisk(1).getRoot(), null)
                 .onStart());
 

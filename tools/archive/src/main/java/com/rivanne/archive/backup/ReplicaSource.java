@@ -64,7 +64,8 @@ record ReplicaSource(
                     new Pin(this, position.settledEpoch(), position.sealedEpoch(), snapshotBytes));
               }
               if (remainingPollCount <= 0) {
-                throw createFailure("has not reached epoch " + epoch + ", or has no capacity beside other backups");
+                throw createFailure(
+                    "has not reached epoch " + epoch + ", or has no capacity beside other backups");
               }
               return AsyncLoop.waitFor(session.getEventLoop(), POLL_INTERVAL)
                   .thenCompose(_ -> pollPin(epoch, remainingPollCount - 1));

@@ -1,9 +1,9 @@
 package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.node.matching.StartupHeapGuard;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.node.matching.StartupHeapGuard;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -80,7 +80,8 @@ public record Machine(int coreCount, long memoryBytes) {
     return localNodes.stream().mapToInt(NodeConfig::eventLoopCount).sum() <= coreCount;
   }
 
-  public List<String> getJvmOptions(NodeConfig node, List<NodeConfig> localNodes, ClusterConfig cluster) {
+  public List<String> getJvmOptions(
+      NodeConfig node, List<NodeConfig> localNodes, ClusterConfig cluster) {
     // Each JVM would otherwise size its collector and compiler threads for the whole machine.
     int processorCount = Math.min(coreCount, 4 * node.eventLoopCount());
     List<String> options = new ArrayList<>();
