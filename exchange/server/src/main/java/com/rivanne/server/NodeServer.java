@@ -81,9 +81,7 @@ public final class NodeServer {
   public void runNode() throws IOException, InterruptedException {
     ClusterFileResolver resolver = new ClusterFileResolver(directory);
     NodeConfig node = resolver.getDeployment().getNode(nodeName);
-    requireFormatted(resolver.getDeployment(), node);
-    LayoutGuard.checkLayout(directory);
-    requireHeap(resolver.getConfig(), node);
+    checkPreconditions(resolver.getDeployment(), node);
     // A second of CPU time, which is not worth it where nodes share their CPUs.
     if (options.pinLoops() && node.role() != Role.LEDGER) {
       ClassPreloader.preloadClasses(System.getProperty("java.class.path"));
@@ -170,6 +168,12 @@ public final class NodeServer {
       }
       Thread.sleep(CONFIRMATION_INTERVAL);
     }
+  }
+
+  private void checkPreconditions(Deployment deployment, NodeConfig node) throws IOException {
+    requireFormatted(deployment, node);
+    LayoutGuard.checkLayout(directory);
+    requireHeap(deployment.config(), node);
   }
 
   private void requireFormatted(Deployment deployment, NodeConfig node) throws IOException {
