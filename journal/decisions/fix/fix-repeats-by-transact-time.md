@@ -22,12 +22,15 @@ repeat with it, and [the objection](../../bugs/fix/fix-step-between-connections.
 - It checked the open day for duplicates first. An accepted order that is resent after today has reused its ID would then be rejected as a duplicate. The use with the same `TransactTime` must come first.
 - It said nothing of `OrigClOrdID`. A cancel that never arrived is above the bound, but may still mean the closed day's order. So a request carries the earliest day on which it can have arrived, and an
   ambiguous cancel gets `unknown`. The earlier answer, `order_not_live`, was wrong if the cancel meant the live order.
-- An expiry report precedes the announcement of the day. One query of the expired order's day now holds that shard's requests. It has no timer, which also ends the case
-  in which a cancel waited 3 s for the announcement while its closed connection lasted 1 s.
+- An expiry report precedes the announcement of the day. Holding only that shard's requests failed: a mass cancel reached the other shard
+  with the closed day, and got `unknown`. So all shards' requests still wait for the announcement, and a disconnect now limits that wait to 0.5 s. Before, a cancel could wait 3 s while its closed connection lasted 1 s.
 
 **What it costs.** A repeat with a new `TransactTime` and no `PossResend` that arrives after the close is a new request. Before, it was a repeat if its time preceded the
 open. FIX defines `PossResend` for exactly that message. Treating every `PossDupFlag` like `PossResend` would also catch an application that sets that flag itself and loses the message in
 a gap, but it would refuse the orders that any engine stores between its Logon and the answer. So the flag counts only outside a requested resend, as before.
+
+Two answers that the clock inference could decide are now `unknown`: a reused ID that a paused gateway reads before the notice of the close, and one from an engine whose clock
+has stepped back behind its last request of the closed day. Deciding either needs a clock.
 
 **The same change** sends `OrderID` to the shard, which records the rejection, and marks a resent order as one that must not execute. That removed the gateway's lookup before a cancel,
 its second check for a repeat, the cancel that named itself, and the per-session exemptions from the order rate.

@@ -31,6 +31,14 @@ class FixRandomizedCloseTest {
 
   private static final long TRANSACT_TIME_RESOLUTION_NS = Duration.ofSeconds(1).toNanos();
 
+  private static final String RESTING_ORDER = "35=D|55=SIM0|54=1|40=2|44=10";
+
+  private static final List<String> CHANGES =
+      List.of(
+          "35=q|11=m|530=7",
+          "35=F|11=c|41=later|55=SIM0|54=1",
+          "35=G|11=r|41=later|55=SIM0|54=1|40=2|44=9|38=1");
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("fix.seeds", 24));
   }
@@ -92,6 +100,8 @@ class FixRandomizedCloseTest {
     private final Duration outputDelay = choices.drawDuration(0.1, 300);
     private final int resetPercent = 50 * random.nextInt(3);
     private final List<SentOrder> orders = new ArrayList<>();
+    // Each would end the resting order of a later day if it were executed again.
+    private final List<String> firstDayChanges = new ArrayList<>();
     private SimulatedInitiator engine;
     private int reusedIdCount;
     // Until then, the connection's messages may wait behind a gap.
@@ -120,28 +130,42 @@ class FixRandomizedCloseTest {
         sendNewOrders(WINDOW_SIZE);
         waitUntil(() -> engine.received.size() == 2 * orders.size());
       }
+      for (String fields : CHANGES) {
+        firstDayChanges.add(engine.addTransactTime(fields));
+      }
       maxFirstDayClockNs = run.getTimeNs() + engine.clockError.toNanos();
-      // Requests that follow its expiry wait for a query of its day.
-      engine.sendMessage("35=D|55=SIM0|54=1|40=2|44=10|11=resting|38=9999");
-      waitUntil(() -> engine.received.size() > 2 * REUSABLE_ID_COUNT);
+      firstDayChanges.forEach(engine::sendMessage);
+      waitUntil(() -> engine.received.size() == 2 * REUSABLE_ID_COUNT + CHANGES.size());
+      // Requests that follow its expiry wait for the announcement of the day.
+      engine.sendMessage(RESTING_ORDER + "|11=resting|38=9999");
+      waitUntil(() -> engine.received.size() == 2 * REUSABLE_ID_COUNT + CHANGES.size() + 1);
     }
 
-    /** Repeats any order, also behind a delayed Logon, after a further close and an archiving. */
+    /** Repeats any request, also behind a delayed Logon, after a further close and an archiving. */
     void repeatAcrossLaterDays() {
+
       for (DayCommand.Type type : List.of(DayCommand.Type.CLOSE, DayCommand.Type.ARCHIVE)) {
         stepClock();
         proposeDayCommand(type, type == DayCommand.Type.CLOSE ? 2 : 1);
+        if (type == DayCommand.Type.CLOSE) {
+          runFor(5);
+          buyer.sendMessage(RESTING_ORDER + "|11=later|7005=3|38=10000");
+        }
         var other = createInitiator("OTHER" + type, "RIVANNE", Map.of(7001, "1"));
         other.sendsBeforeLogonAnswer = true;
         other.setOutputDelay(choices.drawDuration(1, 6000));
         waitUntil(other.session::isLogonSent);
         for (int count = 0; count < 40; count++) {
-          SentOrder order = orders.get(random.nextInt(orders.size()));
-          (random.nextBoolean() ? other : engine).sendMessage(order.fields);
+          String fields =
+              random.nextInt(4) == 0
+                  ? choices.pickOne(firstDayChanges)
+                  : choices.pickOne(orders).fields;
+          (random.nextBoolean() ? other : engine).sendMessage(fields);
           run.simulator().runFor(choices.drawDuration(1, 300));
         }
         runFor(8);
       }
+      assertAnswers(buyer, "35=H|11=later|55=SIM0|54=1", "150=I|39=0|38=10000");
     }
 
     void runAcrossClose() {
