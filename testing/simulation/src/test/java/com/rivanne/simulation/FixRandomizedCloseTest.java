@@ -40,7 +40,8 @@ class FixRandomizedCloseTest {
           "35=G|11=r|41=later|55=SIM0|54=1|40=2|44=9|38=1");
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("fix.seeds", 24));
+    long firstSeed = Long.getLong("fix.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("fix.seeds", 24));
   }
 
   @ParameterizedTest
@@ -197,11 +198,23 @@ class FixRandomizedCloseTest {
             && !acceptedQuantities.contains(Integer.toString(order.quantity))) {
           List<String> answers = listAnswers(order);
           assertThat(answers).as("answers to %s", order.fields).isNotEmpty();
+          if (answers.getFirst().equals("busy: gateway_queue_full") && followsLongResend(order)) {
+            continue;
+          }
           assertThat(order.expectation)
               .as("%s, which got %s", order.fields, answers)
               .isNotEqualTo(Expectation.EXECUTION);
         }
       }
+    }
+
+    /** Reconnections without a confirmation make the engine resend more than a window at once. */
+    private boolean followsLongResend(SentOrder order) {
+      long intervalNs = outputDelay.plusMillis(100).toNanos();
+      return engine.resendTimesNs.stream()
+              .filter(timeNs -> Math.abs(timeNs - order.creationTimeNs) <= intervalNs)
+              .count()
+          > WINDOW_SIZE;
     }
 
     private List<String> listAnswers(SentOrder order) {

@@ -84,6 +84,8 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
   // Delays a connection's input from its first TestRequest on.
   Duration testRequestDelay = Duration.ZERO;
   int gatewayCloseCount;
+  // The simulated time of each application message that the engine has resent.
+  final List<Long> resendTimesNs = new ArrayList<>();
   private LocalDateTime clockOrigin;
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -300,6 +302,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     LocalDateTime now = readClock();
     long nowNs = run.simulator().getTimeNs();
     if (header.isSetField(OrigSendingTime.FIELD)) {
+      resendTimesNs.add(nowNs);
       long ageNs = nowNs - sendTimesNs.getOrDefault(sequence, nowNs);
       header.setUtcTimeStamp(OrigSendingTime.FIELD, now.minusNanos(ageNs), sendingTimeHasFraction);
     } else {
