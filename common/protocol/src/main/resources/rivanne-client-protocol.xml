@@ -241,4 +241,9 @@
     <data name="clientOrderText" id="7" type="shortText"/>
     <data name="symbol" id="8" type="shortText" description="Empty with an instrumentId"/>
   </sbe:message>
+
+  <sbe:message name="Presence" id="23" sinceVersion="1" description="Client: what a relay with cancel-on-disconnect knows of its own client. It has no answer">
+    <field name="state" id="1" type="uint8" description="0 present, 1 unverified, 2 absent"/>
+    <field name="absentMs" id="2" type="uint16" description="If absent, the time since the disconnect; at most 60,000"/>
+  </sbe:message>
 </sbe:messageSchema>

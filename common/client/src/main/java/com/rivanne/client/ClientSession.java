@@ -1,5 +1,6 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
@@ -165,6 +166,15 @@ public final class ClientSession {
     if (link.isLoggedOn()) {
       Connection connection = link.getConnection();
       resources.encoder.writeSwapCheckpoint(connection.beginFrame(), swap);
+      connection.endFrame();
+    }
+  }
+
+  /** For a relay with cancel-on-disconnect. Applies only to the current connection. */
+  public void sendPresence(Presence presence) {
+    if (link.isLoggedOn()) {
+      Connection connection = link.getConnection();
+      resources.encoder.writePresence(connection.beginFrame(), presence);
       connection.endFrame();
     }
   }
@@ -378,6 +388,7 @@ public final class ClientSession {
             SUBSCRIBE_MARKET_DATA,
             SWAP_CHECKPOINT,
             UNLISTED_REQUEST,
+            PRESENCE,
             QUERY ->
             throw new MalformedDataException("gateway sent the client message " + type);
       }

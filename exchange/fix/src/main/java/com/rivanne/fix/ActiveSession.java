@@ -256,6 +256,12 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   /** Restarts the heartbeat timeout, although no message was processed. */
+  void sendPresenceProbe() {
+    if (options.cancelOnDisconnect() != null) {
+      engine.sendTestRequest("presence");
+    }
+  }
+
   void restartHeartbeatTimeout() {
     engine.restartHeartbeatTimeout();
   }

@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.fix.message.Fields;
 import com.rivanne.fix.message.InvalidFieldException;
 import com.rivanne.fix.message.MessageParser;
@@ -34,6 +35,7 @@ public final class FixSession {
   private final DetachableLink link;
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
+  private final InitiatorPresence presence;
   // Input that waits while the Logon is unanswered, or the output or the pending requests are full.
   private final HeldInput heldMessages = new HeldInput();
   private Message logon = new Message();
@@ -53,6 +55,7 @@ public final class FixSession {
     this.venue = venue;
     this.link = new DetachableLink(venue.loop(), link, this::onWritable);
     resumeTask = new DeferredTask(venue.loop(), this::processHeldMessages);
+    presence = new InitiatorPresence(venue.loop(), this::sendPresence, this::sendPresenceProbe);
     timer = venue.loop().scheduleRepeating(TICK_NS, this::onTick);
   }
 
@@ -60,6 +63,7 @@ public final class FixSession {
     if (closed || link.isDetached()) {
       return;
     }
+    presence.onInput();
     if (venueSession == null) {
       firstMessage = text;
       startLogon(text);
@@ -84,6 +88,7 @@ public final class FixSession {
       return;
     }
     logoutText = text;
+    presence.onInput();
     if (active == null) {
       link.sendMessage(FixEngine.encodeRefusal(logon, text));
     } else {
@@ -100,6 +105,8 @@ public final class FixSession {
     if (link.isDetached()) {
       return;
     }
+    presence.onInput();
+    presence.onDisconnect();
     if (closed || !loggedOn || heldMessages.isEmpty()) {
       closeSession();
     } else {
@@ -142,6 +149,7 @@ public final class FixSession {
   private void closeSession() {
     if (!closed) {
       closed = true;
+      presence.onDisconnect();
       remainingTicks = FINAL_SAVE_TIMEOUT_TICKS;
       recordLogout();
       if (active == null) {
@@ -233,7 +241,20 @@ public final class FixSession {
     }
   }
 
+  private void sendPresence(Presence value) {
+    if (venueSession != null) {
+      venueSession.sendPresence(value);
+    }
+  }
+
+  private void sendPresenceProbe() {
+    if (active != null) {
+      active.sendPresenceProbe();
+    }
+  }
+
   private void onTick() {
+    presence.onTick();
     if (venue.limits().isStopping()) {
       logOut("this gateway is stopping; connect to another");
     }
@@ -248,6 +269,7 @@ public final class FixSession {
           && (link.isWritable() || link.getPeerIdleTimeNs() <= MAX_PEER_IDLE_NS)) {
         // The gateway has stopped reading, so the silence is not the initiator's.
         active.restartHeartbeatTimeout();
+        presence.onInput();
       }
       active.onTick();
       processHeldMessages();
@@ -269,6 +291,7 @@ public final class FixSession {
     }
     // A stalled shard must not delay cancel-on-disconnect on the others.
     if (session.getOptions().cancelOnDisconnect() != null) {
+      presence.reportDisconnect();
       session.closeRequestConnection();
     } else if (session.getSubmitter().hasPendingAttempts()) {
       return;
@@ -288,6 +311,7 @@ public final class FixSession {
 
   private void releaseResources() {
     timer.cancel();
+    presence.reportDisconnect();
     if (venueSession != null) {
       venueSession.close();
     }

@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
@@ -135,8 +136,14 @@ final class VenueSession implements StateStore.Listener {
         requests.isClosed() || (enabled && (relay == null || !relay.isFull())));
   }
 
+  void sendPresence(Presence presence) {
+    if (cancelsOnDisconnect && !requests.isClosed()) {
+      requests.sendPresence(presence);
+    }
+  }
+
   /**
-   * Starts the grace period. The final save continues on the report connection, whose reports are
+   * Ends the session's presence. The final save continues on the report connection, whose reports are
    * discarded from now on. Idempotent.
    */
   void closeRequestConnection() {

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that the gateway has read, but not yet processed, when their connection closes. */
 class FixDisconnectTest extends FixScenario {
@@ -84,16 +83,13 @@ class FixDisconnectTest extends FixScenario {
 
   @Test
   void shouldCancelDirectlyAfterGracePeriodWithoutHeldInput() {
-    assertThat(measureCancellationDelay(0)).isLessThanOrEqualTo(MAX_CANCELLATION_DELAY);
+    assertThat(measureCancellationDelay(0, 1)).isLessThanOrEqualTo(MAX_CANCELLATION_DELAY);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the grace period starts only after the held input is processed",
-      withExceptions = AssertionError.class)
-  void shouldCancelDirectlyAfterGracePeriodBehindHeldInput() {
-    assertThat(measureCancellationDelay(3 * BURST_SIZE))
-        .isLessThanOrEqualTo(MAX_CANCELLATION_DELAY);
+  void shouldCountGracePeriodFromDisconnectBehindHeldInput() {
+    assertThat(measureCancellationDelay(3 * BURST_SIZE, 2000).minusMillis(2000))
+        .isBetween(Duration.ZERO, MAX_CANCELLATION_DELAY);
   }
 
   @Test
@@ -142,8 +138,8 @@ class FixDisconnectTest extends FixScenario {
   }
 
   /** Returns the simulated time from a disconnect to the report of an order's cancellation. */
-  private Duration measureCancellationDelay(int statusRequestCount) {
-    initiator.logOn(buyer.getGateway(), "7002=1");
+  private Duration measureCancellationDelay(int statusRequestCount, int gracePeriodMs) {
+    initiator.logOn(buyer.getGateway(), "7002=" + gracePeriodMs);
     initiator.exchangeMessage(ORDER + "a");
     for (int index = 0; index < statusRequestCount; index++) {
       initiator.sendMessage("35=H|11=a|55=SIM0|54=1");

@@ -7,7 +7,6 @@ import com.rivanne.cluster.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grace period of a FIX session whose engine falls silent, or whose gateway stalls. */
 class FixGracePeriodTest extends FixScenario {
@@ -26,9 +25,6 @@ class FixGracePeriodTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the heartbeats of the session's internal connection stop the period",
-      withExceptions = AssertionError.class)
   void shouldContinueGracePeriodOfEngineThatVanishedWhileGatewayWasPaused() {
     SimulatedNode gateway = submitOrderAndFallSilent();
     gateway.getHost().pauseProcess();
@@ -37,6 +33,28 @@ class FixGracePeriodTest extends FixScenario {
     gateway.getHost().resumeProcess();
 
     runFor(15);
+    assertThat(isOrderCancelled()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15})
+  void shouldKeepOrderOfIdleEngineThatAnswersAfterGatewayWasPaused(int pauseSeconds) {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.heartbeatSeconds = 60;
+    initiator.logOn(gateway, "7002=20000");
+    initiator.exchangeMessage(ORDER);
+    runFor(3);
+    gateway.getHost().pauseProcess();
+    runFor(pauseSeconds);
+
+    gateway.getHost().resumeProcess();
+
+    runFor(40);
+    assertThat(isOrderCancelled()).isFalse();
+    initiator.disconnect();
+    runFor(18);
+    assertThat(isOrderCancelled()).isFalse();
+    runFor(3);
     assertThat(isOrderCancelled()).isTrue();
   }
 

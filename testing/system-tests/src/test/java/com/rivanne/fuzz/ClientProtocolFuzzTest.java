@@ -233,6 +233,7 @@ class ClientProtocolFuzzTest {
             case QUERY_RESULT -> decoder.readQueryResult();
             case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
             case CLUSTER_IDENTITY -> decoder.readClusterId();
+            case PRESENCE -> decoder.readPresence();
             case HEARTBEAT -> {}
           }
         });

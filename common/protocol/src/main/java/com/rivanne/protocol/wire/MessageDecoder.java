@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.CancelCause;
@@ -117,6 +118,12 @@ public final class MessageDecoder {
     return blockLength > LogonDecoder.acceptsClusterIdEncodingOffset()
         && new LogonDecoder().wrap(buffer, BODY_OFFSET, blockLength, version).acceptsClusterId()
             == 1;
+  }
+
+  public Presence readPresence() {
+    var decoder = new PresenceDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    return readRecord(
+        () -> new Presence(Presence.State.values()[decoder.state()], decoder.absentMs()));
   }
 
   public long readClusterId() {

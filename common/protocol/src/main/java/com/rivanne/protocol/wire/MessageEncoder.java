@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.sbe.PresenceEncoder;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
@@ -123,6 +124,15 @@ public final class MessageEncoder {
           .shard(instrument.shard())
           .symbol(instrument.symbol());
     }
+    appendMessage(writer, encoder.limit());
+  }
+
+  public void writePresence(ByteWriter writer, Presence presence) {
+    var encoder =
+        new PresenceEncoder()
+            .wrapAndApplyHeader(buffer, 0, header)
+            .state((short) presence.state().ordinal())
+            .absentMs(presence.absentMs());
     appendMessage(writer, encoder.limit());
   }
 

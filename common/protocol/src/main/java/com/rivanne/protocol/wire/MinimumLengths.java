@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
@@ -56,6 +57,7 @@ final class MinimumLengths {
       case CHECKPOINT -> original ? 9 : CheckpointDecoder.BLOCK_LENGTH;
       case CLUSTER_IDENTITY -> ClusterIdentityDecoder.BLOCK_LENGTH;
       case UNLISTED_REQUEST -> UnlistedRequestDecoder.BLOCK_LENGTH;
+      case PRESENCE -> PresenceDecoder.BLOCK_LENGTH;
       case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }

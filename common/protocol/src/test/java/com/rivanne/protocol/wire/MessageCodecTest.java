@@ -41,6 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class MessageCodecTest {
+  private static final Presence PRESENCE = new Presence(Presence.State.ABSENT, 60_000);
   private static final SwapCheckpoint SWAP = new SwapCheckpoint("name", 3, new byte[] {1, 2});
   private static final Checkpoint CHECKPOINT = new Checkpoint("name", 4, true, new byte[] {1, 2});
   private static final ReferenceData REFERENCE_DATA =
@@ -259,6 +260,7 @@ class MessageCodecTest {
           new Sample(
               LOGON_ACCEPTED, writer -> encoder.writeLogonAccepted(writer, LOGON_ACCEPTED, 0));
       case CLUSTER_IDENTITY -> new Sample(8L, writer -> encoder.writeClusterIdentity(writer, 8));
+      case PRESENCE -> new Sample(PRESENCE, writer -> encoder.writePresence(writer, PRESENCE));
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
       case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
       case REQUEST ->
@@ -364,6 +366,7 @@ class MessageCodecTest {
       case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
       case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
       case CLUSTER_IDENTITY -> decoder.readClusterId();
+      case PRESENCE -> decoder.readPresence();
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();
       case REQUEST, PACKED_REQUESTS -> {

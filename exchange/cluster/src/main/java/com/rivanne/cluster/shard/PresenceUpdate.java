@@ -17,7 +17,9 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
     CONNECTED,
     /** The client has sent nothing since the gateway was paused. A later event decides. */
     UNCONFIRMED,
-    DISCONNECTED
+    DISCONNECTED,
+    /** The grace period has run since the time of the event, and not since its arrival. */
+    DISCONNECTED_EARLIER
   }
 
   /**

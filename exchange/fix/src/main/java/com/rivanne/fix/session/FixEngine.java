@@ -186,7 +186,7 @@ public final class FixEngine {
     store.setNextSenderMsgSeqNum(sequence);
   }
 
-  void sendTestRequest(String id) {
+  public void sendTestRequest(String id) {
     Message request = Fields.createMessage(MsgType.TEST_REQUEST);
     request.setString(TestReqID.FIELD, id);
     session.send(request);

@@ -1,5 +1,6 @@
 package com.rivanne.gateway.dispatch;
 
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -45,6 +46,7 @@ public final class SessionProtocol {
   private static final long FILL_EPOCH_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FILL_EPOCH_POLLS = 150;
   private static final int EPOCHS_PER_LOGON_TIMEOUT = 15;
+  private static final int PRESENCE_WORK_UNITS = 100;
   private static final int MAX_HEARTBEATS_BEFORE_LOGON = 32;
   // Instruments times sessions. The remaining sessions log on again, at their limited rate.
   private static final int MAX_ANNOUNCED_INSTRUMENTS = 2_000_000;
@@ -149,9 +151,7 @@ public final class SessionProtocol {
     public void onClose(Connection connection, String reason) {
       session.markClosed();
       registry.removeSession(session);
-      if (session.cancelsOnDisconnect()) {
-        router.getPresence().removeConnection(session.getSessionId());
-      }
+      leaveSession(/* absentMs= */ 0);
       router.getCheckpoints().removeSession(session);
       Subscription subscription = session.getSubscription();
       if (subscription != null) {
@@ -159,6 +159,26 @@ public final class SessionProtocol {
       }
       marketDataShards.stream()
           .forEach(shard -> router.getMarketFeed(shard).removeSession(session));
+    }
+
+    private void handlePresence(Presence presence) {
+      if (!session.cancelsOnDisconnect()) {
+        throw new MalformedDataException("PRESENCE needs a logon with a grace period");
+      }
+      // Each change reaches every matching loop.
+      session.chargeWork(PRESENCE_WORK_UNITS);
+      if (presence.state() == Presence.State.ABSENT) {
+        leaveSession(presence.absentMs());
+      } else if (session.getPresence() == Presence.State.ABSENT) {
+        router.getPresence().addConnection(session.getSessionId());
+      }
+      session.setPresence(presence.state());
+    }
+
+    private void leaveSession(int absentMs) {
+      if (session.cancelsOnDisconnect() && session.getPresence() != Presence.State.ABSENT) {
+        router.getPresence().removeConnection(session.getSessionId(), absentMs);
+      }
     }
 
     private void dispatchMessage(MessageType type) {
@@ -170,6 +190,7 @@ public final class SessionProtocol {
             session.chargeWork(1);
             session.sendHeartbeat();
           }
+          case PRESENCE -> handlePresence(decoder.readPresence());
           case SUBSCRIBE -> {
             Subscribe subscribe = decoder.readSubscribe();
             if (!subscribe.hasCursor() || !closeIfHistoryChanged(session.getLogon())) {

@@ -30,6 +30,8 @@ public final class PresencePublisher {
   private final Collection<MatchingLink> links;
   private final Map<Long, Integer> connectionCounts = new HashMap<>();
   private final Map<Long, Long> logonTimesNs = new LinkedHashMap<>();
+  // The latest end of a connection, for each session that has another.
+  private final Map<Long, Long> endTimesNs = new HashMap<>();
   private final Set<Long> unconfirmedIds = new HashSet<>();
   private long tickTimeNs;
   private long resumeTimeNs;
@@ -48,12 +50,21 @@ public final class PresencePublisher {
     broadcastEvents(List.of(createLogonEvent(sessionId, State.CONNECTED)));
   }
 
-  public void removeConnection(long sessionId) {
+  /** The connection's client has been gone for {@code absentMs}. */
+  public void removeConnection(long sessionId, int absentMs) {
+    long nowNs = loop.getTimeNs();
+    long endTimeNs =
+        endTimesNs.merge(
+            sessionId,
+            nowNs - TimeUnit.MILLISECONDS.toNanos(absentMs),
+            (known, added) -> known - added > 0 ? known : added);
     if (connectionCounts.merge(sessionId, -1, Integer::sum) == 0) {
       connectionCounts.remove(sessionId);
       logonTimesNs.remove(sessionId);
+      endTimesNs.remove(sessionId);
       unconfirmedIds.remove(sessionId);
-      broadcastEvents(List.of(new SessionEvent(sessionId, State.DISCONNECTED, loop.getTimeNs())));
+      State state = absentMs == 0 ? State.DISCONNECTED : State.DISCONNECTED_EARLIER;
+      broadcastEvents(List.of(new SessionEvent(sessionId, state, endTimeNs)));
     }
   }
 

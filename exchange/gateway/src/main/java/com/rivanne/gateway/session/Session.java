@@ -1,5 +1,6 @@
 package com.rivanne.gateway.session;
 
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.shard.RequestRecord;
@@ -49,6 +50,7 @@ public final class Session {
   private long streamId;
   private long sessionId;
   private int gracePeriodMs;
+  private Presence.State presence = Presence.State.PRESENT;
   private int slot = SessionTable.NO_SLOT;
 
   // For each shard, the sequence of the last request if the gateway refused it, or else 0. Null
@@ -108,6 +110,15 @@ public final class Session {
     NodeEvent.LOGON.logEvent("credential", credentialName, "address", connection.describeAddress());
     encoder.writeLogonAccepted(beginFrame(), accepted, getLogon().referenceDigest());
     connection.endFrame();
+  }
+
+  public Presence.State getPresence() {
+    return presence;
+  }
+
+  public void setPresence(Presence.State value) {
+    presence = value;
+    table.reportInput(this);
   }
 
   public boolean isLoggedOn() {

@@ -1,5 +1,6 @@
 package com.rivanne.gateway.session;
 
+import com.rivanne.protocol.wire.Presence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class SessionTable {
   }
 
   void reportInput(Session session) {
-    if (session.cancelsOnDisconnect()) {
+    if (session.cancelsOnDisconnect() && session.getPresence() == Presence.State.PRESENT) {
       inputListener.accept(session.getSessionId());
     }
   }

@@ -59,6 +59,12 @@ public final class DisconnectWatcher {
     sessions.getOwners(sessionId).forEach(owner -> startPeriod(owner, owner.getPeriodMs()));
   }
 
+  void backdatePeriods(long sessionId) {
+    for (Owner owner : sessions.getOwners(sessionId)) {
+      startPeriod(owner, Math.max(1, presence.computeRemainingMs(sessionId, owner.getPeriodMs())));
+    }
+  }
+
   void startMissingPeriods(long sessionId) {
     sessions.getOwners(sessionId).forEach(owner -> startPeriodIfAbsent(owner, owner.getPeriodMs()));
   }

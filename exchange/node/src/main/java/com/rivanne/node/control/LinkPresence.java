@@ -64,6 +64,13 @@ public final class LinkPresence {
         case CONNECTED -> addSession(sessionId, timeNs);
         case UNCONFIRMED -> addUnconfirmedSession(sessionId, timeNs);
         case DISCONNECTED -> removeSession(sessionId, timeNs);
+        case DISCONNECTED_EARLIER -> {
+          boolean wasConnected = isConnected(sessionId);
+          removeSession(sessionId, timeNs);
+          if (wasConnected) {
+            allLinks.backdatePeriods(sessionId);
+          }
+        }
       }
     }
     if (source == null) {

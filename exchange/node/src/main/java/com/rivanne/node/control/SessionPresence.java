@@ -149,6 +149,13 @@ public final class SessionPresence {
     }
   }
 
+  /** Counts the periods that {@link #onDisconnect} has started from the last connection's end. */
+  void backdatePeriods(long sessionId) {
+    if (!isConnected(sessionId)) {
+      watchers.forEach(watcher -> watcher.backdatePeriods(sessionId));
+    }
+  }
+
   /** The connection may have ended long ago, so running periods continue. */
   void onUnconfirmedDisconnect(long sessionId) {
     if (!mayBeConnected(sessionId)) {

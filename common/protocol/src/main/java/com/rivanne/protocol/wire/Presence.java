@@ -1,0 +1,28 @@
+package com.rivanne.protocol.wire;
+
+/**
+ * What a cancel-on-disconnect connection that relays for another client knows of that client. It
+ * holds until the connection's next one.
+ *
+ * @param absentMs with {@link State#ABSENT}, how long ago the client disconnected
+ */
+public record Presence(State state, int absentMs) {
+  public static final int MAX_ABSENT_MS = Logon.MAX_GRACE_PERIOD_MS;
+
+  /** The ordinal is the code on the wire. */
+  public enum State {
+    /** As after a logon: each frame shows that the client is connected. */
+    PRESENT,
+    /** The frames show nothing, so they stop no grace period that a pause has started. */
+    UNVERIFIED,
+    /** The connection does not count for the session. */
+    ABSENT
+  }
+
+  public Presence {
+    if (absentMs < 0 || absentMs > MAX_ABSENT_MS) {
+      throw new IllegalArgumentException(
+          "absentMs " + absentMs + " is outside 0.." + MAX_ABSENT_MS);
+    }
+  }
+}
