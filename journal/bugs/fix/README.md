@@ -54,3 +54,4 @@
 - [FIX answers that guessed an order's state](fix-unknown-order-state.md)
 - [FIX repeats that traded twice after a clock step that nothing showed](fix-unobserved-clock-step.md)
 - [FIX fields that were misread or blocked a session](fix-unparsable-fields.md)
+- [A FIX session's grace period followed its internal connection](initiator-presence.md)

@@ -24,6 +24,8 @@ skips a whole period for each round that its survivor has missed, because that r
 sequences a second instead of 131,072, and starts above 2^48, where no earlier release has been. After 30 periods a shard
 skips only the gap.
 
+Order IDs after a restore now always exceed 2^53. A run on real processes showed that `order submit` printed them as JSON numbers, unlike lists.
+
 ## A second bug
 
 Loading a snapshot called `advanceTime`. A snapshot from between the restore's entry and the next entry with a time therefore skipped the

@@ -16,9 +16,9 @@ rule that ends it and weakens no other promise? For most of the following there 
 | A FIX Logon after a second restore | The first restore's numbers exist only in the engine. A clock cannot bound them: 2^31 numbers allow about one message a second for 60 years. |
 | A mass cancel or close delays its shard | Every order gets a report, and those of a close belong to the day's last epoch, so they precede every later report. Other instruments could pass a mass cancel only if it were not one step of the log. |
 
-## Wrong guesses
+## The others
 
-Five entries looked inherent and were not: [shared order IDs](../../bugs/recovery/sequence-clock.md), [the ledger's missed fills](../../bugs/recovery/ledger-rebuild.md),
+These entries had a fix: [the FIX grace period](../../bugs/fix/initiator-presence.md), [shared order IDs](../../bugs/recovery/sequence-clock.md), [the ledger's missed fills](../../bugs/recovery/ledger-rebuild.md),
 [the full follower](../../bugs/storage/full-follower-beside-a-lagging-one.md), [the forgotten rejections](../../bugs/trading-day/unrecordable-rejections.md) and a cursor without
 a cluster. That cursor has the same bytes in its own cluster and in another, so it must be accepted by both or by neither. Refusing it
 loses nothing, because its owner can name the cluster with `ReportCursor.withOrigin`.

@@ -1,6 +1,5 @@
 package com.rivanne.client;
 
-import com.rivanne.protocol.wire.Presence;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
@@ -16,6 +15,7 @@ import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageType;
 import com.rivanne.protocol.wire.PackedNets;
 import com.rivanne.protocol.wire.PackedResults;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;

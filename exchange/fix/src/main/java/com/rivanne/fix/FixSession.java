@@ -1,6 +1,5 @@
 package com.rivanne.fix;
 
-import com.rivanne.protocol.wire.Presence;
 import com.rivanne.fix.message.Fields;
 import com.rivanne.fix.message.InvalidFieldException;
 import com.rivanne.fix.message.MessageParser;
@@ -9,6 +8,7 @@ import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.venue.FixCounters.Counter;
 import com.rivanne.fix.venue.Venue;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;

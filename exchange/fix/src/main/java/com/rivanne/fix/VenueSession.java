@@ -1,6 +1,5 @@
 package com.rivanne.fix;
 
-import com.rivanne.protocol.wire.Presence;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
@@ -24,6 +23,7 @@ import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.EventLoop;
@@ -143,8 +143,8 @@ final class VenueSession implements StateStore.Listener {
   }
 
   /**
-   * Ends the session's presence. The final save continues on the report connection, whose reports are
-   * discarded from now on. Idempotent.
+   * Ends the session's presence. The final save continues on the report connection, whose reports
+   * are discarded from now on. Idempotent.
    */
   void closeRequestConnection() {
     if (!requests.isClosed()) {

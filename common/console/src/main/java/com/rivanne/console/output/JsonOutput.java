@@ -7,9 +7,11 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a whole JSON document. */
 public final class JsonOutput {
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
   static final Separators SEPARATORS =
       Separators.createDefaultInstance()
           .withObjectFieldValueSpacing(Separators.Spacing.AFTER)
@@ -30,5 +32,12 @@ public final class JsonOutput {
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException("cannot serialize " + document.getClass(), exception);
     }
+  }
+
+  /** Quotes an order ID that a parser with doubles would round to that of another order. */
+  static @Nullable Object convertField(String name, @Nullable Object value) {
+    return value instanceof Long id && id > MAX_EXACT_DOUBLE && name.endsWith("order_id")
+        ? id.toString()
+        : value;
   }
 }

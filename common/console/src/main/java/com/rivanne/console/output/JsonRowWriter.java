@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A JSON array with one object for each row, each on its own line. */
 final class JsonRowWriter implements RowWriter {
-  private static final long MAX_EXACT_DOUBLE = 1L << 53;
-
   private final PrintWriter out;
   private final List<String> columns;
   private final JsonGenerator generator;
@@ -56,13 +54,7 @@ final class JsonRowWriter implements RowWriter {
     generator.writeStartObject();
     for (int column = 0; column < columns.size(); column++) {
       generator.writeFieldName(columns.get(column));
-      Object cell = cells[column];
-      // A parser that uses doubles would round such an ID to that of another order.
-      boolean needsString =
-          cell instanceof Long id
-              && id > MAX_EXACT_DOUBLE
-              && columns.get(column).endsWith("order_id");
-      writeValue(needsString ? String.valueOf(cell) : cell);
+      writeValue(JsonOutput.convertField(columns.get(column), cells[column]));
     }
     generator.writeEndObject();
   }

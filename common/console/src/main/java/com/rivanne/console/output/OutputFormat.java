@@ -1,6 +1,7 @@
 package com.rivanne.console.output;
 
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,7 +29,9 @@ public enum OutputFormat {
   /** Prints {@code fields} as one JSON object, or else as one row under a header. */
   public void printRecord(PrintWriter out, Map<String, ? extends @Nullable Object> fields) {
     if (this == JSON) {
-      JsonOutput.printDocument(out, fields);
+      Map<String, @Nullable Object> document = new LinkedHashMap<>();
+      fields.forEach((name, value) -> document.put(name, JsonOutput.convertField(name, value)));
+      JsonOutput.printDocument(out, document);
       return;
     }
     try (RowWriter rows = openRowWriter(out, fields.keySet().toArray(String[]::new))) {

@@ -32,7 +32,9 @@ class OutputFormatTest {
       rows.writeRow((1L << 53) + 1);
     }
 
-    assertThat(text.toString()).contains(" 1024", "\"9007199254740993\"");
+    OutputFormat.JSON.printRecord(new PrintWriter(text), Map.of("order_id", (1L << 53) + 3));
+
+    assertThat(text.toString()).contains(" 1024", "\"9007199254740993\"", "\"9007199254740995\"");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.rivanne.protocol.wire;
 
-import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.CancelCause;
@@ -28,6 +27,7 @@ import com.rivanne.protocol.sbe.LogonDecoder;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.MessageHeaderDecoder;
 import com.rivanne.protocol.sbe.NetDecoder;
+import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.protocol.sbe.ProgressDecoder;
 import com.rivanne.protocol.sbe.QueryDecoder;
 import com.rivanne.protocol.sbe.QueryResultDecoder;

@@ -1,6 +1,5 @@
 package com.rivanne.protocol.wire;
 
-import com.rivanne.protocol.sbe.PresenceEncoder;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
@@ -21,6 +20,7 @@ import com.rivanne.protocol.sbe.LogonEncoder;
 import com.rivanne.protocol.sbe.MarketDataEncoder;
 import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 import com.rivanne.protocol.sbe.NetEncoder;
+import com.rivanne.protocol.sbe.PresenceEncoder;
 import com.rivanne.protocol.sbe.ProgressEncoder;
 import com.rivanne.protocol.sbe.QueryEncoder;
 import com.rivanne.protocol.sbe.QueryResultEncoder;

@@ -1,12 +1,12 @@
 package com.rivanne.protocol.wire;
 
-import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.NetDecoder;
+import com.rivanne.protocol.sbe.PresenceDecoder;
 import com.rivanne.protocol.sbe.ProgressDecoder;
 import com.rivanne.protocol.sbe.QueryDecoder;
 import com.rivanne.protocol.sbe.QueryResultDecoder;

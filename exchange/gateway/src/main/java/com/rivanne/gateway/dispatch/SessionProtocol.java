@@ -1,6 +1,5 @@
 package com.rivanne.gateway.dispatch;
 
-import com.rivanne.protocol.wire.Presence;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -24,6 +23,7 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;

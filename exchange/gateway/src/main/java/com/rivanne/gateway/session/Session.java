@@ -1,6 +1,5 @@
 package com.rivanne.gateway.session;
 
-import com.rivanne.protocol.wire.Presence;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.shard.RequestRecord;
@@ -16,6 +15,7 @@ import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.PackedNets;
 import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.protocol.wire.PackedResults;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.protocol.wire.Subscribe;
