@@ -19,7 +19,7 @@ Seven expected failures showed them. Both defaults were wrong in the same way: t
 | **Reserve at a quorum, then announce** | Chosen. A start takes two synced rounds instead of one in memory. |
 
 The nonce is the low half of the ID instead of a second field. So ties need no rule, messages keep their size, the whole state is a vector that is merged by maximum,
-and an answer is fresh exactly if it names the asking boot. A handshake needs no challenge any more.
+and an answer is fresh exactly if it names the asking boot.
 
 A leader does not withhold appends while it stores another node's boot; only handshakes wait for that write. Heartbeats carry the vector only until every follower has the
 membership, so reads pay one byte for it.
@@ -49,6 +49,9 @@ it from a growth through 1 and 2 voters, so the membership stores its predecesso
 - *Raise the ID as soon as a peer names a higher one.* Two processes that each reach one peer would outbid each other without end. The ID rises only once a quorum has answered.
 - *The model would show that acknowledgements must carry the vector.* With three voters the leader is in every handshake quorum, so that search passed. The rule matters from five voters on, which
   the model cannot move; `BootOrderTest` covers it.
+- *A process without a quorum is harmless.* It is for safety, but in `SuccessorTest` a copy that reached one peer took that peer's connection from the admitted process without end.
+  A higher announced ID proves nothing to it, since an old disk sees those too. So the peer reports the copy's ID, the announced boot echoes it, and that echo proves to the copy that both run.
+  No model has this step, which only ends a process.
 - *Status needs no change.* A new cluster behind a closed firewall would have been told to run `recover`. A formatted replica has its own phase.
 
 Two seeded tests had passed by the luck of their timers, and failed once a start drew other random numbers. One of them failed for 22 of 40 seeds before this change too. Both now force the schedule that they describe.

@@ -1,7 +1,10 @@
 package com.rivanne.raft;
 
 import com.rivanne.raft.BootVector.NodeBoots;
+import com.rivanne.raft.Message.BootEcho;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,6 +24,7 @@ final class BootRegistry {
 
   private final int localId;
   private final RandomGenerator random;
+  private final Map<Integer, BootEcho> echoByPeerId = new HashMap<>();
   private BootVector vector;
   private long localBootId;
   private boolean isReservedByQuorum;
@@ -86,6 +90,28 @@ final class BootRegistry {
     BootVector previous = vector;
     vector = vector.merge(other);
     return !vector.equals(previous);
+  }
+
+  BootEcho getEcho(int peerId) {
+    return echoByPeerId.getOrDefault(peerId, BootEcho.NONE);
+  }
+
+  /**
+   * Takes the echo of a handshake from {@code senderBootId}.
+   *
+   * @throws SupersededBootException if the local boot is unannounced and the announced one has
+   *     echoed its ID. Without a quorum, it would contend for its peers' connections indefinitely.
+   */
+  void recordEcho(int peerId, long senderBootId, BootEcho received) {
+    if (!isAnnounced() && received.confirmedId() == localBootId) {
+      throw new SupersededBootException(localId);
+    }
+    BootEcho previous = getEcho(peerId);
+    echoByPeerId.put(
+        peerId,
+        senderBootId == getBootId(peerId)
+            ? new BootEcho(previous.reportedId(), received.reportedId(), received.echoedId())
+            : new BootEcho(senderBootId, received.reportedId(), previous.confirmedId()));
   }
 
   private void recordLocalBoot(long announcedId) {

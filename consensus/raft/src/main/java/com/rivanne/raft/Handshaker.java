@@ -188,6 +188,7 @@ final class Handshaker {
       }
       return;
     }
+    boots.recordEcho(peerId, message.senderBootId(), handshake.echo());
     // An unannounced sender's vector names its previous boot, which did not give this answer.
     boolean isAnswer =
         boots.isAnnounced()

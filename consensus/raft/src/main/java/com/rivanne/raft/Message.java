@@ -22,7 +22,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   public static Message createRemovalNotice(
       Membership tombstone, BootVector boots, long receiverBootId) {
     var attestation = new Attestation(Trust.DAMAGED, false, tombstone, boots);
-    return new Message(0, receiverBootId, tombstone.term(), new Handshake(false, attestation));
+    return new Message(
+        0, receiverBootId, tombstone.term(), new Handshake(false, BootEcho.NONE, attestation));
   }
 
   /**
@@ -138,11 +139,25 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * Reports the sender's durable term, membership and boot vector. The only body that is accepted
    * from or for a boot other than the current one.
    */
-  public record Handshake(boolean replyRequested, Attestation attestation) implements Body {
+  public record Handshake(boolean replyRequested, BootEcho echo, Attestation attestation)
+      implements Body {
     @Override
     public BootVector boots() {
       return attestation.boots();
     }
+  }
+
+  /**
+   * The three steps that prove to an unannounced boot that the announced boot of its node still
+   * runs. A peer that both reach relays them. Each ID is 0 if there is none.
+   *
+   * @param reportedId the last boot of the receiver's node, other than the announced one, from
+   *     which the sender has had a handshake
+   * @param echoedId the last {@code reportedId} from the receiver
+   * @param confirmedId the last {@code echoedId} from the announced boot of the receiver's node
+   */
+  public record BootEcho(long reportedId, long echoedId, long confirmedId) {
+    static final BootEcho NONE = new BootEcho(0, 0, 0);
   }
 
   /**

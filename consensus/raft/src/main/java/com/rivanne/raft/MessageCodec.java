@@ -9,6 +9,7 @@ import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.AppendRejected;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
+import com.rivanne.raft.Message.BootEcho;
 import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.Heartbeat;
@@ -116,9 +117,12 @@ public final class MessageCodec {
         writer.writeBoolean(preVote);
         writeAttestation(attestation, writer);
       }
-      case Handshake(boolean replyRequested, Attestation attestation) -> {
+      case Handshake(boolean replyRequested, BootEcho echo, Attestation attestation) -> {
         writer.writeByte(HANDSHAKE);
         writer.writeBoolean(replyRequested);
+        writer.writeLong(echo.reportedId());
+        writer.writeLong(echo.echoedId());
+        writer.writeLong(echo.confirmedId());
         writeAttestation(attestation, writer);
       }
     }
@@ -163,7 +167,11 @@ public final class MessageCodec {
               Membership.readFrom(reader),
               BootVector.readFrom(reader));
       case VOTE -> new Vote(reader.readBoolean(), readAttestation(reader));
-      case HANDSHAKE -> new Handshake(reader.readBoolean(), readAttestation(reader));
+      case HANDSHAKE ->
+          new Handshake(
+              reader.readBoolean(),
+              new BootEcho(reader.readLong(), reader.readLong(), reader.readLong()),
+              readAttestation(reader));
       default -> throw new MalformedDataException("unknown Raft message type " + typeCode);
     };
   }

@@ -76,6 +76,22 @@ class DuplicateProcessTest {
   }
 
   @Test
+  void shouldStopAProcessThatContendsForOnePeerWithoutAQuorum() {
+    group.startDuplicate(2);
+    for (int round = 0; round < 3; round++) {
+      group.duplicatePeerIds.flip(1);
+      group.getReplica(1).onPeerConnected(2);
+      group.runTicks(TestGroup.HEARTBEAT_TICKS);
+    }
+
+    assertThat(group.duplicate.isUp()).isFalse();
+    connectToDuplicate();
+    group.runUntilStable();
+    group.assertConverged();
+    assertThat(group.getNode(2).isUp()).isTrue();
+  }
+
+  @Test
   void shouldConvergeAfterAForgottenProcessHasRestartedAlone() {
     TestGroup ledger = createLedgerWithForgottenProcess();
 
