@@ -28,6 +28,7 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.netty.HostSettings;
@@ -204,7 +205,7 @@ public final class NodeServer {
   private boolean shouldWarmUp(WarmUpPolicy policy) {
     return policy.shouldWarmUp(
         options.pinLoops() ? CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID).cardinality() : 0,
-        directory.getNodeDirectory(nodeName).toFile().getUsableSpace());
+        FileStatus.getUsableBytes(directory.getNodeDirectory(nodeName)));
   }
 
   private void runWarmUp(

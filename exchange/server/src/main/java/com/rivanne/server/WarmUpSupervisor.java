@@ -2,6 +2,7 @@ package com.rivanne.server;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.server.WarmUpPolicy.ClusterState;
+import com.rivanne.storage.local.FileCreation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,7 +44,12 @@ final class WarmUpSupervisor {
 
   /** Creates the directory, which tells {@code rivanne up} to wait. Returns false on failure. */
   boolean tryCreateDirectory() {
-    return directory.toFile().mkdir();
+    try {
+      FileCreation.createDirectory(directory);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   synchronized void deleteDirectory() {

@@ -3,6 +3,7 @@ package com.rivanne.server;
 import com.rivanne.console.FatalErrors;
 import com.rivanne.fix.venue.FixCounters;
 import com.rivanne.fix.venue.FixCounters.Counter;
+import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.web.api.ApiServer;
 import com.rivanne.web.monitoring.FixMetrics;
@@ -36,7 +37,7 @@ final class WebListeners {
             context.node(),
             context.peers(),
             context.certificate(),
-            dataDirectory,
+            () -> FileStatus.getUsableBytes(dataDirectory),
             () -> readFixMetrics(fix));
     try {
       new WebServer(router, ServerLimits.MONITORING)

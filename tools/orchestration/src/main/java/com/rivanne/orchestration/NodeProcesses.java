@@ -3,16 +3,17 @@ package com.rivanne.orchestration;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.PidFile;
 import com.rivanne.console.CommandException;
 import com.rivanne.deployment.planning.Machine;
+import com.rivanne.storage.local.FileCreation;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ public final class NodeProcesses {
     List<NodeConfig> localNodes = deployment.addLocalNodes(List.of(node));
     command.addAll(Machine.detectResources().getJvmOptions(node, localNodes, deployment.config()));
     command.addAll(extraJvmOptions);
-    Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node.name()));
+    Path nodeDirectory = DurableFiles.createDirectories(directory.getNodeDirectory(node.name()));
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));
     new Scanner(System.getenv().getOrDefault("RIVANNE_NODE_JAVA_OPTIONS", ""))
         .forEachRemaining(command::add);
@@ -91,7 +92,9 @@ public final class NodeProcesses {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(directory.getLogFile(node.name()).toFile()))
+            .redirectOutput(
+                Redirect.appendTo(
+                    FileCreation.createFile(directory.getLogFile(node.name())).toFile()))
             .redirectErrorStream(true);
     // On the command line, the class path would hide the node's name in process listings.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));

@@ -12,9 +12,9 @@ import com.rivanne.web.server.Router;
 import com.rivanne.web.server.SharedResult;
 import com.rivanne.web.server.WebResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +29,12 @@ public final class MonitoringRoutes {
 
   private record HealthBody(boolean healthy, @Nullable String problem) {}
 
-  /** {@code dataDirectory} is ignored on a gateway, and {@code fix} on other nodes. */
+  /** {@code usableBytes} is ignored on a gateway, and {@code fix} on other nodes. */
   public static Router createRouter(
       NodeConfig node,
       OperatorSession peers,
       Supplier<NodeCredential> certificate,
-      Path dataDirectory,
+      LongSupplier usableBytes,
       Supplier<FixMetrics> fix) {
     StatusCollector collector = new StatusCollector(peers, STATUS_TIMEOUT);
     SharedResult<NodeReport> report =
@@ -46,7 +46,7 @@ public final class MonitoringRoutes {
     SharedResult<NodeReport> readiness =
         SharedResult.createSerial(
             new ReadinessCollector(node, peers, STATUS_TIMEOUT)::collectReport);
-    NodeMetrics metrics = new NodeMetrics(certificate, dataDirectory, fix);
+    NodeMetrics metrics = new NodeMetrics(certificate, usableBytes, fix);
     // Asynchronous, because reading the free space blocks while the disk is stalled.
     SharedResult<WebResponse> scrape =
         SharedResult.createSerial(

@@ -18,9 +18,9 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
-import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Defines a node's metrics, as docs/monitoring.md lists them. None names a firm. Thread-safe. */
@@ -31,10 +31,11 @@ final class NodeMetrics {
   private final FreeSpaceReader freeSpace;
   private final Supplier<FixMetrics> fix;
 
-  NodeMetrics(Supplier<NodeCredential> certificate, Path dataDirectory, Supplier<FixMetrics> fix) {
+  NodeMetrics(
+      Supplier<NodeCredential> certificate, LongSupplier usableBytes, Supplier<FixMetrics> fix) {
     this.fix = fix;
     this.certificate = certificate;
-    freeSpace = new FreeSpaceReader(dataDirectory.toFile()::getUsableSpace);
+    freeSpace = new FreeSpaceReader(usableBytes);
   }
 
   /** Initialized by the first scrape, so that it does not delay a node's start. */
