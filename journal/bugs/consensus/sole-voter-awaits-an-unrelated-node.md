@@ -28,3 +28,6 @@ an old disk from the start of that move looks the same.
 |---|---|
 | Let `remove-node` finish without a leader | The removed node may have the only current copy. That would be `trust` without the operator's assertion. |
 | Store each shard's last change in `cluster.toml` | The number of replicas is changed by editing that file, which would leave the value stale. |
+
+**Across restarts.** Each node now stores its unchanged revisions in `placements`. They are facts about the topology, so an old or corrupt file only knows less, and the
+write needs no ordering with the log. If no running node has seen every missed revision, the voter still waits: the group may have grown to the dead node.

@@ -9,6 +9,7 @@
 - [A stopping node lost its last log line](last-line-at-exit.md)
 - [The layout recorded an instrument that no shard had](layout-with-an-appended-instrument.md)
 - [A leader that could not write `cluster.toml` blocked its shards' moves](leader-with-an-unwritable-revision.md)
+- [Owners, links and mounts](owners-links-and-mounts.md)
 - [A reissued name read another firm's checkpoints](reissued-credential-names.md)
 - [`renew` skipped nodes that another directory had added](renewal-of-added-nodes.md)
 - [A replaced machine restarted as its own successor](replaced-machine-as-its-successor.md)

@@ -27,3 +27,6 @@ released such a row. A whole `up` now drops the recorded rows that the shards ha
 
 **Limit.** Until a whole `up` or an addition has run in the directory, such a row must stay. The check precedes the start of the nodes, and without a shard's answer
 the removal equals that of an initial instrument. `shouldAcceptTheRemovalOfARowThatWasAppendedBeforeTheFirstStart` is expected to fail.
+
+**The end of that limit.** `cluster.toml` now states `initial_instrument_count`, and a first use records only those rows. Writing `.layout` at the creation lost, because
+backups and copies by hand do not carry it. An earlier cluster gets the key from the shards at a whole `up`.

@@ -17,6 +17,7 @@
 - [A replica that pins the write-ahead log](pinned-wal.md)
 - [A full leader never repaired its corrupt file](repair-on-a-full-leader.md)
 - [A voter's return stopped settlement beside a follower without space](returning-voter-beside-a-full-follower.md)
+- [Cached reads beside direct writes](scrubber-and-direct-writes.md)
 - [A follower saved space although settlement needed its seal reports](seal-reports-of-a-full-follower.md)
 - [A second `format` made a lost disk look like an old one](second-format.md)
 - [A follower that saved space refused entries that its leader needed](space-saving-by-the-leaders-view.md)
