@@ -12,6 +12,7 @@
 - [Settlement waited for a lagging follower if the other's disk filled](full-follower-beside-a-lagging-one.md)
 - [A gateway with a full disk could not reach new nodes](gateway-with-a-full-disk.md)
 - [An interrupted save kept the space that a download needed](interrupted-snapshot-save.md)
+- [A crash or a full disk during the first start of a release](interrupted-upgrade.md)
 - [A group of full nodes could change neither its leader nor its members](leadership-without-a-reserve.md)
 - [Damage to the write-ahead log of a running node](log-scrubbing.md)
 - [A replica that pins the write-ahead log](pinned-wal.md)
