@@ -14,4 +14,5 @@
 - [From gateway batches to log entries](shard-entries.md)
 - [Old rules off the order path, and snapshot sections](shard-rules.md)
 - [CPU time of the shard state machine](shard-state-machine.md)
+- [One trade, one match preview, and trading phases](trade-and-preview.md)
 - [The tick window, and what else the book could save](tick-window.md)

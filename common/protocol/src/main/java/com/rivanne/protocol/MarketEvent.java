@@ -71,10 +71,13 @@ public final class MarketEvent {
         Kind.STATE,
         instrumentId,
         sequence,
-        state.halted() ? Side.SELL : Side.BUY,
+        Side.BUY,
         state.lowerPrice(),
         state.upperPrice(),
         timeUs);
+    // The phase replaces the side.
+    int attributesOffset = writer.getLength() - ENCODED_BYTES + ATTRIBUTES_OFFSET;
+    writer.getArray()[attributesOffset] |= (byte) (state.phase().getCode() << SIDE_SHIFT);
   }
 
   public MarketEvent wrap(byte[] source, int sourceOffset, int byteCount) {
@@ -123,6 +126,7 @@ public final class MarketEvent {
 
   /** Returns the content of a {@link Kind#STATE} event. */
   public TradingState getState() {
-    return new TradingState(getSide() == Side.SELL, getPrice(), getQuantity());
+    int phaseCode = Byte.toUnsignedInt(bytes[offset + ATTRIBUTES_OFFSET]) >> SIDE_SHIFT;
+    return new TradingState(TradingPhase.fromCode(phaseCode), getPrice(), getQuantity());
   }
 }

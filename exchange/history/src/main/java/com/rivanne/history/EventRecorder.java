@@ -8,10 +8,12 @@ import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.protocol.Trade;
 import com.rivanne.storage.CorruptDataException;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -226,14 +228,9 @@ final class EventRecorder {
     publishEvent();
   }
 
-  void appendFill(
-      long fillSequence,
-      long price,
-      long quantity,
-      long passiveOrderSequence,
-      int passiveFirm,
-      ClientOrderId passiveClientOrderId,
-      long passiveRemainingQuantity) {
+  void appendTrade(Trade trade) {
+    long quantity = trade.getQuantity();
+    Trade.Party passive = trade.getPassiveParty();
     checkOrderInProgress(true);
     if (quantity < 1 || quantity > event.remainingQuantity) {
       throw new IllegalArgumentException(
@@ -241,14 +238,15 @@ final class EventRecorder {
     }
     startEvent(EventType.FILL);
     event.addFill(quantity);
-    event.fillSequence = fillSequence;
-    event.fillPrice = price;
-    event.passiveOrderSequence = passiveOrderSequence;
-    event.passiveFirm = passiveFirm;
-    event.passiveClientOrderId.copyFrom(passiveClientOrderId);
-    event.passiveRemainingQuantity = passiveRemainingQuantity;
-    if (passiveRemainingQuantity == 0) {
-      duplicates.addEndedId(passiveFirm, event.request.getInstrumentId(), passiveClientOrderId);
+    event.fillSequence = trade.getSequence();
+    event.fillPrice = trade.getPrice();
+    event.passiveOrderSequence = OrderIds.getReportSequence(passive.getOrderId());
+    event.passiveFirm = passive.getFirm();
+    event.passiveClientOrderId.copyFrom(passive.getClientOrderId());
+    event.passiveRemainingQuantity = passive.getRemainingQuantity();
+    if (passive.getRemainingQuantity() == 0) {
+      duplicates.addEndedId(
+          passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
     }
     publishEvent();
   }

@@ -19,6 +19,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Trade;
 import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.Replica;
@@ -443,28 +444,9 @@ public final class ShardHistory {
     recorder.beginReplace(request, OrderIds.getReportSequence(orderId), side, filledQuantity);
   }
 
-  /**
-   * Records a trade of the order in progress with a resting order.
-   *
-   * @param fillSequence the number of the fill within its instrument
-   * @param passiveRemainingQuantity the resting order's open quantity after the fill
-   */
-  public void appendFill(
-      long fillSequence,
-      long price,
-      long quantity,
-      long passiveOrderId,
-      int passiveFirm,
-      ClientOrderId passiveClientOrderId,
-      long passiveRemainingQuantity) {
-    recorder.appendFill(
-        fillSequence,
-        price,
-        quantity,
-        OrderIds.getReportSequence(passiveOrderId),
-        passiveFirm,
-        passiveClientOrderId,
-        passiveRemainingQuantity);
+  /** Records a trade whose aggressor is the order in progress. */
+  public void appendTrade(Trade trade) {
+    recorder.appendTrade(trade);
   }
 
   /** Ends the order in progress. A remainder that is not {@code resting} is reported cancelled. */

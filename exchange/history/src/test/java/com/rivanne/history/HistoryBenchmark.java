@@ -131,14 +131,15 @@ final class HistoryBenchmark {
         OrderIds.createOrderId(
             replica.getGroupId(), Math.max(1, sequence - random.nextInt(16_384)));
     long fillSequence = ++fillSequences[replica.getGroupId()][request.getInstrumentId()];
-    history.appendFill(
-        fillSequence,
-        request.getPrice() - 100L * random.nextInt(2),
-        request.getQuantity(),
-        passiveOrderId,
-        passiveFirm,
-        passiveId,
-        100L * random.nextInt(2));
+    history.appendTrade(
+        Trades.createTrade(
+            fillSequence,
+            request.getPrice() - 100L * random.nextInt(2),
+            request.getQuantity(),
+            passiveOrderId,
+            passiveFirm,
+            passiveId,
+            100L * random.nextInt(2)));
     history.finishOrder(false);
     passiveId.copyFrom(request.getClientOrderId());
   }

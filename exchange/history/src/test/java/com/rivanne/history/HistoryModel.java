@@ -241,14 +241,15 @@ final class HistoryModel {
     step.calls()
         .add(
             history ->
-                history.appendFill(
-                    sequence,
-                    resting.getPrice(),
-                    quantity,
-                    passive.orderId,
-                    resting.getFirm(),
-                    resting.getClientOrderId(),
-                    passiveRemaining));
+                history.appendTrade(
+                    Trades.createTrade(
+                        sequence,
+                        resting.getPrice(),
+                        quantity,
+                        passive.orderId,
+                        resting.getFirm(),
+                        resting.getClientOrderId(),
+                        passiveRemaining)));
     for (Order order : List.of(aggressor, passive)) {
       order.filled += quantity;
       addReport(ReportKind.FILL, order, quantity)

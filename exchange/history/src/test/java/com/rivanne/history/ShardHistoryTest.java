@@ -141,7 +141,7 @@ class ShardHistoryTest {
     assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
 
     long orderId = replica.history.beginOrder(createOrder(501));
-    replica.history.appendFill(1, 100, 1, orderId, 1, ClientOrderId.of(2), 0);
+    replica.history.appendTrade(Trades.createTrade(1, 100, 1, orderId, 1, ClientOrderId.of(2), 0));
     replica.history.finishOrder(false);
 
     assertThat(findOriginal(2)).isEqualTo(Lookup.FOUND);
@@ -183,7 +183,8 @@ class ShardHistoryTest {
   void shouldFindTheEndOfASweepAcrossManyBlocks() {
     long orderId = replica.history.beginOrder(createOrder(1).setQuantity(1000));
     for (int fill = 1; fill <= 300; fill++) {
-      replica.history.appendFill(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0);
+      replica.history.appendTrade(
+          Trades.createTrade(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0));
     }
     replica.history.finishOrder(false);
     acceptOrders(replica, 2, 200);

@@ -9,7 +9,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 
 /** Enforces one instrument's price band. Owned by the shard's event loop. */
@@ -33,10 +33,10 @@ final class BandGuard {
     return terms.withReferencePrice(referencePrice);
   }
 
-  TradingState getState(boolean halted) {
+  TradingState getState(TradingPhase phase) {
     return referencePrice == Prices.NONE
-        ? new TradingState(halted, Prices.NONE, Prices.NONE)
-        : new TradingState(halted, lowerPrice, upperPrice);
+        ? new TradingState(phase, Prices.NONE, Prices.NONE)
+        : new TradingState(phase, lowerPrice, upperPrice);
   }
 
   /** Returns whether a limit order is priced through the band, or would trade outside it. */
@@ -45,7 +45,8 @@ final class BandGuard {
     long price = request.getPrice();
     return request.getOrderType() == OrderType.LIMIT
         && ((side == Side.BUY ? price > upperPrice : price < lowerPrice)
-            || (isBlocked(side, lowerPrice, upperPrice) && book.canTrade(side, price)));
+            || (isBlocked(side, lowerPrice, upperPrice)
+                && MatchPreview.canTradeWithoutBand(request, book)));
   }
 
   /** Returns the worst price at which {@code request} may trade, unless it is rejected. */
@@ -62,8 +63,7 @@ final class BandGuard {
 
   /** Returns why the remainder of {@code request}, which has just been matched, cannot trade. */
   CancelCause findCancelCause(OrderRequest request) {
-    long minQuantity = request.getTimeInForce() == TimeInForce.FOK ? request.getQuantity() : 1;
-    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), minQuantity)
+    return MatchPreview.canExecuteWithoutBand(request, book)
         ? CancelCause.PRICE_BAND
         : CancelCause.UNFILLED;
   }
@@ -84,7 +84,7 @@ final class BandGuard {
     setReferencePrice(price);
     BookObserver observer = book.getObserver();
     if (observer != null) {
-      observer.onStateChange(book.getLevelChangeCount(), getState(false));
+      observer.onStateChange(book.getLevelChangeCount(), getState(TradingPhase.TRADING));
     }
   }
 

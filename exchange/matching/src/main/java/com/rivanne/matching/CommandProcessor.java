@@ -20,8 +20,8 @@ import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
-import java.util.Collections;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 
@@ -67,11 +67,9 @@ public final class CommandProcessor {
 
   /** Returns what market data shows of one of the shard's instruments. */
   public TradingState getTradingState(int instrumentId) {
-    boolean halted = Collections.binarySearch(controls.haltedInstrumentIds(), instrumentId) >= 0;
+    TradingPhase phase = controls.getPhase(instrumentId);
     BandGuard band = markets.findBand(instrumentId);
-    return band == null
-        ? new TradingState(halted, Prices.NONE, Prices.NONE)
-        : band.getState(halted);
+    return band == null ? new TradingState(phase, Prices.NONE, Prices.NONE) : band.getState(phase);
   }
 
   PriceBands getBands() {
@@ -144,7 +142,8 @@ public final class CommandProcessor {
 
   private int setHalted(SetHalted command) {
     var ownIds = command.instrumentIds().stream().filter(markets::hasMarket).toList();
-    controls = controls.withHalts(new SetHalted(ownIds, command.halted()));
+    controls =
+        controls.withPhase(ownIds, command.halted() ? TradingPhase.HALTED : TradingPhase.TRADING);
     ownIds.forEach(this::publishState);
     return 0;
   }

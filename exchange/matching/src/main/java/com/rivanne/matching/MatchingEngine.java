@@ -2,12 +2,10 @@ package com.rivanne.matching;
 
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
-import com.rivanne.matching.book.FillListener;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -20,7 +18,7 @@ import java.util.Objects;
  * The matching rules: decides an admitted request, changes the book, and records the outcome in the
  * history and the open epoch. Owned by the shard's event loop.
  */
-final class MatchingEngine implements FillListener {
+final class MatchingEngine {
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
@@ -30,13 +28,13 @@ final class MatchingEngine implements FillListener {
   private final OrderCanceller canceller;
   private final BulkCanceller bulkCanceller;
   private final SelfTradeGuard selfTradeGuard;
-  private final ClientOrderId restingClientOrderId = new ClientOrderId();
+  private final MatchPreview preview;
+  private final TradeRecorder trades;
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
 
   private long sessionId;
-  // The worst price at which the current request may trade, and whether a price band applies to it.
-  private long limitPrice;
+  // Whether a price band applies to the current request.
   private boolean banded;
 
   MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
@@ -48,15 +46,15 @@ final class MatchingEngine implements FillListener {
 
     canceller = new OrderCanceller(markets, history, queries);
     bulkCanceller = new BulkCanceller(markets, history, canceller);
-    selfTradeGuard = new SelfTradeGuard(orders, canceller);
-    riskChecker = new RiskChecker(markets, selfTradeGuard);
+    preview = new MatchPreview(markets);
+    trades = new TradeRecorder(orders, history, epochs);
+    selfTradeGuard = new SelfTradeGuard(preview, canceller);
+    riskChecker = new RiskChecker(preview);
   }
 
-  /** Starts to follow the rules of cluster version 4. Idempotent. */
-  void enableVersion4() {
-    riskChecker.enableFillValuation();
-    selfTradeGuard.removeDepthLimit();
-    scanLimitEnabled = true;
+  void setRules(ShardRules rules) {
+    preview.setRules(rules);
+    scanLimitEnabled = rules.hasVersion4Rules();
   }
 
   ScanLimiter getScanLimiter() {
@@ -70,7 +68,7 @@ final class MatchingEngine implements FillListener {
       return false;
     }
     OrderBook book = markets.findBook(request.getInstrumentId());
-    return book != null && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
+    return book != null && MatchPreview.canTradeWithoutBand(request, book);
   }
 
   RiskChecker getRiskChecker() {
@@ -98,7 +96,7 @@ final class MatchingEngine implements FillListener {
     OrderBook book = markets.getBook(request.getInstrumentId());
     long levelChangeCount = book.getLevelChangeCount();
     boolean decided = decideOrderRequest(request, book, results);
-    if (selfTradeGuard.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
+    if (preview.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
         && decided
         && scanLimitEnabled
         && book.getLevelChangeCount() == levelChangeCount) {
@@ -167,33 +165,11 @@ final class MatchingEngine implements FillListener {
     return true;
   }
 
-  @Override
-  public void onFill(
-      OrderRequest request, int restingOrder, long fillSequence, long price, long quantity) {
-    int restingFirm = orders.getFirm(restingOrder);
-    history.appendFill(
-        fillSequence,
-        price,
-        quantity,
-        orders.getOrderId(restingOrder),
-        restingFirm,
-        orders.loadClientOrderId(restingOrder, restingClientOrderId),
-        orders.getRemainingQuantity(restingOrder));
-    // Swaps the firms for a sell order, without a branch.
-    int swapBits = (request.getFirm() ^ restingFirm) & -request.getSideCode();
-    epochs.addFill(
-        request.getInstrumentId(),
-        request.getFirm() ^ swapBits,
-        restingFirm ^ swapBits,
-        price,
-        quantity);
-  }
-
   private Reason checkControls(OrderRequest request, OrderBook book) {
     BandGuard band = markets.findBand(request.getInstrumentId());
     banded = band != null;
-    limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
-    Reason reason = riskChecker.checkOrder(request, limitPrice, book);
+    preview.startRequest(request, band);
+    Reason reason = riskChecker.checkOrder(request, book);
     return band != null && reason == Reason.NONE && band.rejectsOrder(request)
         ? Reason.PRICE_BAND
         : reason;
@@ -204,17 +180,19 @@ final class MatchingEngine implements FillListener {
       rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
       return;
     }
-    if (request.canRest() && !markets.hasCapacity(request.getFirm()) && !canFill(request, book)) {
+    if (request.canRest()
+        && !markets.hasCapacity(request.getFirm())
+        && !preview.canFill(request, book)) {
       rejectRequest(request, Reason.BOOK_FULL, results);
       return;
     }
     long orderId;
-    if (request.isFillOrKill() && !canFill(request, book)) {
+    if (request.isFillOrKill() && !preview.canFill(request, book)) {
       orderId = history.beginOrder(request);
       finishOrder(request, false, false, false);
     } else {
       long preventedQuantity =
-          selfTradeGuard.preventSelfTrades(book, request, limitPrice, request.getQuantity());
+          selfTradeGuard.preventSelfTrades(book, request, request.getQuantity());
       orderId = history.beginOrder(request);
       executeOrder(request, book, orderId, request.getQuantity(), preventedQuantity);
     }
@@ -258,8 +236,7 @@ final class MatchingEngine implements FillListener {
     long orderId = orders.getOrderId(order);
     long reduction = orders.getQuantity(order) - request.getQuantity();
     queries.onOrderChange(orderId, request.getClientOrderId());
-    long preventedQuantity =
-        selfTradeGuard.preventSelfTrades(book, request, limitPrice, remainingQuantity);
+    long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
     history.beginReplace(request, orderId, request.getSide(), filledQuantity);
     if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
       book.reduceOrder(order, reduction);
@@ -276,8 +253,9 @@ final class MatchingEngine implements FillListener {
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
   private void executeOrder(
       OrderRequest request, OrderBook book, long orderId, long quantity, long preventedQuantity) {
+    trades.startOrder(orderId, quantity);
     long remainingQuantity =
-        book.matchOrder(request, limitPrice, quantity - preventedQuantity, this);
+        book.matchOrder(request, preview.getLimitPrice(), quantity - preventedQuantity, trades);
     boolean resting = preventedQuantity == 0 && remainingQuantity > 0 && request.canRest();
     if (resting) {
       orders.setSessionId(book.addOrder(orderId, request, remainingQuantity), sessionId);
@@ -333,11 +311,6 @@ final class MatchingEngine implements FillListener {
   }
 
   private boolean violatesPostOnly(OrderRequest request, OrderBook book) {
-    return request.isPostOnly()
-        && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
-  }
-
-  private boolean canFill(OrderRequest request, OrderBook book) {
-    return book.canFill(request.getSide(), limitPrice, request.getQuantity());
+    return request.isPostOnly() && MatchPreview.canTradeWithoutBand(request, book);
   }
 }

@@ -47,9 +47,9 @@ final class ShardComponents {
     if (rules.hasGracePeriodPerOrder()) {
       commands.getSessions().enablePeriodPerOrder();
     }
+    engine.setRules(rules);
     if (rules.hasVersion4Rules()) {
       history.enableVersion4();
-      engine.enableVersion4();
     }
   }
 

@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.Trade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -92,6 +93,16 @@ public final class ShardEpochs {
   /** Sets the Raft term of the log entry that is about to be applied. */
   public void setEntryTerm(long term) {
     entryTerm = term;
+  }
+
+  /** Adds {@code trade} to the open epoch. */
+  public void addTrade(Trade trade) {
+    addFill(
+        trade.getInstrumentId(),
+        trade.getBuyer().getFirm(),
+        trade.getSeller().getFirm(),
+        trade.getPrice(),
+        trade.getQuantity());
   }
 
   /** Adds a fill to the open epoch. {@code price * quantity} must be positive and fit a long. */

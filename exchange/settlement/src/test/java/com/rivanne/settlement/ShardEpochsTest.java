@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Trade;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -12,6 +13,21 @@ import org.junit.jupiter.api.Test;
 
 class ShardEpochsTest {
   private final ShardEpochs epochs = new ShardEpochs();
+
+  @Test
+  void shouldSettleATradeWithoutAnAggressorFromItsBuyerAndSeller() {
+    Trade trade = new Trade().setTerms(3, 1, 100, 5);
+    trade.getBuyer().setOrder(1, 1024, 0);
+    trade.getSeller().setOrder(2, 2048, 0);
+    ShardEpochs expected = new ShardEpochs();
+    expected.addFill(3, 1, 2, 100, 5);
+    ShardEpochs actual = new ShardEpochs();
+
+    actual.addTrade(trade);
+
+    assertThat(trade.getAggressorSide()).isNull();
+    assertThat(actual.getFillDigest()).isNotZero().isEqualTo(expected.getFillDigest());
+  }
 
   @Test
   void shouldAssignFillsToFirstEpochOfSealedRange() {

@@ -6,11 +6,11 @@ import com.rivanne.matching.book.FillListener;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Trade;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ final class RecordingBooks implements FillListener, ReportSink {
   private final OrderStore orders = new OrderStore(1);
   private final OrderBook[] books = new OrderBook[Venue.EVENT_LOOP.instrumentCount()];
   private final OrderRequest request = new OrderRequest();
-  private final ClientOrderId restingId = new ClientOrderId();
+  private final Trade trade = new Trade();
   private final @Nullable ShardHistory history;
   private final boolean storesFills;
   private long notional;
@@ -63,14 +63,11 @@ final class RecordingBooks implements FillListener, ReportSink {
       OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
     notional += price * quantity;
     if (history != null && storesFills) {
-      history.appendFill(
-          fillSequence,
-          price,
-          quantity,
-          orders.getOrderId(restingOrder),
-          orders.getFirm(restingOrder),
-          orders.loadClientOrderId(restingOrder, restingId),
-          orders.getRemainingQuantity(restingOrder));
+      trade
+          .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
+          .setAggressorSide(incoming.getSide());
+      orders.loadParty(restingOrder, trade.getPassiveParty());
+      history.appendTrade(trade);
     }
   }
 

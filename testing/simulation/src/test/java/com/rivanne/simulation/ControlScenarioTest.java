@@ -25,6 +25,7 @@ import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.transport.Endpoint;
@@ -429,10 +430,10 @@ class ControlScenarioTest {
         .containsExactly(OrderStatus.FILLED, OrderStatus.LIVE, OrderStatus.CANCELLED);
     assertThat(states)
         .containsExactly(
-            new TradingState(false, 9000, 11_000),
-            new TradingState(false, 9450, 11_550),
-            new TradingState(true, 9450, 11_550),
-            new TradingState(true, 0, 0));
+            new TradingState(TradingPhase.TRADING, 9000, 11_000),
+            new TradingState(TradingPhase.TRADING, 9450, 11_550),
+            new TradingState(TradingPhase.HALTED, 9450, 11_550),
+            new TradingState(TradingPhase.HALTED, 0, 0));
   }
 
   @ParameterizedTest

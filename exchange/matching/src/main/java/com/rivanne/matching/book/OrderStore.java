@@ -9,6 +9,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.Trade;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
@@ -269,6 +270,12 @@ public final class OrderStore {
 
   public int getInstrumentId(int order) {
     return (int) getWord(order, FIRM_AND_INSTRUMENT);
+  }
+
+  /** Copies the current state of {@code order} to {@code party}. */
+  public void loadParty(int order, Trade.Party party) {
+    party.setOrder(getFirm(order), getOrderId(order), getRemainingQuantity(order));
+    loadClientOrderId(order, party.getClientOrderId());
   }
 
   /** Copies the order's most recent client order ID into {@code target}, and returns it. */

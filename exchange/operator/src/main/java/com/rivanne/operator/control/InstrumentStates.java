@@ -28,13 +28,15 @@ public final class InstrumentStates {
     }
   }
 
-  /** Returns {@code trading}, {@code halted}, or {@code unknown} if the shard did not answer. */
+  /**
+   * Returns the label of the instrument's phase, or {@code unknown} if the shard did not answer.
+   */
   public String describeState(int instrumentId, int shard) {
     Outcome outcome = answers.values().get(shard);
     if (outcome == null) {
       return "unknown";
     }
-    return outcome.controls().haltedInstrumentIds().contains(instrumentId) ? "halted" : "trading";
+    return outcome.controls().getPhase(instrumentId).getLabel();
   }
 
   public @Nullable Band findBand(int instrumentId) {

@@ -65,9 +65,9 @@ public final class ControlsCommand extends ControlCommand {
                       BigDecimal.valueOf(set.band().basisPoints(), 2),
                       shard.toString());
                 }
-                for (int id : outcome.controls().haltedInstrumentIds()) {
+                for (int id : outcome.controls().phases().keySet()) {
                   rows.writeRow(
-                      "halted",
+                      outcome.controls().getPhase(id).getLabel(),
                       current.instruments().get(id).symbol(),
                       null,
                       null,

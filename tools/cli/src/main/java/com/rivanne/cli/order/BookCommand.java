@@ -178,7 +178,7 @@ public final class BookCommand extends ClusterCommand {
     @Override
     public synchronized void onStateChange(DepthBook book) {
       TradingState state = book.getState();
-      writeBookEvent(book, state.halted() ? "halted" : "trading", null);
+      writeBookEvent(book, state.phase().getLabel(), null);
       if (state.hasBand()) {
         writeBookEvent(book, "band_lower", Prices.toDecimal(state.lowerPrice()));
         writeBookEvent(book, "band_upper", Prices.toDecimal(state.upperPrice()));

@@ -1,0 +1,161 @@
+package com.rivanne.matching;
+
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.SelfTradePrevention;
+import com.rivanne.protocol.Side;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Predicts what an incoming order would trade, and changes no book. Every rule that depends on that
+ * asks here, and an order that no rule asks about reads nothing. Owned by the shard's event loop.
+ *
+ * <p>Methods take the request and its book, because storing them would cost each order two write
+ * barriers.
+ */
+final class MatchPreview {
+  // Before cluster version 4, a fill-or-kill order that needs more resting orders is killed.
+  private static final int VERSION_3_FILL_OR_KILL_DEPTH = 1024;
+
+  private final Markets markets;
+  private final OrderStore orders;
+  private final IntArrayList ownOrders = new IntArrayList();
+  private int maxFillOrKillDepth = VERSION_3_FILL_OR_KILL_DEPTH;
+  private boolean valuesActualFills;
+  // The worst price at which the current request may trade, within any price band.
+  private long limitPrice;
+  // Of the latest scan: the highest price of the other firms' orders, and the number of all orders.
+  private long highestPrice;
+  private int scanDepth;
+
+  MatchPreview(Markets markets) {
+    this.markets = markets;
+    orders = markets.getOrders();
+  }
+
+  void setRules(ShardRules rules) {
+    valuesActualFills = rules.hasVersion4Rules();
+    maxFillOrKillDepth =
+        rules.hasVersion4Rules() ? Integer.MAX_VALUE : VERSION_3_FILL_OR_KILL_DEPTH;
+  }
+
+  /** Returns whether {@code request} would get a fill if its instrument had no price band. */
+  static boolean canTradeWithoutBand(OrderRequest request, OrderBook book) {
+    return book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
+  }
+
+  /** As above, but a fill-or-kill order needs its whole quantity. */
+  static boolean canExecuteWithoutBand(OrderRequest request, OrderBook book) {
+    long minQuantity = request.isFillOrKill() ? request.getQuantity() : 1;
+    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), minQuantity);
+  }
+
+  /** Makes {@code request}, whose terms are valid, the subject of the following calls. */
+  void startRequest(OrderRequest request, @Nullable BandGuard band) {
+    limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
+  }
+
+  long getLimitPrice() {
+    return limitPrice;
+  }
+
+  /** Returns whether {@code request} reaches any resting order. */
+  boolean canTrade(OrderRequest request, OrderBook book) {
+    return book.canTrade(request.getSide(), limitPrice);
+  }
+
+  /** Returns whether the orders that {@code request} reaches have its whole quantity. */
+  boolean canFill(OrderRequest request, OrderBook book) {
+    return book.canFill(request.getSide(), limitPrice, request.getQuantity());
+  }
+
+  /** Returns whether a sell or a market buy would get a fill above {@code maxPrice}. */
+  boolean tradesAbove(OrderRequest request, OrderBook book, long maxPrice) {
+    if (!valuesActualFills) {
+      return request.getOrderType() == OrderType.MARKET
+          && reachesHigherPrice(request, book, maxPrice);
+    }
+    long quantity = findTradableQuantity(request, book);
+    if (quantity <= 0 || !canTrade(request, book)) {
+      return false;
+    }
+    if (request.getSelfTradePrevention() == SelfTradePrevention.NONE) {
+      return reachesHigherPrice(request, book, maxPrice);
+    }
+    boolean isKilled = scanOrders(request, book, quantity) > 0 && request.isFillOrKill();
+    return !isKilled && highestPrice > maxPrice;
+  }
+
+  /**
+   * Reads the orders that {@code quantity} of {@code incoming} reaches under its self-trade
+   * prevention, and returns the quantity that other firms' orders leave unfilled.
+   */
+  long scanOrders(OrderRequest incoming, OrderBook book, long quantity) {
+    boolean buying = incoming.getSide() == Side.BUY;
+    int maxDepth = incoming.isFillOrKill() ? maxFillOrKillDepth : Integer.MAX_VALUE;
+    long unfilledQuantity = quantity;
+    ownOrders.clear();
+    highestPrice = 0;
+    int order = book.findBestOrder(incoming.getSide().getOpposite());
+    for (scanDepth = 0;
+        scanDepth < maxDepth && unfilledQuantity > 0 && order != OrderStore.NONE;
+        scanDepth++) {
+      long price = orders.getPrice(order);
+      if (buying ? price > limitPrice : price < limitPrice) {
+        break;
+      }
+      if (orders.getFirm(order) != incoming.getFirm()) {
+        unfilledQuantity -= Math.min(unfilledQuantity, orders.getRemainingQuantity(order));
+        highestPrice = Math.max(highestPrice, price);
+      } else {
+        ownOrders.addInt(order);
+        if (incoming.getSelfTradePrevention() != SelfTradePrevention.CANCEL_RESTING) {
+          break;
+        }
+      }
+      order = book.findNextOrder(order);
+    }
+    return unfilledQuantity;
+  }
+
+  /** Returns the orders of its own firm that the latest scan reached. Do not modify the list. */
+  IntArrayList getOwnOrders() {
+    return ownOrders;
+  }
+
+  /** Returns the number of orders that the latest scan read, and resets it. */
+  int takeScanDepth() {
+    int depth = scanDepth;
+    scanDepth = 0;
+    return depth;
+  }
+
+  /** Returns the quantity with which {@code request} would be matched, or at most 0. */
+  private long findTradableQuantity(OrderRequest request, OrderBook book) {
+    long quantity = request.getQuantity();
+    if (request.isPostOnly() || (request.isFillOrKill() && !canFill(request, book))) {
+      return 0;
+    }
+    if (!request.hasOriginalId()) {
+      return quantity;
+    }
+    int order = markets.findOriginalOrder(request);
+    return order == OrderStore.NONE || orders.getSide(order) != request.getSide()
+        ? 0
+        : quantity - orders.getFilledQuantity(order);
+  }
+
+  /** Returns whether a sell or a market buy reaches any firm's order above {@code maxPrice}. */
+  private boolean reachesHigherPrice(OrderRequest request, OrderBook book, long maxPrice) {
+    if (request.getSide() == Side.SELL) {
+      return maxPrice < Long.MAX_VALUE
+          && book.canTrade(Side.SELL, Math.max(maxPrice + 1, limitPrice));
+    }
+    long permittedQuantity = book.sumTradableQuantity(Side.BUY, maxPrice);
+    return permittedQuantity < request.getQuantity()
+        && permittedQuantity < book.sumTradableQuantity(Side.BUY, limitPrice);
+  }
+}
