@@ -36,17 +36,17 @@ final class ArchivedIds {
 
   /** As {@link #mightContain} once {@code day}, which is closed, is the last archived day. */
   boolean mightContainThrough(int day, int firm, ClientOrderId id) {
-    FirmIdTable bounds = decodedBoundsByDay.get(day);
-    if (bounds == null) {
+    FirmIdTable archivedBounds = decodedBoundsByDay.get(day);
+    if (archivedBounds == null) {
       byte[] encodedBounds = boundsByDay.get(day);
       if (encodedBounds == null) {
         return day > 0;
       }
-      bounds = new FirmIdTable();
-      bounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
-      decodedBoundsByDay.put(day, bounds);
+      archivedBounds = new FirmIdTable();
+      archivedBounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
+      decodedBoundsByDay.put(day, archivedBounds);
     }
-    return !bounds.isAbove(FirmIdTable.getCounter(firm, id), id);
+    return !archivedBounds.isAbove(FirmIdTable.getCounter(firm, id), id);
   }
 
   Consumer<ByteWriter> captureState() {

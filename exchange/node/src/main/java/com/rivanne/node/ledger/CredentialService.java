@@ -75,10 +75,8 @@ final class CredentialService {
 
   private CredentialsResponse createResponse(CredentialsRequest request, boolean confirmed) {
     ClientAccess access = ledger.getAccess();
-    if (!confirmed
-        || ledger.isRebuilding()
-        || !isInitialized()
-        || access.revision() < minAccessRevision) {
+    boolean isRecovering = ledger.isRebuilding() || access.revision() < minAccessRevision;
+    if (!confirmed || !isInitialized() || isRecovering) {
       return new CredentialsResponse(request.requestId(), false, 0, 0, List.of(), access);
     }
     // A copy from another term is no prefix of the table if a forced recovery has lost entries.
