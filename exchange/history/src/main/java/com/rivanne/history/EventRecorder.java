@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers a shard's events, and passes each to the log, the index and the live feed. Owned by the
- * shard's event loop. {@link ShardHistory} documents the recording methods.
+ * shard's event loop.
  */
-final class EventRecorder {
+public final class EventRecorder {
+  private final int shard;
   private final HistoryLayout layout;
   private final EventLog log;
   private final KeyIndex index;
@@ -37,7 +38,9 @@ final class EventRecorder {
   private int lateBeforeDay;
   private boolean orderInProgress;
 
-  EventRecorder(HistoryLayout layout, EventLog log, KeyIndex index, DuplicateDetector duplicates) {
+  EventRecorder(
+      int shard, HistoryLayout layout, EventLog log, KeyIndex index, DuplicateDetector duplicates) {
+    this.shard = shard;
     this.layout = layout;
     this.log = log;
     this.index = index;
@@ -175,7 +178,20 @@ final class EventRecorder {
     liveReports = generator;
   }
 
-  void appendRejected(OrderRequest request, Reason reason, boolean namesEarlierDay) {
+  /** Records a rejection. A cancel with {@link Reason#UNKNOWN_ORDER} uses its original ID up. */
+  public void appendRejected(OrderRequest request, Reason reason) {
+    appendRejected(request, reason, false);
+  }
+
+  /**
+   * Records {@link Reason#ORDER_NOT_LIVE} after {@link RequestIndex#findEarlierOriginal}. A cancel
+   * uses its original ID up for the open day, whose own order with that ID may be in transit.
+   */
+  public void appendEarlierOriginal(OrderRequest request) {
+    appendRejected(request, Reason.ORDER_NOT_LIVE, true);
+  }
+
+  private void appendRejected(OrderRequest request, Reason reason, boolean namesEarlierDay) {
     startRequest(EventType.REJECTED, request);
     event.setRejection(reason, namesEarlierDay);
     if (event.consumesOriginalId()) {
@@ -187,17 +203,23 @@ final class EventRecorder {
     publishEvent();
   }
 
-  void appendMassCancelled(OrderRequest request, int cancelledOrderCount) {
+  /** Records an accepted mass cancel, after the cancellations that it caused. */
+  public void appendMassCancelled(OrderRequest request, int cancelledOrderCount) {
     startRequest(EventType.MASS_CANCELLED, request);
     event.clearResult();
     event.cancelledOrderCount = cancelledOrderCount;
     publishEvent();
   }
 
-  void appendCancelled(
+  /**
+   * Records the cancellation of a resting order, with that order's state.
+   *
+   * @param request a cancel, whose own ID is empty unless {@code cause} is {@code REQUESTED}
+   */
+  public void appendCancelled(
       OrderRequest request,
       CancelCause cause,
-      long orderSequence,
+      long orderId,
       Side side,
       long price,
       long filledQuantity,
@@ -205,30 +227,33 @@ final class EventRecorder {
     startRequest(EventType.CANCELLED, request);
     addEndedId(request.getOriginalClientOrderId());
     event.setCancelCause(cause);
-    event.setOrder(orderSequence, side, price, filledQuantity, remainingQuantity);
+    event.setOrder(
+        OrderIds.getReportSequence(orderId), side, price, filledQuantity, remainingQuantity);
     indexOrder();
     publishEvent();
   }
 
-  /** Returns the sequence of the order's acceptance. */
-  long beginOrder(OrderRequest request) {
+  /** Records an accepted order and returns its ID. Its fills and {@link #finishOrder} follow. */
+  public long beginOrder(OrderRequest request) {
     startRequest(EventType.ACCEPTED, request);
     event.setEnteringOrder(event.sequence, request.getSide(), 0);
     orderInProgress = true;
     publishEvent();
-    return event.orderSequence;
+    return OrderIds.createOrderId(shard, event.orderSequence);
   }
 
-  void beginReplace(OrderRequest request, long orderSequence, Side side, long filledQuantity) {
+  /** Records an accepted replace. Its fills and {@link #finishOrder} follow. */
+  public void beginReplace(OrderRequest request, long orderId, Side side, long filledQuantity) {
     startRequest(EventType.REPLACED, request);
     addEndedId(request.getOriginalClientOrderId());
-    event.setEnteringOrder(orderSequence, side, filledQuantity);
+    event.setEnteringOrder(OrderIds.getReportSequence(orderId), side, filledQuantity);
     orderInProgress = true;
     indexOrder();
     publishEvent();
   }
 
-  void appendTrade(Trade trade) {
+  /** Records a trade whose aggressor is the order in progress. */
+  public void appendTrade(Trade trade) {
     long quantity = trade.getQuantity();
     Trade.Party passive = trade.getPassiveParty();
     checkOrderInProgress(true);
@@ -251,7 +276,13 @@ final class EventRecorder {
     publishEvent();
   }
 
-  void finishOrder(CancelCause cause) {
+  /** Ends the order in progress. A remainder that is not {@code resting} is reported cancelled. */
+  public void finishOrder(boolean resting) {
+    finishOrder(resting ? CancelCause.NONE : CancelCause.UNFILLED);
+  }
+
+  /** Ends the order in progress. Its remainder rests if {@code cause} is {@code NONE}. */
+  public void finishOrder(CancelCause cause) {
     checkOrderInProgress(true);
     if (cause != CancelCause.NONE && event.remainingQuantity > 0) {
       startEvent(EventType.EXPIRED);

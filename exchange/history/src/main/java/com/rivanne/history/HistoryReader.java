@@ -11,6 +11,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.wire.OrderDetails;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,11 +21,11 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Serves queries and pages, reading files on workers. Owned by the shard's event loop. {@link
- * ShardHistory} documents the methods.
- */
-final class HistoryReader {
+/** Serves queries and pages, reading files on workers. Owned by the shard's event loop. */
+public final class HistoryReader {
+  /** What {@link #queryNamedOrder} gives in place of an order ID if its lookups do not suffice. */
+  public static final long CHAIN_TOO_LONG = -1;
+
   private final int shard;
   private final HistoryConfig config;
   private final Workers workers;
@@ -32,6 +33,7 @@ final class HistoryReader {
   private final KeyIndex index;
   private final RisingIds risingIds;
   private final EventRecorder recorder;
+  private final HistoryDays days;
 
   // A query without an instrument looks one ID up on each, which one search serves.
   private @Nullable SharedSearch sharedSearch;
@@ -47,7 +49,8 @@ final class HistoryReader {
       EventLog log,
       KeyIndex index,
       RisingIds risingIds,
-      EventRecorder recorder) {
+      EventRecorder recorder,
+      HistoryDays days) {
     this.shard = shard;
     this.config = config;
     this.workers = workers;
@@ -55,20 +58,21 @@ final class HistoryReader {
     this.index = index;
     this.risingIds = risingIds;
     this.recorder = recorder;
+    this.days = days;
   }
 
-  void queryRequest(
+  /** Finds an ID's first result from {@code day} on, else its latest unarchived one, or null. */
+  public void queryRequest(
       int firm,
       int instrumentId,
       ClientOrderId id,
       int day,
-      DayEnds dayEnds,
       Consumer<@Nullable DecidedRequest> callback) {
     searchRequest(
         firm,
         instrumentId,
         id,
-        dayEnds,
+        days.getDayEnds(),
         new DayScope(day, /* named= */ true),
         use ->
             callback.accept(
@@ -77,7 +81,14 @@ final class HistoryReader {
                     : new DecidedRequest(use.getReason(), use.getOrderId(shard), use.getDay())));
   }
 
-  void queryNamedOrder(
+  /** Finds the order behind {@code id}, through up to {@code maxLookups} rejections, or 0. */
+  public void queryNamedOrder(
+      int firm, int instrumentId, ClientOrderId id, int maxLookups, LongConsumer callback) {
+    queryNamedOrder(
+        firm, instrumentId, id, days.getDayEnds(), maxLookups, new HashSet<>(), callback);
+  }
+
+  private void queryNamedOrder(
       int firm,
       int instrumentId,
       ClientOrderId id,
@@ -100,7 +111,7 @@ final class HistoryReader {
           if (!visitedIds.add(originalId)) {
             callback.accept(OrderIds.NONE);
           } else if (visitedIds.size() >= maxLookups) {
-            callback.accept(ShardHistory.CHAIN_TOO_LONG);
+            callback.accept(CHAIN_TOO_LONG);
           } else {
             queryNamedOrder(
                 firm, instrumentId, originalId, dayEnds, maxLookups, visitedIds, callback);
@@ -200,18 +211,24 @@ final class HistoryReader {
     return sharedSearch;
   }
 
-  void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
+  /**
+   * Finds the final state of an order, or null if there never was one. For a live order, this is
+   * the state in which passive fills would end it.
+   */
+  public void queryEndedOrder(long orderId, Consumer<@Nullable EndedOrder> callback) {
     OrderSearch search = new OrderSearch(orderId);
     searchOrder(orderId, search, Long.MAX_VALUE, () -> callback.accept(search.getResult()));
   }
 
-  void queryOrderDetails(
+  /** Finds an order's details just before {@code beforeSequence}, or null if it did not exist. */
+  public void queryOrderDetails(
       long orderId, long beforeSequence, Consumer<@Nullable OrderDetails> callback) {
     OrderDetailsSearch search = new OrderDetailsSearch(orderId, beforeSequence);
     searchOrder(orderId, search, Long.MAX_VALUE, () -> callback.accept(search.getResult()));
   }
 
-  void queryOrderTimes(LongStream orderIds, Consumer<LongUnaryOperator> callback) {
+  /** Finds when some of this shard's orders were accepted, as a function of the order ID. */
+  public void queryOrderTimes(LongStream orderIds, Consumer<LongUnaryOperator> callback) {
     OrderTimeSearch search = new OrderTimeSearch();
     orderIds
         .map(OrderIds::getReportSequence)
@@ -265,7 +282,15 @@ final class HistoryReader {
         });
   }
 
-  void readReports(long afterSequence, ReportSink page, HistoryDays days, LongConsumer callback) {
+  /**
+   * Passes reports after {@code afterSequence} to {@code page}, on a worker or the loop but never
+   * concurrently, until it is full, a scan limit is reached, the next report is archived or none is
+   * left.
+   *
+   * @param callback gets the sequence through which the page is complete; the page has reached the
+   *     head if that is at least the last sequence during the callback
+   */
+  public void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
     ReportGenerator generator = new ReportGenerator(shard, page, Math.max(0, afterSequence));
     Runnable finishPage =
         () -> {
@@ -289,10 +314,11 @@ final class HistoryReader {
     }
   }
 
-  void readFills(FillsRequest request, long archivedEpoch, Consumer<FillsPage> callback) {
+  /** Reads one page of two-sided fills. */
+  public void readFills(FillsRequest request, Consumer<FillsPage> callback) {
     long position = skipArchivedPadding(request.afterSequence(), request.throughSequence());
     if (position > request.afterSequence()) {
-      callback.accept(new FillsPage(position, archivedEpoch, new byte[0]));
+      callback.accept(new FillsPage(position, days.getArchivedEpoch(), new byte[0]));
       return;
     }
     FillScan scan = new FillScan(request);
@@ -307,7 +333,8 @@ final class HistoryReader {
         () -> callback.accept(scan.createPage()));
   }
 
-  void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
+  /** Digests one page of the event log. */
+  public void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
     DigestScan scan = new DigestScan(request);
     if (request.throughSequence() > recorder.getLastSequence()
         || request.afterSequence() >= request.throughSequence()) {
@@ -321,7 +348,8 @@ final class HistoryReader {
         () -> callback.accept(scan.createPage()));
   }
 
-  void findEpochStart(long epoch, Consumer<HistoryResponse> callback) {
+  /** Finds the position before the first event of {@code epoch} or later. */
+  public void findEpochStart(long epoch, Consumer<HistoryResponse> callback) {
     if (epoch > recorder.getEpoch()) {
       callback.accept(new Refusal("the replica has not opened epoch " + epoch));
       return;
@@ -330,7 +358,8 @@ final class HistoryReader {
     respondFromWorker(() -> EpochSearch.findEpochStart(range, epoch), callback);
   }
 
-  void readBlocks(BlocksRequest request, Consumer<HistoryResponse> callback) {
+  /** Reads one page of stored blocks. */
+  public void readBlocks(BlocksRequest request, Consumer<HistoryResponse> callback) {
     BlockScan scan = new BlockScan(request);
     if (request.throughSequence() > recorder.getLastSequence()
         || request.afterSequence() >= request.throughSequence()) {

@@ -22,8 +22,8 @@ class FilterHeapTest {
       for (long id = (long) day * idsPerDay; id > (long) (day - 1) * idsPerDay; id--) {
         OrderRequest order = createOrder(id);
         assertThat(findResult(order)).isEqualTo(Lookup.ABSENT);
-        replica.history.beginOrder(order);
-        replica.history.finishOrder(false);
+        replica.history.getRecorder().beginOrder(order);
+        replica.history.getRecorder().finishOrder(false);
       }
       replica.history.getDays().endDay(day, day);
       replica.runAllTasks();
@@ -37,7 +37,7 @@ class FilterHeapTest {
   }
 
   private void assertFiltersFit(long idsPerDay) {
-    assertThat(replica.history.estimateFilterBytes())
+    assertThat(replica.history.getRequests().estimateFilterBytes())
         .isBetween(idsPerDay, DAY_COUNT * (MAX_BYTES_PER_EMPTY_DAY + MAX_BYTES_PER_ID * idsPerDay));
     assertThat(
             LongStream.rangeClosed(1, DAY_COUNT * idsPerDay)
@@ -46,7 +46,7 @@ class FilterHeapTest {
   }
 
   private Lookup findResult(OrderRequest order) {
-    return replica.awaitLookup(() -> replica.history.findResult(order));
+    return replica.awaitLookup(() -> replica.history.getRequests().findResult(order));
   }
 
   private static OrderRequest createOrder(long id) {

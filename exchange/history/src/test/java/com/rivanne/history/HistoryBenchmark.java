@@ -126,30 +126,32 @@ final class HistoryBenchmark {
         .setQuantity(100 + 100L * random.nextInt(8));
     ShardHistory history = replica.history;
     awaitLookup(history, request);
-    long sequence = OrderIds.getReportSequence(history.beginOrder(request));
+    long sequence = OrderIds.getReportSequence(history.getRecorder().beginOrder(request));
     long passiveOrderId =
         OrderIds.createOrderId(
             replica.getGroupId(), Math.max(1, sequence - random.nextInt(16_384)));
     long fillSequence = ++fillSequences[replica.getGroupId()][request.getInstrumentId()];
-    history.appendTrade(
-        Trades.createTrade(
-            fillSequence,
-            request.getPrice() - 100L * random.nextInt(2),
-            request.getQuantity(),
-            passiveOrderId,
-            passiveFirm,
-            passiveId,
-            100L * random.nextInt(2)));
-    history.finishOrder(false);
+    history
+        .getRecorder()
+        .appendTrade(
+            Trades.createTrade(
+                fillSequence,
+                request.getPrice() - 100L * random.nextInt(2),
+                request.getQuantity(),
+                passiveOrderId,
+                passiveFirm,
+                passiveId,
+                100L * random.nextInt(2)));
+    history.getRecorder().finishOrder(false);
     passiveId.copyFrom(request.getClientOrderId());
   }
 
   private void awaitLookup(ShardHistory history, OrderRequest request) throws InterruptedException {
-    if (history.findResult(request) == Lookup.PENDING) {
+    if (history.getRequests().findResult(request) == Lookup.PENDING) {
       suspensionCount++;
       do {
         loopTasks.take().run();
-      } while (history.findResult(request) == Lookup.PENDING);
+      } while (history.getRequests().findResult(request) == Lookup.PENDING);
     }
   }
 
@@ -166,7 +168,7 @@ final class HistoryBenchmark {
       TestReplica.prefetchRequests(replica.history, entry.toArray(OrderRequest[]::new));
       for (OrderRequest retry : entry) {
         awaitLookup(replica.history, retry);
-        replica.history.finishRequest(retry);
+        replica.history.getRequests().finishRequest(retry);
       }
     }
     System.out.printf("per retry: %d ns elapsed%n", (System.nanoTime() - startNs) / RETRY_COUNT);

@@ -167,7 +167,7 @@ final class HistoryModel {
 
   private DecidedRequest rejectRequest(Step step, Reason reason) {
     lastSequence++;
-    step.calls().add(history -> history.appendRejected(step.request(), reason));
+    step.calls().add(history -> history.getRecorder().appendRejected(step.request(), reason));
     return new DecidedRequest(reason, OrderIds.NONE, 1);
   }
 
@@ -175,7 +175,10 @@ final class HistoryModel {
     Order order =
         new Order(OrderIds.createOrderId(TestReplica.SHARD, lastSequence + 1), step.request());
     step.calls()
-        .add(history -> assertThat(history.beginOrder(step.request())).isEqualTo(order.orderId));
+        .add(
+            history ->
+                assertThat(history.getRecorder().beginOrder(step.request()))
+                    .isEqualTo(order.orderId));
     addReport(ReportKind.ACCEPTED, order, order.request.getQuantity());
     return enterOrder(step, order);
   }
@@ -184,14 +187,16 @@ final class HistoryModel {
     step.calls()
         .add(
             history ->
-                history.appendCancelled(
-                    step.request(),
-                    CancelCause.REQUESTED,
-                    order.orderId,
-                    order.side,
-                    order.request.getPrice(),
-                    order.filled,
-                    order.getRemaining()));
+                history
+                    .getRecorder()
+                    .appendCancelled(
+                        step.request(),
+                        CancelCause.REQUESTED,
+                        order.orderId,
+                        order.side,
+                        order.request.getPrice(),
+                        order.filled,
+                        order.getRemaining()));
     cancelRemainder(order, CancelCause.REQUESTED);
     return new DecidedRequest(Reason.NONE, order.orderId, 1);
   }
@@ -199,7 +204,11 @@ final class HistoryModel {
   private DecidedRequest replaceOrder(Step step, Order order) {
     long filled = order.filled;
     step.calls()
-        .add(history -> history.beginReplace(step.request(), order.orderId, order.side, filled));
+        .add(
+            history ->
+                history
+                    .getRecorder()
+                    .beginReplace(step.request(), order.orderId, order.side, filled));
     liveOrders.remove(order);
     order.request = step.request();
     addReport(ReportKind.REPLACED, order, order.request.getQuantity());
@@ -224,7 +233,7 @@ final class HistoryModel {
       }
     }
     boolean resting = order.getRemaining() > 0 && random.nextInt(5) > 0;
-    step.calls().add(history -> history.finishOrder(resting));
+    step.calls().add(history -> history.getRecorder().finishOrder(resting));
     if (resting) {
       liveOrders.add(order);
     } else if (order.getRemaining() > 0) {
@@ -241,15 +250,17 @@ final class HistoryModel {
     step.calls()
         .add(
             history ->
-                history.appendTrade(
-                    Trades.createTrade(
-                        sequence,
-                        resting.getPrice(),
-                        quantity,
-                        passive.orderId,
-                        resting.getFirm(),
-                        resting.getClientOrderId(),
-                        passiveRemaining)));
+                history
+                    .getRecorder()
+                    .appendTrade(
+                        Trades.createTrade(
+                            sequence,
+                            resting.getPrice(),
+                            quantity,
+                            passive.orderId,
+                            resting.getFirm(),
+                            resting.getClientOrderId(),
+                            passiveRemaining)));
     for (Order order : List.of(aggressor, passive)) {
       order.filled += quantity;
       addReport(ReportKind.FILL, order, quantity)
@@ -334,17 +345,19 @@ final class HistoryModel {
     void applyTo(TestReplica replica) {
       ShardHistory history = replica.history;
       history.setEpoch(epoch);
-      Lookup lookup = replica.awaitLookup(() -> history.findResult(request));
+      Lookup lookup = replica.awaitLookup(() -> history.getRequests().findResult(request));
       assertThat(lookup)
           .as("%s", request)
           .isEqualTo(earlierResult == null ? Lookup.ABSENT : Lookup.FOUND);
       if (earlierResult != null) {
         assertThat(
                 new DecidedRequest(
-                    history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay()))
+                    history.getRequests().getFoundReason(),
+                    history.getRequests().getFoundOrderId(),
+                    history.getRequests().getFoundDay()))
             .isEqualTo(earlierResult);
       } else if (request.getAction() != Action.NEW) {
-        assertThat(replica.awaitLookup(() -> history.findOriginal(request)))
+        assertThat(replica.awaitLookup(() -> history.getRequests().findOriginal(request)))
             .isEqualTo(originalSeen ? Lookup.FOUND : Lookup.ABSENT);
       }
       calls.forEach(call -> call.accept(history));

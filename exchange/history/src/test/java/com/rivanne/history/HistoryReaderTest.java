@@ -29,7 +29,7 @@ class HistoryReaderTest {
     long throughSequence =
         replica.<Long>awaitCallback(
             callback -> {
-              history.readReports(0, page, callback::accept);
+              history.getReader().readReports(0, page, callback::accept);
               history.getDays().archiveThrough(1);
             });
 
@@ -42,7 +42,8 @@ class HistoryReaderTest {
 
     long throughSequence =
         replica.<Long>awaitCallback(
-            callback -> history.readReports(3, new CollectingSink(0, 1), callback::accept));
+            callback ->
+                history.getReader().readReports(3, new CollectingSink(0, 1), callback::accept));
 
     assertThat(throughSequence).isEqualTo(history.getLastSequence());
   }
@@ -56,7 +57,8 @@ class HistoryReaderTest {
     var selection = new FillSelection(FillSelection.ANY, FillSelection.ANY, false);
     var request = new FillsRequest(TestReplica.SHARD, 3, headSequence, selection, 4096);
 
-    FillsPage page = replica.awaitCallback(callback -> history.readFills(request, callback));
+    FillsPage page =
+        replica.awaitCallback(callback -> history.getReader().readFills(request, callback));
 
     assertThat(page.throughSequence()).isEqualTo(headSequence);
   }
@@ -67,7 +69,7 @@ class HistoryReaderTest {
     acceptOrders(1, 1);
     List<DecidedRequest> answers = new ArrayList<>();
 
-    history.queryRequest(1, 0, ClientOrderId.of(1), 1, answers::add);
+    history.getReader().queryRequest(1, 0, ClientOrderId.of(1), 1, answers::add);
 
     assertThat(answers).isEmpty();
     replica.runAllTasks();
@@ -80,8 +82,10 @@ class HistoryReaderTest {
     List<OrderDetails> totals = new ArrayList<>();
     List<Integer> totalCounts = new ArrayList<>();
 
-    history.queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
-    history.queryRequest(1, 0, ClientOrderId.of(50), 1, _ -> totalCounts.add(totals.size()));
+    history.getReader().queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
+    history
+        .getReader()
+        .queryRequest(1, 0, ClientOrderId.of(50), 1, _ -> totalCounts.add(totals.size()));
     replica.runAllTasks();
 
     assertThat(totalCounts).as("totals that were found before the other query").containsExactly(0);
@@ -95,7 +99,7 @@ class HistoryReaderTest {
     history.getDays().endDay(1, 1);
     List<OrderDetails> totals = new ArrayList<>();
 
-    history.queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
+    history.getReader().queryOrderDetails(orderId, Long.MAX_VALUE, totals::add);
     history.getDays().archiveThrough(1);
     replica.runAllTasks();
 
@@ -107,15 +111,15 @@ class HistoryReaderTest {
   private long replaceOrderInEachBlock(int replaceCount) {
     OrderRequest order = new OrderRequest().setFirm(2).setPrice(1).setQuantity(1000);
     order.getClientOrderId().setNumber(1);
-    long orderId = history.beginOrder(order);
-    history.finishOrder(true);
+    long orderId = history.getRecorder().beginOrder(order);
+    history.getRecorder().finishOrder(true);
     for (int index = 1; index <= replaceCount; index++) {
       acceptOrders(16L * index, 16L * index + 15);
       order.setAction(Action.REPLACE).setPrice(index + 1);
       order.getOriginalClientOrderId().setNumber(index);
       order.getClientOrderId().setNumber(index + 1);
-      history.beginReplace(order, orderId, order.getSide(), index);
-      history.finishOrder(true);
+      history.getRecorder().beginReplace(order, orderId, order.getSide(), index);
+      history.getRecorder().finishOrder(true);
     }
     return orderId;
   }
@@ -130,8 +134,8 @@ class HistoryReaderTest {
     for (long id = firstId; id <= lastId; id++) {
       OrderRequest order = new OrderRequest().setFirm(1).setPrice(100).setQuantity(10);
       order.getClientOrderId().setNumber(id);
-      history.beginOrder(order);
-      history.finishOrder(true);
+      history.getRecorder().beginOrder(order);
+      history.getRecorder().finishOrder(true);
       replica.runAllTasks();
     }
   }

@@ -179,7 +179,8 @@ class PackedBlockTest {
   private static List<byte[]> readBlocks(TestReplica replica) {
     var request = new BlocksRequest(TestReplica.SHARD, 0, replica.history.getLastSequence());
     HistoryResponse page =
-        replica.awaitCallback(callback -> replica.history.readBlocks(request, callback));
+        replica.awaitCallback(
+            callback -> replica.history.getReader().readBlocks(request, callback));
     return ((BlocksPage) page).blocks();
   }
 

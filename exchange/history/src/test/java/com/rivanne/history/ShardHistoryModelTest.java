@@ -41,7 +41,8 @@ class ShardHistoryModelTest {
       long orderId = OrderIds.createOrderId(TestReplica.SHARD, sequence);
       if (!model.isLive(orderId)) {
         EndedOrder order =
-            replica.awaitCallback(callback -> replica.history.queryEndedOrder(orderId, callback));
+            replica.awaitCallback(
+                callback -> replica.history.getReader().queryEndedOrder(orderId, callback));
         assertThat(order).isEqualTo(model.endedOrders.get(orderId));
       }
     }
@@ -90,7 +91,7 @@ class ShardHistoryModelTest {
       CollectingSink page = new CollectingSink(random.nextInt(3), random.nextInt(1, 30));
       long through =
           replica.<Long>awaitCallback(
-              callback -> replica.history.readReports(after, page, callback::accept));
+              callback -> replica.history.getReader().readReports(after, page, callback::accept));
 
       assertThat(through).isBetween(after + 1, model.lastSequence);
       assertThat(page.reports())
@@ -116,7 +117,8 @@ class ShardHistoryModelTest {
           new FillsRequest(
               TestReplica.SHARD, after, model.lastSequence, selection, random.nextInt(1, 2000));
       FillsPage page =
-          replica.awaitCallback(callback -> replica.history.readFills(request, callback));
+          replica.awaitCallback(
+              callback -> replica.history.getReader().readFills(request, callback));
       FillCodec codec = new FillCodec(true);
       for (ByteReader rows = new ByteReader(page.rows()); rows.hasRemaining(); ) {
         Fill fill = new Fill();
@@ -143,7 +145,7 @@ class ShardHistoryModelTest {
         replica.history.enableVersion2();
       }
       model.steps.get(index).applyTo(replica);
-      replica.history.finishRequest(model.steps.get(index).request());
+      replica.history.getRequests().finishRequest(model.steps.get(index).request());
       int nextIndex = ++index;
       IntStream.range(0, random.nextInt(taskRate)).forEach(_ -> replica.runOneTask());
       if (random.nextInt(60) == 0) {
@@ -162,12 +164,15 @@ class ShardHistoryModelTest {
   private static DecidedRequest queryRequest(TestReplica replica, RequestKey key) {
     return replica.awaitCallback(
         callback ->
-            replica.history.queryRequest(
-                key.firm(),
-                key.instrumentId(),
-                ClientOrderId.of(key.id()),
-                replica.history.getDays().getOpenDay(),
-                callback));
+            replica
+                .history
+                .getReader()
+                .queryRequest(
+                    key.firm(),
+                    key.instrumentId(),
+                    ClientOrderId.of(key.id()),
+                    replica.history.getDays().getOpenDay(),
+                    callback));
   }
 
   private static String formatFill(Fill fill) {

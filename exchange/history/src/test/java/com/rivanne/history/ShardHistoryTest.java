@@ -28,13 +28,13 @@ class ShardHistoryTest {
   void shouldNotSuspendForAnOldRetryThatWasPrefetched() {
     long orderId = acceptOrder(replica, createOrder(1));
     acceptOrders(replica, 2, 500);
-    assertThat(replica.history.findResult(createOrder(2))).isEqualTo(Lookup.PENDING);
+    assertThat(replica.history.getRequests().findResult(createOrder(2))).isEqualTo(Lookup.PENDING);
 
     prefetchOrder(1);
     replica.runAllTasks();
 
-    assertThat(replica.history.findResult(createOrder(1))).isEqualTo(Lookup.FOUND);
-    assertThat(replica.history.getFoundOrderId()).isEqualTo(orderId);
+    assertThat(replica.history.getRequests().findResult(createOrder(1))).isEqualTo(Lookup.FOUND);
+    assertThat(replica.history.getRequests().getFoundOrderId()).isEqualTo(orderId);
   }
 
   @Test
@@ -87,9 +87,11 @@ class ShardHistoryTest {
       restored.saveSnapshot();
       restored.losePower();
 
-      assertThat(restored.awaitLookup(() -> restored.history.findResult(createOrder(1000))))
+      assertThat(
+              restored.awaitLookup(
+                  () -> restored.history.getRequests().findResult(createOrder(1000))))
           .isEqualTo(Lookup.FOUND);
-      assertThat(restored.history.getFoundOrderId()).isEqualTo(orderId);
+      assertThat(restored.history.getRequests().getFoundOrderId()).isEqualTo(orderId);
       long lastSequence = restored.history.getLastSequence();
       DigestScan singlePage = new DigestScan(new DigestRequest(TestReplica.SHARD, 0, lastSequence));
       for (long after = 0; after < lastSequence; ) {
@@ -120,7 +122,7 @@ class ShardHistoryTest {
     var request = new BlocksRequest(TestReplica.SHARD, afterSequence, throughSequence);
     return (BlocksPage)
         source.<HistoryResponse>awaitCallback(
-            callback -> source.history.readBlocks(request, callback));
+            callback -> source.history.getReader().readBlocks(request, callback));
   }
 
   @Test
@@ -140,9 +142,12 @@ class ShardHistoryTest {
     acceptOrders(replica, 1, 500);
     assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
 
-    long orderId = replica.history.beginOrder(createOrder(501));
-    replica.history.appendTrade(Trades.createTrade(1, 100, 1, orderId, 1, ClientOrderId.of(2), 0));
-    replica.history.finishOrder(false);
+    long orderId = replica.history.getRecorder().beginOrder(createOrder(501));
+    replica
+        .history
+        .getRecorder()
+        .appendTrade(Trades.createTrade(1, 100, 1, orderId, 1, ClientOrderId.of(2), 0));
+    replica.history.getRecorder().finishOrder(false);
 
     assertThat(findOriginal(2)).isEqualTo(Lookup.FOUND);
     assertThat(findOriginal(3)).isEqualTo(Lookup.PENDING);
@@ -155,9 +160,9 @@ class ShardHistoryTest {
     acceptOrders(replica, 1, 500);
     assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
 
-    replica.history.beginOrder(createOrder(501).setTimeInForce(TimeInForce.IOC));
-    replica.history.finishOrder(false);
-    replica.history.appendRejected(createOrder(502), Reason.BOOK_FULL);
+    replica.history.getRecorder().beginOrder(createOrder(501).setTimeInForce(TimeInForce.IOC));
+    replica.history.getRecorder().finishOrder(false);
+    replica.history.getRecorder().appendRejected(createOrder(502), Reason.BOOK_FULL);
     acceptOrders(replica, 503, 1000);
 
     assertThat(findOriginal(501)).isEqualTo(Lookup.FOUND);
@@ -168,29 +173,34 @@ class ShardHistoryTest {
   @Test
   void shouldSuspendWhileTheWriterIsBehind() {
     long id = 1;
-    for (; id < 1000 && replica.history.findResult(createOrder(id)) == Lookup.ABSENT; id++) {
+    for (;
+        id < 1000 && replica.history.getRequests().findResult(createOrder(id)) == Lookup.ABSENT;
+        id++) {
       acceptOrder(replica, createOrder(id));
     }
     assertThat(HistoryConfig.SMALL.layout().getBlockNumber(id))
         .isEqualTo(HistoryConfig.SMALL.maxUnwrittenBlockCount());
 
     OrderRequest waitingOrder = createOrder(id);
-    assertThat(replica.awaitLookup(() -> replica.history.findResult(waitingOrder)))
+    assertThat(replica.awaitLookup(() -> replica.history.getRequests().findResult(waitingOrder)))
         .isEqualTo(Lookup.ABSENT);
   }
 
   @Test
   void shouldFindTheEndOfASweepAcrossManyBlocks() {
-    long orderId = replica.history.beginOrder(createOrder(1).setQuantity(1000));
+    long orderId = replica.history.getRecorder().beginOrder(createOrder(1).setQuantity(1000));
     for (int fill = 1; fill <= 300; fill++) {
-      replica.history.appendTrade(
-          Trades.createTrade(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0));
+      replica
+          .history
+          .getRecorder()
+          .appendTrade(Trades.createTrade(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0));
     }
-    replica.history.finishOrder(false);
+    replica.history.getRecorder().finishOrder(false);
     acceptOrders(replica, 2, 200);
 
     EndedOrder order =
-        replica.awaitCallback(callback -> replica.history.queryEndedOrder(orderId, callback));
+        replica.awaitCallback(
+            callback -> replica.history.getReader().queryEndedOrder(orderId, callback));
 
     assertThat(order.status()).isEqualTo(OrderStatus.CANCELLED);
     assertThat(order.filledQuantity()).isEqualTo(300);
@@ -281,11 +291,11 @@ class ShardHistoryTest {
     int byteCount = replica.readFilesAsHex().get(fileName).length() / 2;
     IntStream.range(0, byteCount).forEach(position -> replica.disk.flipBit(path, position));
 
-    assertThat(replica.history.findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
+    assertThat(replica.history.getRequests().findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
     replica.runAllTasks();
 
     assertThat(replica.corruptFileNames).containsExactly(fileName);
-    assertThat(replica.history.findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
+    assertThat(replica.history.getRequests().findResult(createOrder(10))).isEqualTo(Lookup.PENDING);
   }
 
   private void prefetchOrder(long id) {
@@ -295,13 +305,13 @@ class ShardHistoryTest {
   private Lookup findOriginal(long id) {
     OrderRequest cancel = createOrder(1000);
     cancel.getOriginalClientOrderId().setNumber(id);
-    return replica.history.findOriginal(cancel);
+    return replica.history.getRequests().findOriginal(cancel);
   }
 
   private long findOrderId(long id) {
-    assertThat(replica.awaitLookup(() -> replica.history.findResult(createOrder(id))))
+    assertThat(replica.awaitLookup(() -> replica.history.getRequests().findResult(createOrder(id))))
         .isEqualTo(Lookup.FOUND);
-    return replica.history.getFoundOrderId();
+    return replica.history.getRequests().getFoundOrderId();
   }
 
   private static long hashId(long id) {
@@ -314,7 +324,8 @@ class ShardHistoryTest {
     for (long after = 0; after < throughSequence; ) {
       DigestRequest request = new DigestRequest(TestReplica.SHARD, after, throughSequence);
       DigestPage page =
-          source.awaitCallback(callback -> source.history.computeDigest(request, callback));
+          source.awaitCallback(
+              callback -> source.history.getReader().computeDigest(request, callback));
       assertThat(page.throughSequence()).isGreaterThan(after);
       after = page.throughSequence();
       digest += page.digest();
@@ -328,9 +339,10 @@ class ShardHistoryTest {
   }
 
   private static long acceptOrder(TestReplica target, OrderRequest order) {
-    assertThat(target.awaitLookup(() -> target.history.findResult(order))).isEqualTo(Lookup.ABSENT);
-    long orderId = target.history.beginOrder(order);
-    target.history.finishOrder(true);
+    assertThat(target.awaitLookup(() -> target.history.getRequests().findResult(order)))
+        .isEqualTo(Lookup.ABSENT);
+    long orderId = target.history.getRecorder().beginOrder(order);
+    target.history.getRecorder().finishOrder(true);
     return orderId;
   }
 

@@ -116,7 +116,8 @@ final class TestReplica extends FollowerReplica {
 
   /** Queues the searches that a leader would need for {@code requests}. */
   static void prefetchRequests(ShardHistory history, OrderRequest... requests) {
-    VerdictWriter verdicts = history.createVerdictWriter(() -> {}, /* originalLive= */ _ -> false);
+    VerdictWriter verdicts =
+        history.getRequests().createVerdictWriter(() -> {}, /* originalLive= */ _ -> false);
     PrefetchedRequests prefetched = new PrefetchedRequests();
     verdicts.startWindow(requests, requests.length);
     for (int index = 0; index < requests.length; index++) {

@@ -54,7 +54,8 @@ final class LegacyRequestAdmission implements Admission {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, history.getShard());
-    Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
+    Lookup lookup =
+        referenceError == Reason.NONE ? history.getRequests().findResult(request) : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return false;
     }
@@ -113,7 +114,10 @@ final class LegacyRequestAdmission implements Admission {
       results.onResult(archiveError, OrderIds.NONE, 0);
     } else if (lookup == Lookup.FOUND
         && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
-      results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
+      results.onResult(
+          history.getRequests().getFoundReason(),
+          history.getRequests().getFoundOrderId(),
+          history.getRequests().getFoundDay());
     } else {
       return false;
     }
@@ -135,7 +139,7 @@ final class LegacyRequestAdmission implements Admission {
   private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
     int openDay = history.getDays().getOpenDay();
     if (lookup == Lookup.ABSENT) {
-      history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
+      history.getRecorder().appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
     }
     if (isPremature(request)) {
       days.getPrematureRequests().addRequest(request, request.getTradingDay(), openDay);

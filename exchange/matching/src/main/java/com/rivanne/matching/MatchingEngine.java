@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.history.EventRecorder;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderBook;
@@ -22,6 +23,7 @@ final class MatchingEngine {
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
+  private final EventRecorder recorder;
   private final ShardEpochs epochs;
   private final OrderQueries queries;
   private final RiskChecker riskChecker;
@@ -41,6 +43,7 @@ final class MatchingEngine {
     this.markets = markets;
     this.orders = markets.getOrders();
     this.history = history;
+    recorder = history.getRecorder();
     this.epochs = epochs;
     this.queries = queries;
 
@@ -118,7 +121,7 @@ final class MatchingEngine {
     }
     return markets.findOriginalOrder(request) == OrderStore.NONE
         ? Lookup.ABSENT
-        : history.findClosedOriginal(request);
+        : history.getRequests().findClosedOriginal(request);
   }
 
   /** Uses up the unused ID of {@code request} for every later request, and executes nothing. */
@@ -149,7 +152,8 @@ final class MatchingEngine {
     }
     // Unlike a client order ID, an order ID names one order on every day.
     boolean isExpected = request.getExpectedOrderId() == orders.getOrderId(order);
-    Lookup closedOriginal = isExpected ? Lookup.ABSENT : history.findClosedOriginal(request);
+    Lookup closedOriginal =
+        isExpected ? Lookup.ABSENT : history.getRequests().findClosedOriginal(request);
     if (closedOriginal == Lookup.PENDING) {
       return false;
     }
@@ -188,12 +192,12 @@ final class MatchingEngine {
     }
     long orderId;
     if (request.isFillOrKill() && !preview.canFill(request, book)) {
-      orderId = history.beginOrder(request);
+      orderId = recorder.beginOrder(request);
       finishOrder(request, false, false, false);
     } else {
       long preventedQuantity =
           selfTradeGuard.preventSelfTrades(book, request, request.getQuantity());
-      orderId = history.beginOrder(request);
+      orderId = recorder.beginOrder(request);
       executeOrder(request, book, orderId, request.getQuantity(), preventedQuantity);
     }
     sendResult(results, Reason.NONE, orderId);
@@ -216,7 +220,7 @@ final class MatchingEngine {
     if (cancelledCount == BulkCanceller.SUSPENDED) {
       return false;
     }
-    history.appendMassCancelled(request, cancelledCount);
+    recorder.appendMassCancelled(request, cancelledCount);
     sendResult(results, Reason.NONE, cancelledCount);
     return true;
   }
@@ -237,12 +241,12 @@ final class MatchingEngine {
     long reduction = orders.getQuantity(order) - request.getQuantity();
     queries.onOrderChange(orderId, request.getClientOrderId());
     long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
-    history.beginReplace(request, orderId, request.getSide(), filledQuantity);
+    recorder.beginReplace(request, orderId, request.getSide(), filledQuantity);
     if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
       book.reduceOrder(order, reduction);
       orders.setClientOrderId(order, request.getClientOrderId());
       orders.setSessionId(order, sessionId);
-      history.finishOrder(true);
+      recorder.finishOrder(true);
     } else {
       book.cancelOrder(order);
       executeOrder(request, book, orderId, remainingQuantity, preventedQuantity);
@@ -274,11 +278,11 @@ final class MatchingEngine {
         band.followTrade(markets.getBook(request.getInstrumentId()).getLastPrice());
       }
     }
-    history.finishOrder(selfTrading ? CancelCause.SELF_TRADE : cause);
+    recorder.finishOrder(selfTrading ? CancelCause.SELF_TRADE : cause);
   }
 
   private boolean rejectMissingOrder(OrderRequest request, ResultListener results) {
-    Lookup lookup = history.findOriginal(request);
+    Lookup lookup = history.getRequests().findOriginal(request);
     if (lookup == Lookup.FOUND) {
       rejectRequest(request, Reason.ORDER_NOT_LIVE, results);
       return true;
@@ -287,9 +291,9 @@ final class MatchingEngine {
   }
 
   private boolean rejectUnusedOriginal(OrderRequest request, ResultListener results) {
-    switch (history.findEarlierOriginal(request)) {
+    switch (history.getRequests().findEarlierOriginal(request)) {
       case FOUND -> {
-        history.appendEarlierOriginal(request);
+        recorder.appendEarlierOriginal(request);
         sendResult(results, Reason.ORDER_NOT_LIVE, OrderIds.NONE);
       }
       case ABSENT -> rejectRequest(request, Reason.UNKNOWN_ORDER, results);
@@ -301,12 +305,12 @@ final class MatchingEngine {
   }
 
   private void rejectRequest(OrderRequest request, Reason reason, ResultListener results) {
-    history.appendRejected(request, reason);
+    recorder.appendRejected(request, reason);
     sendResult(results, reason, OrderIds.NONE);
   }
 
   private void sendResult(ResultListener results, Reason reason, long orderId) {
-    history.cacheResult(reason, orderId);
+    history.getRequests().cacheResult(reason, orderId);
     results.onResult(reason, orderId, history.getDays().getOpenDay());
   }
 

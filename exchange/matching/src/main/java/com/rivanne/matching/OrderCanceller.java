@@ -25,14 +25,16 @@ final class OrderCanceller {
   void cancelOrder(int order, OrderRequest cancel, CancelCause cause) {
     long orderId = orders.getOrderId(order);
     queries.onOrderChange(orderId, cancel.getOriginalClientOrderId());
-    history.appendCancelled(
-        cancel,
-        cause,
-        orderId,
-        orders.getSide(order),
-        orders.getPrice(order),
-        orders.getFilledQuantity(order),
-        orders.getRemainingQuantity(order));
+    history
+        .getRecorder()
+        .appendCancelled(
+            cancel,
+            cause,
+            orderId,
+            orders.getSide(order),
+            orders.getPrice(order),
+            orders.getFilledQuantity(order),
+            orders.getRemainingQuantity(order));
     markets.getBook(cancel.getInstrumentId()).cancelOrder(order);
   }
 

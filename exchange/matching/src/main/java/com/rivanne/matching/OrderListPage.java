@@ -54,12 +54,15 @@ final class OrderListPage implements ReportSink {
       callback.accept(page);
       return;
     }
-    history.queryOrderTimes(
-        matches.stream().filter(match -> match.details() != null).mapToLong(Match::orderId),
-        timeUsByOrderId -> {
-          matches.replaceAll(match -> match.withTime(timeUsByOrderId.applyAsLong(match.orderId())));
-          callback.accept(createResult(Objects.requireNonNull(page.listPosition())));
-        });
+    history
+        .getReader()
+        .queryOrderTimes(
+            matches.stream().filter(match -> match.details() != null).mapToLong(Match::orderId),
+            timeUsByOrderId -> {
+              matches.replaceAll(
+                  match -> match.withTime(timeUsByOrderId.applyAsLong(match.orderId())));
+              callback.accept(createResult(Objects.requireNonNull(page.listPosition())));
+            });
   }
 
   private void readMatches(long term, Consumer<QueryResult> callback) {
@@ -71,18 +74,20 @@ final class OrderListPage implements ReportSink {
     } else if (start.scanIndex() >= 0) {
       callback.accept(scanOrders(term, start.scanIndex(), start.afterSequence()));
     } else {
-      history.readReports(
-          Math.min(start.afterSequence(), history.getLastSequence()),
-          this,
-          sequence ->
-              callback.accept(
-                  createResult(
-                      new ListPosition(
-                          start.shard(),
-                          term,
-                          ListPosition.SCANNED,
-                          sequence,
-                          start.throughSequence()))));
+      history
+          .getReader()
+          .readReports(
+              Math.min(start.afterSequence(), history.getLastSequence()),
+              this,
+              sequence ->
+                  callback.accept(
+                      createResult(
+                          new ListPosition(
+                              start.shard(),
+                              term,
+                              ListPosition.SCANNED,
+                              sequence,
+                              start.throughSequence()))));
     }
   }
 

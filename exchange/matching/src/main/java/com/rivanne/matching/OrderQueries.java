@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.history.EndedOrder;
+import com.rivanne.history.HistoryReader;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
@@ -39,6 +40,7 @@ public final class OrderQueries {
   private final Markets markets;
   private final OrderStore orders;
   private final ShardHistory history;
+  private final HistoryReader reader;
   private final Long2ObjectHashMap<OrderWatch> watchesByOrderId = new Long2ObjectHashMap<>();
 
   /** Receives the answer to a query on the event loop, possibly during the call. */
@@ -52,6 +54,7 @@ public final class OrderQueries {
     this.markets = markets;
     this.orders = markets.getOrders();
     this.history = history;
+    reader = history.getReader();
   }
 
   /** Looks up an order by its order ID, or by the client order ID of any request that it had. */
@@ -142,7 +145,7 @@ public final class OrderQueries {
 
     /** An order that follows the query's detailSequence yields to the use of an earlier day. */
     private void lookUpUse(int instrumentId, int day) {
-      history.queryRequest(
+      reader.queryRequest(
           query.firm(),
           instrumentId,
           query.clientOrderId(),
@@ -181,13 +184,13 @@ public final class OrderQueries {
      */
     private void lookUpNamedOrder(int instrumentId) {
       pendingLookupCount++;
-      history.queryNamedOrder(
+      reader.queryNamedOrder(
           query.firm(),
           instrumentId,
           query.clientOrderId(),
           MAX_CHAIN_LOOKUPS,
           orderId -> {
-            if (orderId == ShardHistory.CHAIN_TOO_LONG) {
+            if (orderId == HistoryReader.CHAIN_TOO_LONG) {
               int day = history.getDays().getOpenDay();
               finishWithMatch(
                   query.firm(),
@@ -202,7 +205,7 @@ public final class OrderQueries {
     private void lookUpOrder(long orderId) {
       OrderWatch watch = watchesByOrderId.computeIfAbsent(orderId, (long _) -> new OrderWatch());
       watch.searchCount++;
-      history.queryEndedOrder(
+      reader.queryEndedOrder(
           orderId,
           recorded -> {
             watch.searchCount--;
@@ -229,7 +232,7 @@ public final class OrderQueries {
       if (order != OrderStore.NONE && orders.getOrderId(order) == recorded.orderId()) {
         finishWithLiveOrder(order);
       } else if (changed) {
-        history.queryEndedOrder(recorded.orderId(), this::finishWithEndedOrder);
+        reader.queryEndedOrder(recorded.orderId(), this::finishWithEndedOrder);
       } else {
         finishWithEndedOrder(recorded);
       }
@@ -287,7 +290,7 @@ public final class OrderQueries {
       }
       // Only the history has the time of an order's acceptance, also while the order is live.
       pendingLookupCount++;
-      history.queryOrderTimes(
+      reader.queryOrderTimes(
           LongStream.of(match.orderId()),
           timeUsByOrderId -> {
             addOrder(match.withTime(timeUsByOrderId.applyAsLong(match.orderId())));
@@ -302,7 +305,7 @@ public final class OrderQueries {
       }
       pendingLookupCount++;
       long lastSequence = history.getLastSequence();
-      history.queryOrderDetails(
+      reader.queryOrderDetails(
           match.orderId(),
           query.detailSequence(),
           details -> {

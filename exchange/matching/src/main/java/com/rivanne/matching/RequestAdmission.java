@@ -47,7 +47,7 @@ final class RequestAdmission implements Admission {
   Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
     Lookup lookup =
         markets.validateReferences(request, history.getShard()) == Reason.NONE
-            ? history.findResultOutsideLog(request)
+            ? history.getRequests().findResultOutsideLog(request)
             : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return lookup;
@@ -62,7 +62,7 @@ final class RequestAdmission implements Admission {
   /** See {@link ShardState#needsLogEntry}. */
   boolean needsLogEntry(OrderRequest request) {
     return markets.validateReferences(request, history.getShard()) == Reason.NONE
-        && needsLogEntry(request, history.findResultOutsideLog(request));
+        && needsLogEntry(request, history.getRequests().findResultOutsideLog(request));
   }
 
   private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
@@ -78,7 +78,8 @@ final class RequestAdmission implements Admission {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, history.getShard());
-    Lookup lookup = referenceError == Reason.NONE ? history.findResult(request) : Lookup.ABSENT;
+    Lookup lookup =
+        referenceError == Reason.NONE ? history.getRequests().findResult(request) : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return false;
     }
@@ -143,7 +144,10 @@ final class RequestAdmission implements Admission {
       results.onResult(archiveError, OrderIds.NONE, 0);
     } else if (lookup == Lookup.FOUND
         && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
-      results.onResult(history.getFoundReason(), history.getFoundOrderId(), history.getFoundDay());
+      results.onResult(
+          history.getRequests().getFoundReason(),
+          history.getRequests().getFoundOrderId(),
+          history.getRequests().getFoundDay());
     } else {
       return false;
     }
@@ -167,7 +171,7 @@ final class RequestAdmission implements Admission {
   private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
     int openDay = history.getDays().getOpenDay();
     if (lookup == Lookup.ABSENT) {
-      history.appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
+      history.getRecorder().appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
     }
     days.getPrematureRequests().addRequest(request, request.getTradingDay(), openDay);
     results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);

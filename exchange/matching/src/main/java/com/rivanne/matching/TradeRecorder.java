@@ -36,7 +36,7 @@ final class TradeRecorder implements FillListener {
         .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
         .setAggressor(incoming, incomingOrderId, incomingRemainingQuantity);
     orders.loadParty(restingOrder, trade.getPassiveParty());
-    history.appendTrade(trade);
+    history.getRecorder().appendTrade(trade);
     epochs.addTrade(trade);
   }
 }

@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.HistoryDays;
 import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
@@ -28,6 +29,7 @@ public final class TradingDays {
 
   private final ShardEpochs epochs;
   private final ShardHistory history;
+  private final RequestIndex requests;
   private final BulkCanceller canceller;
   // Rejected because their day had not begun. Duplicate detection for that day does not search the
   // day that recorded them, which may be archived by then.
@@ -48,6 +50,7 @@ public final class TradingDays {
   TradingDays(ShardEpochs epochs, ShardHistory history, BulkCanceller canceller) {
     this.epochs = epochs;
     this.history = history;
+    requests = history.getRequests();
     this.canceller = canceller;
   }
 
@@ -70,7 +73,7 @@ public final class TradingDays {
    * Returns the refusal of a request that the shard may have decided and then forgotten, or {@link
    * Reason#NONE}.
    *
-   * @param lookup what {@link ShardHistory#findResult} has just returned for {@code request}
+   * @param lookup what {@code findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
     if (request.isDatedByTransactTime()) {
@@ -88,7 +91,7 @@ public final class TradingDays {
 
   private boolean mayRepeatUnknownRequest(OrderRequest request, Lookup lookup) {
     return lookup == Lookup.FOUND
-        ? history.getFoundReason() == Reason.TRADING_DAY_REQUIRED
+        ? requests.getFoundReason() == Reason.TRADING_DAY_REQUIRED
         : history.getDays().mightBeOfArchivedDay(request, request.getClientOrderId());
   }
 
@@ -102,12 +105,12 @@ public final class TradingDays {
     // A use that was first sent on a later day belongs to another request.
     boolean repeated =
         lookup == Lookup.FOUND
-            && (!outdated || history.getFoundSendDay() <= request.getTradingDay());
+            && (!outdated || requests.getFoundSendDay() <= request.getTradingDay());
     if (isDayInferred) {
       // Either no archived day had the ID, or this request already has its final result.
       if (lookup == Lookup.FOUND
           && (repeated || undated)
-          && (idReuseDays.hasOnlyNewIds(request.getFirm(), history.getFoundDay())
+          && (idReuseDays.hasOnlyNewIds(request.getFirm(), requests.getFoundDay())
               || hasUsedIdRejection(request))) {
         return Reason.NONE;
       }
@@ -161,11 +164,11 @@ public final class TradingDays {
     if (!isUsedIdRejection(request, lookup)) {
       return;
     }
-    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    int recordedDay = usedIdRejections.findRecordedDay(request, requests.getFoundDay());
     if (recordedDay == RejectionTable.NOT_REJECTED
         ? usedIdRejections.hasCapacity(request.getFirm())
         : getRequestDay(request) < recordedDay) {
-      usedIdRejections.addRequest(request, history.getFoundDay(), getRequestDay(request));
+      usedIdRejections.addRequest(request, requests.getFoundDay(), getRequestDay(request));
     }
   }
 
@@ -177,7 +180,7 @@ public final class TradingDays {
     if (!isUsedIdRejection(request, lookup)) {
       return false;
     }
-    int day = history.getFoundDay();
+    int day = requests.getFoundDay();
     HistoryDays days = history.getDays();
     return (days.mightHaveIdBefore(day, request, request.getClientOrderId())
             || (request.hasOriginalId()
@@ -190,7 +193,7 @@ public final class TradingDays {
   boolean isRejectionUnrecordable(OrderRequest request, Lookup lookup) {
     return needsRejectionRecord(request, lookup)
         && !usedIdRejections.hasCapacity(request.getFirm())
-        && usedIdRejections.findRecordedDay(request, history.getFoundDay())
+        && usedIdRejections.findRecordedDay(request, requests.getFoundDay())
             == RejectionTable.NOT_REJECTED;
   }
 
@@ -199,11 +202,11 @@ public final class TradingDays {
         && !isFirstResult(lookup)
         && request.getDaySource() != DaySource.CALLER
         && !request.isDatedByTransactTime()
-        && history.getFoundDay() > 1;
+        && requests.getFoundDay() > 1;
   }
 
   private boolean isRecordedThroughRequestDay(OrderRequest request) {
-    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    int recordedDay = usedIdRejections.findRecordedDay(request, requests.getFoundDay());
     return recordedDay != RejectionTable.NOT_REJECTED && recordedDay <= getRequestDay(request);
   }
 
@@ -212,7 +215,7 @@ public final class TradingDays {
    * rejected request may have executed an equal one.
    */
   private boolean hasUsedIdRejection(OrderRequest request) {
-    int recordedDay = usedIdRejections.findRecordedDay(request, history.getFoundDay());
+    int recordedDay = usedIdRejections.findRecordedDay(request, requests.getFoundDay());
     return recordedDay != RejectionTable.NOT_REJECTED
         && getRequestDay(request) >= Math.min(recordedDay, firstRetainedDay);
   }
@@ -237,8 +240,8 @@ public final class TradingDays {
   private boolean isFirstResult(Lookup lookup) {
     // These two rejections show another request under the ID, and nothing about this one.
     return lookup == Lookup.FOUND
-        && history.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
-        && history.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL;
+        && requests.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID
+        && requests.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL;
   }
 
   /** Returns whether a request of {@code day} could outlive the archiving of its own result. */

@@ -71,7 +71,8 @@ public final class FillStorageComparison {
       var request =
           new FillsRequest(
               0, sequence, history.getLastSequence(), selection, FillsRequest.MAX_ROW_BYTES);
-      FillsPage page = awaitResult(host, callback -> history.readFills(request, callback));
+      FillsPage page =
+          awaitResult(host, callback -> history.getReader().readFills(request, callback));
       FillCodec codec = new FillCodec(false);
       for (ByteReader rows = new ByteReader(page.rows()); rows.hasRemaining(); ) {
         codec.readFill(rows, fill);
@@ -89,7 +90,8 @@ public final class FillStorageComparison {
       long afterSequence = sequence;
       sequence =
           FillStorageComparison.<Long>awaitResult(
-              host, callback -> history.readReports(afterSequence, books, callback::accept));
+              host,
+              callback -> history.getReader().readReports(afterSequence, books, callback::accept));
     }
     return books.getNotional();
   }
@@ -100,7 +102,7 @@ public final class FillStorageComparison {
     while (sequence < history.getLastSequence()) {
       var request = new BlocksRequest(0, sequence, history.getLastSequence());
       HistoryResponse response =
-          awaitResult(host, callback -> history.readBlocks(request, callback));
+          awaitResult(host, callback -> history.getReader().readBlocks(request, callback));
       BlocksPage page = (BlocksPage) response;
       byteCount += page.blocks().stream().mapToLong(block -> block.length).sum();
       sequence = page.throughSequence();

@@ -26,15 +26,15 @@ final class HistoryIndex implements DuplicateIndex {
     for (int index = 0; index < recordCount; index++) {
       requests[index] = records[index].getRequest();
     }
-    history.preloadLookups(requests, recordCount);
+    history.getRequests().preloadLookups(requests, recordCount);
     int duplicateCount = 0;
     for (int index = 0; index < recordCount; index++) {
       if (awaitLookup(history, requests[index]) == Lookup.FOUND) {
         duplicateCount++;
       } else {
-        history.appendRejected(requests[index], Reason.BOOK_FULL);
+        history.getRecorder().appendRejected(requests[index], Reason.BOOK_FULL);
       }
-      history.finishRequest(requests[index]);
+      history.getRequests().finishRequest(requests[index]);
     }
     host.runCompletions();
     return duplicateCount;
@@ -46,10 +46,10 @@ final class HistoryIndex implements DuplicateIndex {
   }
 
   private Lookup awaitLookup(ShardHistory history, OrderRequest request) {
-    Lookup lookup = history.findResult(request);
+    Lookup lookup = history.getRequests().findResult(request);
     while (lookup == Lookup.PENDING) {
       host.awaitCompletion();
-      lookup = history.findResult(request);
+      lookup = history.getRequests().findResult(request);
     }
     return lookup;
   }

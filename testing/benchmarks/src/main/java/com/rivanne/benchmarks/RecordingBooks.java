@@ -51,8 +51,8 @@ final class RecordingBooks implements FillListener, ReportSink {
         recordCancel(target);
       } else {
         boolean canRest = !commands.isImmediate(command);
-        enterOrder(target.beginOrder(request), canRest);
-        target.finishOrder(canRest);
+        enterOrder(target.getRecorder().beginOrder(request), canRest);
+        target.getRecorder().finishOrder(canRest);
       }
       afterCommand.run();
     }
@@ -67,7 +67,7 @@ final class RecordingBooks implements FillListener, ReportSink {
           .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
           .setAggressorSide(incoming.getSide());
       orders.loadParty(restingOrder, trade.getPassiveParty());
-      history.appendTrade(trade);
+      history.getRecorder().appendTrade(trade);
     }
   }
 
@@ -107,17 +107,19 @@ final class RecordingBooks implements FillListener, ReportSink {
   private void recordCancel(ShardHistory target) {
     int order = findOrder();
     if (order == OrderStore.NONE) {
-      target.appendRejected(request, Reason.ORDER_NOT_LIVE);
+      target.getRecorder().appendRejected(request, Reason.ORDER_NOT_LIVE);
       return;
     }
-    target.appendCancelled(
-        request,
-        CancelCause.REQUESTED,
-        orders.getOrderId(order),
-        orders.getSide(order),
-        orders.getPrice(order),
-        orders.getFilledQuantity(order),
-        orders.getRemainingQuantity(order));
+    target
+        .getRecorder()
+        .appendCancelled(
+            request,
+            CancelCause.REQUESTED,
+            orders.getOrderId(order),
+            orders.getSide(order),
+            orders.getPrice(order),
+            orders.getFilledQuantity(order),
+            orders.getRemainingQuantity(order));
     books[request.getInstrumentId()].cancelOrder(order);
   }
 

@@ -117,10 +117,11 @@ public final class HistoryService {
         return;
       }
       switch (request) {
-        case EpochStartRequest start -> history.findEpochStart(start.epoch(), responder);
-        case BlocksRequest blocks -> history.readBlocks(blocks, responder);
-        case FillsRequest fills -> history.readFills(fills, responder::accept);
-        case DigestRequest digest -> history.computeDigest(digest, responder::accept);
+        case EpochStartRequest start ->
+            history.getReader().findEpochStart(start.epoch(), responder);
+        case BlocksRequest blocks -> history.getReader().readBlocks(blocks, responder);
+        case FillsRequest fills -> history.getReader().readFills(fills, responder::accept);
+        case DigestRequest digest -> history.getReader().computeDigest(digest, responder::accept);
         case HeadRequest _ ->
             replica.confirmRead(
                 confirmed ->

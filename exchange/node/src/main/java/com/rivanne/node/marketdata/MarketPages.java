@@ -58,7 +58,10 @@ final class MarketPages {
       pendingPageCount++;
       long afterSequence =
           Math.max(query.afterSequence(), state.getHistory().getDays().getArchivedSequence());
-      state.getHistory().readReports(afterSequence, page, sequence -> finishTrades(page, sequence));
+      state
+          .getHistory()
+          .getReader()
+          .readReports(afterSequence, page, sequence -> finishTrades(page, sequence));
     }
   }
 

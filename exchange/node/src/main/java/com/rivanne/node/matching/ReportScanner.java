@@ -80,15 +80,17 @@ final class ReportScanner {
         pendingPages.stream().filter(page -> page.getAfterSequence() >= startSequence).toList();
     long startTimeNs = loop.getTimeNs();
     scanCount++;
-    history.readReports(
-        startSequence,
-        new SharedScan(pages),
-        endSequence -> {
-          // After a stop, this can run on the event loop to which the shard has moved.
-          if (!stopped) {
-            finishScan(pages, startSequence, endSequence, loop.getTimeNs() - startTimeNs);
-          }
-        });
+    history
+        .getReader()
+        .readReports(
+            startSequence,
+            new SharedScan(pages),
+            endSequence -> {
+              // After a stop, this can run on the event loop to which the shard has moved.
+              if (!stopped) {
+                finishScan(pages, startSequence, endSequence, loop.getTimeNs() - startTimeNs);
+              }
+            });
   }
 
   private long selectStartSequence() {

@@ -143,7 +143,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     long checkpointBytes = state.getCheckpoints().estimateHeapBytes();
     return new HeapUsage(
         context.config().history().estimateCacheBytes(),
-        state.getHistory().estimateFilterBytes(),
+        state.getHistory().getRequests().estimateFilterBytes(),
         state.getOrders().estimateHeapBytes() + checkpointBytes,
         state.getOrders().estimateSnapshotBytes() + OrderStore.ENCODED_COPY_COUNT * checkpointBytes,
         state.getOrders().estimateCopyBytes() + checkpointBytes);
