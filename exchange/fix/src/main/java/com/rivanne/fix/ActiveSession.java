@@ -130,8 +130,9 @@ final class ActiveSession implements FixEngine.Listener {
     listingBarrier = venue.getListingBarrier();
     client = venue.getClient();
     counters = venue.getLimits().getCounters();
-    requestDays = new RequestDays(initialState, client.getLogon().tradingDay());
-    advanceTradingDay();
+    requestDays =
+        new RequestDays(
+            loop, engine, initialState, options.logonSequence(), venue.getConnectionDay());
     // The state of the takeover does not count the Logon.
     progressUnsaved = true;
     startedAtNs = loop.getTimeNs();
@@ -153,6 +154,11 @@ final class ActiveSession implements FixEngine.Listener {
       // Reports wait for the answer, which shows what the initiator has missed.
       delivery.sendProbe();
     }
+  }
+
+  /** Returns the latest day that had opened before the initiator sent its next message. */
+  int getConfirmedDay() {
+    return requestDays.getLatestDay();
   }
 
   boolean hasUnsubmittedRequests() {
@@ -242,7 +248,7 @@ final class ActiveSession implements FixEngine.Listener {
       orderEntry.answerDuplicates();
       orderEntry.continueMassStatus();
     }
-    progressUnsaved |= advanceTradingDay();
+    probeTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
       saveProgress();
     }
@@ -294,14 +300,14 @@ final class ActiveSession implements FixEngine.Listener {
   public void onApplicationMessage(Message message) throws FieldNotFound, UnsupportedMessageType {
     int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
     boolean resent = sequence < options.logonSequence();
-    progressUnsaved |= advanceTradingDay();
+    probeTradingDay();
     possibleRefusalCount -= resent ? 1 : 0;
     var request =
         new FixRequest(
             message,
             sequence,
             resent,
-            resent ? requestDays.getDay(sequence) : 0,
+            requestDays.getDay(sequence),
             possDups.isUnsolicited(sequence));
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
@@ -353,6 +359,10 @@ final class ActiveSession implements FixEngine.Listener {
         processDeferredLogout();
       }
       case MsgType.HEARTBEAT -> {
+        int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+        progressUnsaved |=
+            requestDays.applyHeartbeat(
+                message, Math.max(sequence, messages.getNextTargetMsgSeqNum()));
         if (delivery.applyHeartbeat(message)) {
           onConfirmation();
         }
@@ -422,7 +432,8 @@ final class ActiveSession implements FixEngine.Listener {
 
   private void answerResendRequest(Message request) {
     quarantine.processResendRequest(request);
-    // The gap fill may have replaced the previous probe.
+    // The gap fill may have replaced the previous probes.
+    requestDays.expireProbe();
     delivery.sendProbe();
   }
 
@@ -441,10 +452,10 @@ final class ActiveSession implements FixEngine.Listener {
     }
   }
 
-  private boolean advanceTradingDay() {
-    return requestDays.advanceDay(
-        Math.max(options.logonSequence(), messages.getNextTargetMsgSeqNum()),
-        client.getLogon().tradingDay());
+  void probeTradingDay() {
+    if (!closed && !options.dropCopy()) {
+      requestDays.probeDay(client.getLogon().tradingDay());
+    }
   }
 
   private void onConfirmation() {
@@ -469,6 +480,7 @@ final class ActiveSession implements FixEngine.Listener {
     delivery.skipReceivedReports(possibleRefusalCount);
     relay.startOutput(
         (message, shard, reportSequence) -> {
+          probeTradingDay();
           orderEntry.onReportSent(message);
           delivery.sendReport(message, shard, reportSequence);
         });

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,7 @@ public final class FixServer {
   public static FixServer startServer(
       InetSocketAddress address,
       Endpoint.ClientPort gateway,
+      IntSupplier tradingDay,
       String currency,
       int loopCount,
       Supplier<NodeCredential> certificate)
@@ -46,7 +48,10 @@ public final class FixServer {
         (loop, channel) -> {
           Venue venue =
               venuesByLoop.computeIfAbsent(
-                  loop, _ -> new Venue(loop, new SessionGroup(loop), gateway, limits, currency));
+                  loop,
+                  _ ->
+                      new Venue(
+                          loop, new SessionGroup(loop), gateway, tradingDay, limits, currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

@@ -32,6 +32,8 @@ public final class FixSession {
   private static final long MAX_PEER_IDLE_NS = 3 * TICK_NS;
 
   private final Venue venue;
+  // Read before the TLS handshake, and so before the initiator can send any message.
+  private final int connectionDay;
   private final DetachableLink link;
   private final EventLoop.Timer timer;
   private final DeferredTask resumeTask;
@@ -53,6 +55,7 @@ public final class FixSession {
 
   public FixSession(Venue venue, FixLink link) {
     this.venue = venue;
+    connectionDay = venue.tradingDay().getAsInt();
     this.link = new DetachableLink(venue.loop(), link, this::onWritable);
     resumeTask = new DeferredTask(venue.loop(), this::processHeldMessages);
     presence = new InitiatorPresence(venue.loop(), this::sendPresence, this::sendPresenceProbe);
@@ -189,10 +192,11 @@ public final class FixSession {
     ActiveSession.Reset reset = active.findReadyReset();
     if (reset != null) {
       SessionState state = active.stopSession();
+      int confirmedDay = active.getConfirmedDay();
       active = null;
       logon = reset.logon();
       remainingTicks = LOGON_TIMEOUT_TICKS;
-      venueSession.resetSequences(reset.options(), state);
+      venueSession.resetSequences(reset.options(), state, confirmedDay);
     }
   }
 
@@ -230,7 +234,7 @@ public final class FixSession {
       if (venue.limits().isStopping()) {
         closeSession();
       } else if (venue.limits().tryAddSession(token)) {
-        venueSession = new VenueSession(venue, options, token, new VenueListener());
+        venueSession = new VenueSession(venue, options, connectionDay, token, new VenueListener());
       } else {
         logOut("the credential has too many FIX sessions on this gateway");
       }
@@ -339,6 +343,13 @@ public final class FixSession {
     @Override
     public void onBacklogChange() {
       resumeTask.requestRun();
+    }
+
+    @Override
+    public void onVenueChange() {
+      if (active != null) {
+        active.probeTradingDay();
+      }
     }
 
     @Override

@@ -41,6 +41,9 @@ final class VenueSession implements StateStore.Listener {
     void onSave(VenueSession source, SessionState state);
 
     void onConflict();
+
+    /** The open trading day may have changed. */
+    void onVenueChange();
   }
 
   private static final int SEQUENCES_SKIPPED_AFTER_RESTORE = 100_000_000;
@@ -54,6 +57,7 @@ final class VenueSession implements StateStore.Listener {
   private final StateStore store;
   private final ListingBarrier listingBarrier;
   private SessionOptions options;
+  private int connectionDay;
   private FirmSet firms = FirmSet.EMPTY;
   private SessionState loadedState = SessionState.INITIAL;
   private @Nullable ReportRelay relay;
@@ -62,7 +66,9 @@ final class VenueSession implements StateStore.Listener {
   private @Nullable SessionState deferredState;
   private boolean closed;
 
-  VenueSession(Venue venue, SessionOptions options, String token, Listener listener) {
+  VenueSession(
+      Venue venue, SessionOptions options, int connectionDay, String token, Listener listener) {
+    this.connectionDay = connectionDay;
     this.venue = venue;
     this.options = options;
     this.token = token;
@@ -89,6 +95,11 @@ final class VenueSession implements StateStore.Listener {
 
   SessionOptions getOptions() {
     return options;
+  }
+
+  /** Returns a trading day that had opened before the initiator sent its Logon. */
+  int getConnectionDay() {
+    return connectionDay;
   }
 
   ClientSession getClient() {
@@ -124,8 +135,9 @@ final class VenueSession implements StateStore.Listener {
   }
 
   /** Continues from {@code state} as if {@code resetOptions} were those of a new connection. */
-  void resetSequences(SessionOptions resetOptions, SessionState state) {
+  void resetSequences(SessionOptions resetOptions, SessionState state, int confirmedDay) {
     options = resetOptions;
+    connectionDay = confirmedDay;
     loadedState = state.withSequencesReset();
     getRelay().rewindStream(loadedState.resumePoints().getReportSequences());
     saveInitialState();
@@ -250,7 +262,7 @@ final class VenueSession implements StateStore.Listener {
     store.saveState(
         new SessionState(
             loadedState.nextInboundSequence(),
-            loadedState.resolveInboundDay(requests.getLogon().tradingDay()),
+            loadedState.resolveInboundDay(connectionDay),
             options.chooseOutboundSequence(loadedState) + SessionState.RESERVED_SEQUENCES,
             loadedState.highestFillEpoch(),
             getHistoryId(),
@@ -278,6 +290,11 @@ final class VenueSession implements StateStore.Listener {
               ? logon.permittedFirms()
               : FirmSet.of(options.firm());
       checkFirms(requests, () -> checkFirms(reports, store::loadState));
+    }
+
+    @Override
+    public void onListingChange(LogonAccepted updated) {
+      listener.onVenueChange();
     }
 
     /** Runs {@code next} if {@code session}, whose listing may lag, can act for the firms. */

@@ -5,6 +5,7 @@ import com.rivanne.fix.FixServer;
 import com.rivanne.fix.venue.FixCounters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 
 /** Starts the servers of a node's optional ports. They run until the process ends. */
 final class NodeListeners {
@@ -23,6 +24,7 @@ final class NodeListeners {
             : FixServer.startServer(
                 fixAddress,
                 context.getClientPort(),
+                Objects.requireNonNull(context.gateway())::getLatestTradingDay,
                 context.deployment().currency(),
                 context.node().eventLoopCount(),
                 context.certificate());

@@ -266,10 +266,12 @@ class FixNewDayLogonTest extends FixScenario {
 
   @Test
   void shouldSubmitRequestBetweenExpiryAndDisconnectWithoutAnnouncementOfDay() {
+    var dropCopy = logOn("COPY", "RIVANNE-DROPCOPY", Map.of(7001, "1"));
     proposeDayCommand(DayCommand.Type.CLOSE);
-    waitUntil(() -> countMessages("150=C") == 1);
+    waitUntil(() -> !dropCopy.received.isEmpty());
     // The announcement needs the settlement of the day's last epoch.
     cluster.getNodes(Role.LEDGER).forEach(node -> node.getHost().pauseProcess());
+    waitUntil(() -> countMessages("150=C") == 1);
 
     buyer.sendMessage("35=F|11=c|41=unseen|55=SIM0|54=1");
     buyer.endConnection(false);

@@ -137,7 +137,7 @@ class FixRandomizedCloseTest {
       maxFirstDayClockNs = run.getTimeNs() + engine.clockError.toNanos();
       firstDayChanges.forEach(engine::sendMessage);
       waitUntil(() -> engine.received.size() == 2 * REUSABLE_ID_COUNT + CHANGES.size());
-      // Requests that follow its expiry wait for the announcement of the day.
+      // Its expiry waits for the announcement of the day.
       engine.sendMessage(RESTING_ORDER + "|11=resting|38=9999");
       waitUntil(() -> engine.received.size() == 2 * REUSABLE_ID_COUNT + CHANGES.size() + 1);
     }

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class FixShardOutageTest extends FixScenario {
   private static final int STATE_SHARD =
       Math.floorMod(SimulatedCluster.CREDENTIAL.name().hashCode(), 2);
-  private static final int RESTING_ORDER_COUNT = 200;
+  // More than the relay queues while it holds the first expiry.
+  private static final int RESTING_ORDER_COUNT = 1500;
 
   FixShardOutageTest() {
     super(

@@ -162,6 +162,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
         loop,
         new SessionGroup(loop),
         run.simulator().getClientPort(gateway.getId()),
+        () -> gateway.getGateway().getLatestTradingDay(),
         limits,
         "USD");
   }

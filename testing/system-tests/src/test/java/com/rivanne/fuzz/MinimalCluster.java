@@ -102,6 +102,7 @@ final class MinimalCluster {
         clientLoop,
         new SessionGroup(clientLoop),
         simulator.getClientPort(GATEWAY_ID),
+        gateway::getLatestTradingDay,
         new SharedLimits(16 << 20),
         "USD");
   }

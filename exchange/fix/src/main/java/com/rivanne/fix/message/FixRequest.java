@@ -29,7 +29,7 @@ public final class FixRequest {
    *
    * @param sequence its MsgSeqNum
    * @param resent whether it precedes this connection's Logon, so that another may have received it
-   * @param tradingDay the earliest day on which that can have happened, or 0 unless {@code resent}
+   * @param tradingDay the earliest day on which the initiator can have sent it
    * @param unsolicitedPossDup whether it has PossDupFlag outside a resend that the gateway asked
    *     for
    */

@@ -25,10 +25,7 @@ import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.BusinessRejectReason;
 import quickfix.field.ClOrdID;
-import quickfix.field.ExecType;
 import quickfix.field.MsgType;
-import quickfix.field.OrderID;
-import quickfix.field.TransactTime;
 
 /**
  * Admits and parses a session's requests, and passes each to the handler of its type. Loop-owned.
@@ -47,7 +44,6 @@ public final class OrderEntry {
   private final AnswerSequencer sequencer;
   private final DirectAnswers answers;
   private final MassStatus massStatus;
-  private final ShardDays days;
   private final RequestTracker tracker;
   private final OrderRequests orders;
   private final MassCancels massCancels;
@@ -80,7 +76,7 @@ public final class OrderEntry {
     answers = new DirectAnswers(delivery, refusals, relay, sequencer, lookup, failedRequests);
     massStatus = new MassStatus(context, token, answers, sequencer, lookup);
     submissions = new ShardQueues(shardCount);
-    days = new ShardDays(context, submissions);
+    ShardDays days = new ShardDays(client);
     tracker = new RequestTracker(context, lookup, sequencer, answers);
     orders = new OrderRequests(context, submissions, days, tracker, lookup, answers);
     massCancels = new MassCancels(context, submissions, days, answers, sequencer);
@@ -120,7 +116,6 @@ public final class OrderEntry {
 
   public void close() {
     massStatus.close();
-    days.close();
   }
 
   /** Retains no reference to {@code message}. */
@@ -193,11 +188,6 @@ public final class OrderEntry {
 
   public void onReportSent(Message report) {
     tracker.onReportSent(report);
-    if (Fields.getText(report, ExecType.FIELD, "").charAt(0) == ExecType.EXPIRED) {
-      days.onExpiry(
-          Long.parseLong(Fields.getText(report, OrderID.FIELD, "")),
-          Fields.getText(report, TransactTime.FIELD, ""));
-    }
   }
 
   /**

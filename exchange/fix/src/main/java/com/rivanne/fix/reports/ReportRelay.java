@@ -63,6 +63,7 @@ public final class ReportRelay {
   private final ClientSession queries;
   private final Listener listener;
   private final boolean dropCopy;
+  private final ExpiryGate expiries;
   private final OwnCancels ownCancels = new OwnCancels();
   private final List<ArrayDeque<QueuedReport>> queuesByShard;
   // An earlier connection has delivered the reports through these sequences.
@@ -89,6 +90,7 @@ public final class ReportRelay {
     this.queries = queries;
     this.dropCopy = dropCopy;
     this.listener = listener;
+    expiries = new ExpiryGate(venue, queries, this::drainQueue);
     int shardCount = stream.getLogon().referenceData().getShardCount();
     queuesByShard = Stream.generate(ArrayDeque<QueuedReport>::new).limit(shardCount).toList();
     orders = new OrderCache(venue.limits().getOrderPermits());
@@ -332,7 +334,7 @@ public final class ReportRelay {
 
   /** Brings the order to its state just before the report, and returns whether that can be sent. */
   private boolean prepareReport(QueuedReport queued) {
-    if (!queued.tryRestorePrecedingState()) {
+    if (!(dropCopy || expiries.mayReport(queued.report)) || !queued.tryRestorePrecedingState()) {
       return false;
     }
     String requestId =

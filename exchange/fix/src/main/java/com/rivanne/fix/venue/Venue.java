@@ -8,12 +8,18 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
-/** How the FIX sessions of one event loop reach their gateway. */
+/**
+ * How the FIX sessions of one event loop reach their gateway.
+ *
+ * @param tradingDay returns the latest day that the gateway knows every shard to have opened
+ */
 public record Venue(
     EventLoop loop,
     SessionGroup sessions,
     Endpoint.ClientPort gateway,
+    IntSupplier tradingDay,
     SharedLimits limits,
     String currency) {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -1,0 +1,92 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.MassCancel;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.protocol.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request arrives after the close, although its retry has executed before it. */
+class FixDelayedOriginalTest extends FixScenario {
+  private static final String TERMS = "|55=SIM0|54=1|40=2|44=10|38=10";
+  private static final String ORDER = "35=D|11=a" + TERMS;
+  private static final String MASS_CANCEL = "35=q|11=m|530=7";
+  private static final String UNKNOWN = "unknown: trading_day_required";
+  private static final Duration DELAY = Duration.ofSeconds(7);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotExecuteOrderAfterRetryWithEarlierTransactTime(boolean delaysLogon) {
+    var observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
+    if (delaysLogon) {
+      disconnectBuyer();
+      buyer.resetSequences();
+      buyer.sendsBeforeLogonAnswer = true;
+      buyer.setConnecting(true);
+    }
+    buyer.setOutputDelay(DELAY);
+    waitUntil(buyer.session::isLogonSent);
+    buyer.sendMessage(ORDER);
+    observer.clockError = Duration.ofSeconds(-1);
+    observer.sendMessage(ORDER);
+    waitUntil(() -> !observer.received.isEmpty());
+
+    closeFirstDay(false);
+
+    assertMessages(observer.received, "150=0", "150=C");
+    assertThat(listRefusals()).containsExactly(UNKNOWN);
+    // This one follows the Heartbeat that confirms the day.
+    buyer.sendMessage(ORDER);
+    runFor(10);
+    assertMessages(observer.received, "150=0", "150=C", "150=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotExecuteMassCancelAfterRetryOverAnotherInterface(boolean arrivesInResend) {
+    var observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
+    buyer.setOutputDelay(DELAY);
+    buyer.sendMessage(MASS_CANCEL);
+    cancelAllWithJavaClient();
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    runFor(4);
+    observer.sendMessage(ORDER);
+    if (arrivesInResend) {
+      buyer.dropConnection(true);
+      buyer.setOutputDelay(Duration.ZERO);
+    }
+
+    runFor(6);
+
+    assertMessages(observer.received, "150=0");
+    assertThat(listRefusals()).containsExactly(UNKNOWN);
+  }
+
+  private void cancelAllWithJavaClient() {
+    var client =
+        RivanneClient.connect(
+            cluster.startClientHost().getEventLoop(0),
+            cluster.getClientPorts(),
+            SimulatedCluster.TOKEN,
+            ClientOptions.DEFAULT);
+    waitUntil(client::isDone);
+    var result = client.join().cancelOrders(MassCancel.forFirm(1, "m"));
+    waitUntil(result::isDone);
+    assertThat(result.join().reason()).isEqualTo(Reason.NONE);
+  }
+
+  private List<String> listRefusals() {
+    return buyer.received.stream()
+        .filter(message -> getField(message, 35).equals("j"))
+        .map(message -> getField(message, 58))
+        .toList();
+  }
+}
