@@ -27,6 +27,8 @@ final class Leader {
   private long[] quorumValues = {};
   // A follower that has the log through this recent commit index counts as caught up.
   private long catchUpIndex;
+  // The last entry whose commit the followers must learn at once.
+  private long urgentIndex;
   private int ticksUntilHeartbeat;
   private long requestedReadRound;
   private long sentReadRound;
@@ -43,6 +45,7 @@ final class Leader {
     updateSenders();
     log.appendEntry(new Entry(local.getTerm(), EntryType.NO_OP, new byte[0]));
     termStartIndex = log.getLastIndex();
+    urgentIndex = termStartIndex;
   }
 
   long getTermStartIndex() {
@@ -71,6 +74,14 @@ final class Leader {
     }
     log.appendEntry(new Entry(local.getTerm(), EntryType.COMMAND, payload, 0, length));
     return log.getLastIndex();
+  }
+
+  long proposeUrgentCommand(byte[] payload) {
+    long index = proposeCommand(payload, payload.length);
+    if (index != RaftReplica.NOT_ACCEPTED) {
+      urgentIndex = index;
+    }
+    return index;
   }
 
   /** Returns a round that no heartbeat has carried yet. Reads between two flushes share it. */
@@ -150,7 +161,7 @@ final class Leader {
       log.commitThrough(majorityIndex);
     }
     for (LogSender sender : senders) {
-      sender.flush();
+      sender.flush(urgentIndex);
     }
     if (ticksUntilHeartbeat <= 0 || requestedReadRound > sentReadRound) {
       ticksUntilHeartbeat = config.heartbeatTicks();

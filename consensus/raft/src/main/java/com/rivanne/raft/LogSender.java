@@ -36,7 +36,7 @@ final class LogSender {
   private long matchIndex;
   // The previous index of the next append.
   private long sentIndex;
-  private long sentCommitIndex;
+  private long notifiedIndex;
   private long readRound;
   private long membershipVersion;
   private boolean electable;
@@ -104,12 +104,13 @@ final class LogSender {
     }
   }
 
-  void flush() {
+  void flush(long urgentIndex) {
     if (mode == Mode.PIPELINE && needsSnapshot()) {
       startProbe(sentIndex);
     }
     if (mode == Mode.PIPELINE) {
       streamEntries();
+      notifyCommit(urgentIndex);
     } else if (!probeInFlight) {
       sendProbe(true);
     }
@@ -181,16 +182,18 @@ final class LogSender {
       sendAppend(entries);
       sentIndex += entries.size();
     }
-    if (matchIndex == sentIndex && sentCommitIndex < log.getCommitIndex()) {
-      sentCommitIndex = log.getCommitIndex();
-      local.sendMessage(peerId, new CommitNotice(sentCommitIndex));
+  }
+
+  private void notifyCommit(long urgentIndex) {
+    if (notifiedIndex < urgentIndex && Math.min(matchIndex, log.getCommitIndex()) >= urgentIndex) {
+      notifiedIndex = urgentIndex;
+      local.sendMessage(peerId, new CommitNotice(log.getCommitIndex()));
     }
   }
 
   private void sendAppend(List<Entry> entries) {
-    sentCommitIndex = log.getCommitIndex();
     local.sendMessage(
-        peerId, new Append(sentIndex, log.getTerm(sentIndex), sentCommitIndex, entries));
+        peerId, new Append(sentIndex, log.getTerm(sentIndex), log.getCommitIndex(), entries));
   }
 
   private long countBytesInFlight() {

@@ -99,19 +99,22 @@ public final class RaftReplica {
   }
 
   /**
-   * Appends a copy of the first {@code length} bytes of {@code payload} as a command. The host must
-   * bound how far it proposes beyond {@link #getCommitIndex}.
+   * Appends a copy of the first {@code length} bytes of {@code payload} as a command. Followers
+   * learn of its commit from a later append or heartbeat. The host must bound how far it proposes
+   * beyond {@link #getCommitIndex}.
    *
    * @return its index, or {@link #NOT_ACCEPTED} unless this replica leads and is not transferring
    *     leadership
    */
-  public long proposeEntry(byte[] payload, int length) {
+  public long proposeBatch(byte[] payload, int length) {
     Leader leader = roles.getLeader();
     return leader == null ? NOT_ACCEPTED : leader.proposeCommand(payload, length);
   }
 
+  /** As {@link #proposeBatch}, but each follower gets a {@link Message.CommitNotice} at once. */
   public long proposeEntry(byte[] payload) {
-    return proposeEntry(payload, payload.length);
+    Leader leader = roles.getLeader();
+    return leader == null ? NOT_ACCEPTED : leader.proposeUrgentCommand(payload);
   }
 
   /**

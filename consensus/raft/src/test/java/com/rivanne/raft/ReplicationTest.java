@@ -27,6 +27,28 @@ class ReplicationTest {
   }
 
   @Test
+  void shouldAnnounceTheCommitOfABatchOnlyInALaterMessage() {
+    long index = group.getReplica(0).proposeBatch(new byte[] {'a'}, 1);
+    group.deliverAll();
+
+    assertThat(group.getReplica(0).getCommitIndex()).isEqualTo(index);
+    assertThat(group.getReplica(1).getCommitIndex()).isLessThan(index);
+    group.runUntil(() -> group.getReplica(1).getCommitIndex() == index);
+    assertThat(group.deliveredPackets)
+        .noneMatch(packet -> packet.message().body() instanceof CommitNotice);
+  }
+
+  @Test
+  void shouldAnnounceTheCommitOfAnEntryThatABatchFollows() {
+    long index = group.getReplica(0).proposeEntry(new byte[] {'a'});
+    group.getReplica(0).proposeBatch(new byte[] {'b'}, 1);
+
+    group.deliverAll();
+
+    assertThat(group.getReplica(1).getCommitIndex()).isGreaterThanOrEqualTo(index);
+  }
+
+  @Test
   void shouldCountOnlyDurableCopies() {
     group.getNode(0).diskStalled = true;
     group.getNode(1).diskStalled = true;

@@ -33,16 +33,19 @@ public interface Replica {
   List<Integer> getVoterIds();
 
   /**
-   * Appends a copy of the first {@code length} bytes of {@code payload}, at least one.
+   * Appends a copy of {@code payload}, which has at least one byte. Followers apply it as soon as
+   * it is committed.
    *
    * @return its log index, or {@link #NOT_PROPOSED} if this replica does not lead or is handing
    *     over leadership; a handover can fail, so the same term may accept proposals again
    */
-  long proposeEntry(byte[] payload, int length);
+  long proposeEntry(byte[] payload);
 
-  default long proposeEntry(byte[] payload) {
-    return proposeEntry(payload, payload.length);
-  }
+  /**
+   * As {@link #proposeEntry}, for the first {@code length} bytes of {@code payload}. Followers
+   * apply it later with other entries, which saves messages and cache misses.
+   */
+  long proposeBatch(byte[] payload, int length);
 
   /** Calls back once the state machine reflects every entry committed before this call. */
   void confirmRead(ReadCallback callback);

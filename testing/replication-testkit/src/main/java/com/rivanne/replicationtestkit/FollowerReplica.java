@@ -42,7 +42,12 @@ public abstract class FollowerReplica implements Replica {
   }
 
   @Override
-  public long proposeEntry(byte[] payload, int length) {
+  public long proposeEntry(byte[] payload) {
+    return NOT_PROPOSED;
+  }
+
+  @Override
+  public long proposeBatch(byte[] payload, int length) {
     return NOT_PROPOSED;
   }
 

@@ -60,6 +60,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private final LeaderLog leaderLog = new LeaderLog();
   private Consumer<HostedReplica> flushQueue;
   private boolean flushRequested;
+  private boolean applyDue;
   private boolean stopped;
   private boolean workerStalled;
   private boolean backlogFull;
@@ -196,6 +197,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
       return;
     }
     raft.onMessage(peerId, message);
+    applyDue |= message.body() instanceof Message.CommitNotice;
     requestFlush();
   }
 
@@ -377,6 +379,13 @@ final class HostedReplica implements ApplyScheduler.Applier {
   /** Returns whether the replica has won an election, but cannot serve yet. */
   private boolean isNewLeader() {
     return raft.isLeader() && lifecycle.getAppliedIndex() < raft.getTermStartIndex();
+  }
+
+  @Override
+  public boolean takeApplyRequest() {
+    boolean requested = applyDue;
+    applyDue = false;
+    return requested;
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class ReplicaHost {
   private static final int TICKS_PER_HEALTH_CHECK =
       LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
   // The longest time for which a follower lets entries accumulate.
-  private static final int TICKS_PER_BATCH = 10;
+  private static final int TICKS_PER_BATCH = 3;
   // Once a health check has moved this many records, further compactions wait for the next.
   private static final int MAX_MOVED_RECORDS = 1 << 16;
 

@@ -45,6 +45,9 @@ public final class ApplyScheduler {
     /** Returns the size of the committed entries that a working state machine has yet to apply. */
     long getRunnableBacklogBytes();
 
+    /** Returns whether an urgent entry has been committed since the last call. */
+    boolean takeApplyRequest();
+
     /** Returns whether an entry is due and the state machine is not waiting for a worker. */
     boolean canApply();
 
@@ -85,7 +88,7 @@ public final class ApplyScheduler {
     long backlogBytes = replica.getRunnableBacklogBytes();
     if (replica.getApplyPriority() == Priority.FOLLOWER) {
       replica.applyEntries(0);
-      if (backlogBytes >= BATCH_BYTES) {
+      if (replica.takeApplyRequest() || backlogBytes >= BATCH_BYTES) {
         scheduleBatch(replica);
       }
       return;

@@ -144,16 +144,26 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
-  public long proposeEntry(byte[] payload, int length) {
+  public long proposeEntry(byte[] payload) {
+    return prepareProposal(payload.length) ? raft.proposeEntry(payload) : NOT_PROPOSED;
+  }
+
+  @Override
+  public long proposeBatch(byte[] payload, int length) {
+    return prepareProposal(length) ? raft.proposeBatch(payload, length) : NOT_PROPOSED;
+  }
+
+  /** Returns whether Raft may be offered an entry of {@code length} bytes now. */
+  private boolean prepareProposal(int length) {
     if (length == 0 || length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
           "payload length " + length + " is outside 1.." + MAX_ENTRY_BYTES);
     }
     if (!isLeader() || proposalsPaused || binding.getContext().disk().isCongested()) {
-      return NOT_PROPOSED;
+      return false;
     }
     requestFlush.run();
-    return raft.proposeEntry(payload, length);
+    return true;
   }
 
   @Override

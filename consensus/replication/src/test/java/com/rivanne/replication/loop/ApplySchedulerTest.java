@@ -92,6 +92,18 @@ class ApplySchedulerTest {
     assertThat(second.appliedBytes).isEqualTo(appliedBytesAtResume);
   }
 
+  @Test
+  void shouldApplyASmallBacklogOnlyOnRequest() {
+    FakeReplica waiting = addReplica(Priority.FOLLOWER, ENTRY_BYTES);
+    FakeReplica urgent = addReplica(Priority.FOLLOWER, ENTRY_BYTES);
+
+    urgent.applyRequested = true;
+    scheduler.scheduleReplica(urgent);
+    runUntil(() -> urgent.backlogBytes == 0);
+
+    assertThat(waiting.appliedBytes).isZero();
+  }
+
   private FakeReplica addReplica(Priority priority, long backlogBytes) {
     var replica = new FakeReplica(priority, backlogBytes);
     scheduler.scheduleReplica(replica);
@@ -109,6 +121,7 @@ class ApplySchedulerTest {
     private long appliedBytes;
     private long largestRunBytes;
     private boolean suspended;
+    private boolean applyRequested;
 
     FakeReplica(Priority priority, long backlogBytes) {
       this.priority = priority;
@@ -123,6 +136,11 @@ class ApplySchedulerTest {
     @Override
     public long getRunnableBacklogBytes() {
       return backlogBytes;
+    }
+
+    @Override
+    public boolean takeApplyRequest() {
+      return applyRequested;
     }
 
     @Override

@@ -298,7 +298,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   }
 
   private boolean tryPropose(byte[] payload, int length) {
-    long index = replica.proposeEntry(payload, length);
+    long index = replica.proposeBatch(payload, length);
     if (index == Replica.NOT_PROPOSED) {
       return false;
     }

@@ -80,7 +80,12 @@ final class ScriptedReplica extends FollowerReplica {
   }
 
   @Override
-  public long proposeEntry(byte[] buffer, int length) {
+  public long proposeEntry(byte[] payload) {
+    return proposeBatch(payload, payload.length);
+  }
+
+  @Override
+  public long proposeBatch(byte[] buffer, int length) {
     byte[] payload = Arrays.copyOf(buffer, length);
     // Without a ledger the shard would seal by its own clock, so only the test appends seals.
     if (!leading || transferring || readEntryType(payload) == SEAL_ENTRY_TYPE) {
