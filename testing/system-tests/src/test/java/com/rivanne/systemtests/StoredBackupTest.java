@@ -1,16 +1,28 @@
 package com.rivanne.systemtests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.archive.backup.Backup;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.Sha256;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.deployment.security.CertificateAuthority;
+import com.rivanne.storage.Checksums;
+import com.rivanne.storage.Directory;
+import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.StorageFile;
+import com.rivanne.storage.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +46,7 @@ class StoredBackupTest extends UpFixture {
     var configuration = new ClusterDirectory(backup.resolve("cluster"));
     CertificateAuthority.issueMissingCertificates(
         configuration, ClusterFileReader.readDeployment(configuration));
+    replaceDigestsOfSecrets(backup);
     byte[] manifest = Files.readAllBytes(backup.resolve("manifest"));
 
     commands.runInProcess("restore --loopback", backup).assertSuccess();
@@ -61,5 +74,31 @@ class StoredBackupTest extends UpFixture {
     assertThat(commands.runInProcess("backup", backup).assertExitCode(1).stderr())
         .contains("another release", "use a new directory");
     assertThat(backup.resolve("manifest")).hasBinaryContent(manifest);
+  }
+
+  /** The keys and tokens are not stored. Every other byte of the manifest stays the release's. */
+  private static void replaceDigestsOfSecrets(Path backup) throws IOException {
+    Directory root = LocalDirectory.open(backup);
+    Map<String, String> digests = requireNonNull(Backup.findBackup(root)).configurationDigests();
+    if (digests.isEmpty()) {
+      return;
+    }
+    FileFormat format;
+    try (StorageFile file = root.openFile("manifest")) {
+      format = new FileFormat("RVBM", new FileFormat("RVBM", 0).readVersion(file));
+    }
+    byte[] stored = Files.readAllBytes(backup.resolve("manifest"));
+    int length = stored.length - FileFormat.HEADER_BYTES - Checksums.BYTES;
+    String content = new String(stored, FileFormat.HEADER_BYTES, length, ISO_8859_1);
+    for (String path : digests.keySet()) {
+      if (path.matches("credentials/.*\\.(crt|key|properties)")) {
+        byte[] secret = Files.readAllBytes(backup.resolve("cluster").resolve(path));
+        String digest = HexFormat.of().formatHex(Sha256.createDigest().digest(secret));
+        content = content.replace(digests.get(path), digest);
+      }
+    }
+    ByteWriter manifest = new ByteWriter();
+    manifest.writeBytes(content.getBytes(ISO_8859_1));
+    format.writeFile(root, "manifest", manifest);
   }
 }
