@@ -44,6 +44,7 @@ public final class Ledger {
   private ClientAccess access = ClientAccess.INITIAL;
   private long settledEpoch;
   private long rebuildEpoch;
+  private long minReadableEpoch;
   private EpochHash hash = EpochHash.INITIAL;
   private StagedEpoch staged = new StagedEpoch(0, 0);
 
@@ -69,6 +70,11 @@ public final class Ledger {
   /** Returns whether the ledger lacks epochs that have settled; see {@link LedgerEntry.Rebuild}. */
   public boolean isRebuilding() {
     return settledEpoch < rebuildEpoch;
+  }
+
+  /** Returns whether no lost replica can have reported a later settled epoch than this one's. */
+  public boolean isReadable() {
+    return settledEpoch >= minReadableEpoch;
   }
 
   /** Returns the hash of the last settled epoch with fills. */
@@ -164,6 +170,7 @@ public final class Ledger {
       }
       case LedgerEntry.Rebuild rebuild -> {
         rebuildEpoch = rebuild.lastEpoch();
+        minReadableEpoch = Math.max(minReadableEpoch, rebuild.maxSettledEpoch());
         staged = new StagedEpoch(0, 0);
         yield null;
       }
@@ -182,6 +189,7 @@ public final class Ledger {
     header.writeLong(digest);
     access.writeTo(header);
     header.writeVarLong(rebuildEpoch);
+    header.writeVarLong(minReadableEpoch);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
     header.writeVarInt(totalsByShard.size());
@@ -212,7 +220,10 @@ public final class Ledger {
       ledger.digest = reader.readLong();
       ledger.access = ClientAccess.readFrom(reader);
     }
-    ledger.rebuildEpoch = snapshotVersion >= 5 ? reader.readVarLong() : 0;
+    if (snapshotVersion >= 5) {
+      ledger.rebuildEpoch = reader.readVarLong();
+      ledger.minReadableEpoch = reader.readVarLong();
+    }
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {

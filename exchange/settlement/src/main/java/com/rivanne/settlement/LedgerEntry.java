@@ -42,7 +42,7 @@ public sealed interface LedgerEntry {
           new ChangeCredentials(ListCodec.readList(reader, CredentialChange::readFrom));
       case ChangeAccess.TYPE -> new ChangeAccess(ClientAccess.readFrom(reader));
       case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
-      case Rebuild.TYPE -> new Rebuild(reader.readVarLong());
+      case Rebuild.TYPE -> new Rebuild(reader.readVarLong(), reader.readVarLong());
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
   }
@@ -104,14 +104,17 @@ public sealed interface LedgerEntry {
   /**
    * Has the ledger take the epochs through {@code lastEpoch} from the operator's forced recovery,
    * and discards the chunks of an unfinished epoch.
+   *
+   * @param maxSettledEpoch the last epoch that the lost replicas may have reported as settled
    */
-  record Rebuild(long lastEpoch) implements LedgerEntry {
+  record Rebuild(long lastEpoch, long maxSettledEpoch) implements LedgerEntry {
     private static final int TYPE = 7;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(lastEpoch);
+      writer.writeVarLong(maxSettledEpoch);
     }
   }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.archive.DayCommands;
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.LedgerClient;
@@ -14,6 +16,7 @@ import com.rivanne.recovery.AccessClient;
 import com.rivanne.recovery.FutureWaiter;
 import com.rivanne.recovery.MajorityRecovery;
 import com.rivanne.recovery.RecoveryPlan;
+import com.rivanne.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -67,6 +70,42 @@ class LedgerRebuildTest {
     assertThat(plan.continuesRebuild()).isTrue();
     scenario.createRecovery().executePlan(plan);
     checkRebuiltLedger(lostCalendar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldConfirmNoEpochBelowOneThatOnlyTheLostReplicasSawSettle(boolean needsRebuild) {
+    if (needsRebuild) {
+      stopSurvivors();
+    }
+    scenario.runFor(Duration.ofSeconds(2));
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(5));
+    stopSurvivors();
+    scenario.runFor(Duration.ofSeconds(1));
+    // Epochs without fills go on settling, and no shard hears of it.
+    SimulatedNetwork network = scenario.run.simulator().getNetwork();
+    for (SimulatedNode node : scenario.getMembers(LEDGER)) {
+      scenario.cluster.getNodes().stream()
+          .filter(peer -> peer.getRole() == Role.MATCHING)
+          .forEach(peer -> network.blockTraffic(node.getId(), peer.getId()));
+    }
+    scenario.runFor(Duration.ofSeconds(1));
+    long confirmedEpoch = scenario.awaitResult(readSettledEpoch()).settledEpoch();
+    scenario.getMembers(LEDGER).subList(2, 5).forEach(SimulatedNode::wipeDisk);
+    scenario.getMembers(LEDGER).forEach(SimulatedNode::restartProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+    MajorityRecovery recovery = scenario.createRecovery();
+    recovery.executePlan(recovery.createPlan());
+    scenario.waitUntil(() -> hasLedgerPassed(0));
+    // The partition keeps the epoch from settling again.
+    assertThat(hasLedgerPassed(confirmedEpoch - 1)).isFalse();
+
+    CompletableFuture<SettledEpochResponse> read = readSettledEpoch();
+    scenario.runFor(Duration.ofSeconds(2));
+    network.healPartitions();
+
+    assertThat(scenario.awaitResult(read).settledEpoch()).isGreaterThanOrEqualTo(confirmedEpoch);
   }
 
   @Test
@@ -168,6 +207,10 @@ class LedgerRebuildTest {
 
   private boolean hasLedgerPassed(long epoch) {
     return scenario.getMembers(LEDGER).stream().allMatch(node -> node.hasPassedEpoch(epoch));
+  }
+
+  private CompletableFuture<SettledEpochResponse> readSettledEpoch() {
+    return new LedgerClient(scenario.operator, TIMEOUT).readSettledEpoch();
   }
 
   private void checkRebuiltLedger(TradingCalendar lostCalendar) {

@@ -58,7 +58,7 @@ final class LedgerRebuild {
   void appendMissedEntries(SettlementPosition furthestShard) throws LogChangedException {
     long lastEpoch = start.rebuildEpoch();
     // Discards the chunks of an earlier attempt.
-    addEntry(new LedgerEntry.Rebuild(lastEpoch));
+    addEntry(new LedgerEntry.Rebuild(lastEpoch, lastEpoch));
     for (DaySchedule close : furthestShard.listCloses()) {
       if (close.closingDay() > start.schedule().closingDay()) {
         settleThrough(close.getSchedulingEpoch());

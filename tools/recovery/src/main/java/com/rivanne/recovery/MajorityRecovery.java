@@ -84,9 +84,10 @@ public final class MajorityRecovery {
       for (NodeConfig node : survivor.replicas()) {
         client.runStep(node, new RecoveryRequest(Step.FENCE, groupId, survivor.round()));
       }
-      if (groupId == LEDGER) {
-        fenceCuts(survivor.round(), plan.settledEpoch());
-      }
+      long maxSettledEpoch =
+          groupId == LEDGER
+              ? fenceCuts(survivor.round(), plan.settledEpoch())
+              : plan.settledEpoch();
       SettlementPosition position = survivor.decodePosition();
       client.runStep(
           survivor.node(),
@@ -96,7 +97,11 @@ public final class MajorityRecovery {
               survivor.round(),
               survivor.state().lastLogTerm(),
               survivor.state().lastLogIndex(),
-              new RecoveryTarget(position.sealedEpoch(), plan.settledEpoch(), survivor.calendar())
+              new RecoveryTarget(
+                      position.sealedEpoch(),
+                      plan.settledEpoch(),
+                      maxSettledEpoch,
+                      survivor.calendar())
                   .encode(),
               survivor.keptIndex(),
               position.getTotals(groupId, plan.settledEpoch()).fillCount(),
@@ -177,19 +182,24 @@ public final class MajorityRecovery {
   /**
    * The network can deliver a cut of a lost ledger leader at any time. Every ledger replica must
    * have stored {@code round}, so that the fence also admits a leader that is not forced.
+   *
+   * @return the last epoch that every shard has sealed, after which none can have settled
    */
-  private void fenceCuts(long round, long settledEpoch) {
+  private long fenceCuts(long round, long settledEpoch) {
+    long sealedEpoch = Long.MAX_VALUE;
     for (GroupView shard : client.collectStatus().getShards()) {
       var request = new RecoveryRequest(Step.FENCE_CUTS, shard.groupId(), round);
-      long seenEpoch =
-          SettlementPosition.decode(client.runStepOnLeader(request, 0).encodedPosition())
-              .settledEpoch();
+      var position =
+          SettlementPosition.decode(client.runStepOnLeader(request, 0).encodedPosition());
+      sealedEpoch = Math.min(sealedEpoch, position.sealedEpoch());
+      long seenEpoch = position.settledEpoch();
       if (seenEpoch > settledEpoch) {
         throw new OperatorException(
             "shard %d has seen epoch %d settle since the plan was made; run 'rivanne recover' again"
                 .formatted(shard.groupId(), seenEpoch));
       }
     }
+    return sealedEpoch;
   }
 
   private RecoveryPlan planShards(ClusterStatus status, List<GroupView> lostShards) {

@@ -49,6 +49,11 @@ final class CredentialService {
     return new LedgerEntry.ChangeAccess(closure).toPayload();
   }
 
+  /** Returns whether the ledger has yet to apply an entry of a forced recovery. */
+  boolean isRecovering() {
+    return ledger.isRebuilding() || ledger.getAccess().revision() < minAccessRevision;
+  }
+
   void handleRequest(CredentialsRequest request, Consumer<LedgerMessage> callback) {
     if (replica.isLeader() && !ledger.isRebuilding()) {
       if (!isInitialized()) {
@@ -75,8 +80,7 @@ final class CredentialService {
 
   private CredentialsResponse createResponse(CredentialsRequest request, boolean confirmed) {
     ClientAccess access = ledger.getAccess();
-    boolean isRecovering = ledger.isRebuilding() || access.revision() < minAccessRevision;
-    if (!confirmed || !isInitialized() || isRecovering) {
+    if (!confirmed || !isInitialized() || isRecovering()) {
       return new CredentialsResponse(request.requestId(), false, 0, 0, List.of(), access);
     }
     // A copy from another term is no prefix of the table if a forced recovery has lost entries.

@@ -19,7 +19,6 @@ import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.settlement.LedgerStore;
 import com.rivanne.settlement.SettledEpoch;
 import com.rivanne.storage.Directory;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +78,7 @@ final class LedgerStateMachine implements StateMachine {
             callback.accept(
                 new SettledEpochResponse(
                     requestId,
-                    confirmed && !ledger.isRebuilding(),
+                    confirmed && !credentials.isRecovering() && ledger.isReadable(),
                     replica.getLeaderId(),
                     ledger.getSettledEpoch(),
                     ledger.getHash())));
@@ -211,11 +210,10 @@ final class LedgerStateMachine implements StateMachine {
   @Override
   public List<byte[]> createDataLossEntries(byte[] encodedTarget, long recoveryRound) {
     RecoveryTarget target = RecoveryTarget.decode(encodedTarget);
-    List<byte[]> entries = new ArrayList<>(List.of(credentials.createClosureEntry(recoveryRound)));
-    if (target.survivorEpoch() < target.settledEpoch()) {
-      entries.add(new LedgerEntry.Rebuild(target.settledEpoch()).toPayload());
-    }
-    return entries;
+    // The closure comes last, because reads wait for it.
+    return List.of(
+        new LedgerEntry.Rebuild(target.settledEpoch(), target.maxSettledEpoch()).toPayload(),
+        credentials.createClosureEntry(recoveryRound));
   }
 
   @Override

@@ -317,7 +317,7 @@ class MatchingRoleTest extends MatchingRoleFixture {
 
     machine
         .createDataLossEntries(
-            new RecoveryTarget(20, 20, new TradingCalendar(List.of(), schedule)).encode(), 1)
+            new RecoveryTarget(20, 20, 20, new TradingCalendar(List.of(), schedule)).encode(), 1)
         .forEach(entry -> replica.unappliedEntries.add(new ScriptedReplica.Entry(1, entry)));
     commitEntries();
 
