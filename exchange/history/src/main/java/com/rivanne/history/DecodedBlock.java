@@ -1,20 +1,20 @@
 package com.rivanne.history;
 
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.OrderRequest;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /** The {@link FirstUse} records of one block, with their hashes. Used by one thread at a time. */
 final class DecodedBlock {
-  private final KeyHasher hasher;
+  private final MemoryKeyHasher hasher;
   private final FirstUse scratchUse = new FirstUse();
   private final ByteWriter records = new ByteWriter();
   private final LongArrayList hashes = new LongArrayList();
   private final IntArrayList offsets = new IntArrayList();
 
-  DecodedBlock(KeyHasher hasher) {
+  DecodedBlock(MemoryKeyHasher hasher) {
     this.hasher = hasher;
   }
 
@@ -54,8 +54,7 @@ final class DecodedBlock {
   private void addUse(FirstUse use) {
     OrderRequest request = use.getRequest();
     hashes.addLong(
-        hasher.hashRequestKey(
-            request.getFirm(), request.getInstrumentId(), request.getClientOrderId()));
+        hasher.hashKey(request.getFirm(), request.getInstrumentId(), request.getClientOrderId()));
     offsets.addInt(records.getLength());
     use.writeTo(records);
   }

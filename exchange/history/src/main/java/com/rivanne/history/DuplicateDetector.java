@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.history.Verdict.OriginalUse;
 import com.rivanne.history.Verdict.OwnUse;
 import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
@@ -17,9 +18,9 @@ import com.rivanne.protocol.Reason;
  * the use.
  */
 final class DuplicateDetector {
-  // Caching this many IDs costs less than the search that a late cancel would otherwise need.
-  private static final int CACHED_IDS_PER_LATE_CANCEL = 2048;
-  private static final int MAX_ENDED_ID_CREDIT = 1 << 18;
+  // A replica that has recorded this many blocks without admitting a request no longer leads.
+  private static final int MAX_FOLLOWED_BLOCK_COUNT = 256;
+  private static final int MIN_ENDED_ID_WORD_COUNT = 16;
 
   private final int shard;
   private final int maxPrefetchCount;
@@ -28,14 +29,13 @@ final class DuplicateDetector {
   private final RisingIds risingIds;
   private final IdSearches searches;
   private final InstrumentIdBounds instrumentIdBounds;
-
   private final RecentResults recentResults;
+  private final EndedIdCache endedIds;
 
   private final OrderRequest undatedRequest = new OrderRequest();
   private FirstUse foundUse = new FirstUse();
   private DayEnds dayEnds = DayEnds.NONE;
-  // How many more ended IDs to cache. Late cancels raise it, so other traffic pays nothing.
-  private int endedIdCredit;
+  private int followedBlockCount;
   private boolean sendDayCheckEnabled;
 
   /** Who needs a lookup, which decides how a search runs. */
@@ -62,12 +62,38 @@ final class DuplicateDetector {
     this.risingIds = risingIds;
     this.searches = searches;
     this.instrumentIdBounds = new InstrumentIdBounds(risingIds.getHighestIds());
-
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
+    this.endedIds =
+        new EndedIdCache(
+            getHasher(),
+            searches.getCache().getEndedIdBudget(),
+            Math.max(MIN_ENDED_ID_WORD_COUNT, 4 << config.layout().sequencesPerBlockLog2()));
   }
 
-  KeyHasher getHasher() {
-    return index.getHasher();
+  /** Returns the hasher of searches and of the requests in flight. */
+  MemoryKeyHasher getHasher() {
+    return index.getHasher().getMemoryHasher();
+  }
+
+  /** Switches to the cache of the event loop to which the shard has moved. */
+  void setRetryCache(RetryCache cache) {
+    searches.setCache(cache);
+    endedIds.setBudget(cache.getEndedIdBudget());
+  }
+
+  /** Notes that this replica admits requests, and so needs the IDs of the orders that end. */
+  void onAdmission() {
+    followedBlockCount = 0;
+    endedIds.enable(getHasher());
+  }
+
+  /** Sets the log's time, by which ended IDs expire. */
+  void setTime(long timeUs) {
+    endedIds.setTime(timeUs);
+  }
+
+  void stop() {
+    endedIds.disable();
   }
 
   InstrumentIdBounds getInstrumentIdBounds() {
@@ -86,6 +112,7 @@ final class DuplicateDetector {
     dayEnds = value;
     searches.setDayEnds(value);
     recentResults.clear();
+    endedIds.disable();
   }
 
   /** Starts to compare the send days of a cancel or replace and its original. Cluster version 4. */
@@ -96,6 +123,9 @@ final class DuplicateDetector {
   /** Notes that the log has opened a block. */
   void onBlockStart() {
     risingIds.onBlockStart();
+    if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
+      endedIds.disable();
+    }
   }
 
   /** Notes that an event in the open block uses the request's own ID. */
@@ -103,6 +133,10 @@ final class DuplicateDetector {
     ClientOrderId id = request.getClientOrderId();
     instrumentIdBounds.addId(request, id);
     addId(request, id, !risingIds.addOwnId(request.getFirm(), id));
+    // A client that does not wait for the rejection of a replace will name its ID next.
+    if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
+      endedIds.addId(request.getFirm(), request.getInstrumentId(), id);
+    }
   }
 
   /** Notes that an event in the open block uses up the ID that the request names. */
@@ -111,13 +145,13 @@ final class DuplicateDetector {
     instrumentIdBounds.addId(request, id);
     risingIds.addUsedUpId(request.getFirm(), id);
     addId(request, id, /* indexed= */ true);
+    addEndedId(request.getFirm(), request.getInstrumentId(), id);
   }
 
   /** Notes that a late cancel may name {@code id}, which must have been added. */
   void addEndedId(int firm, int instrumentId, ClientOrderId id) {
-    if (endedIdCredit > 0 && !id.isEmpty()) {
-      endedIdCredit--;
-      searches.getCache().getEndedIds().addId(searches.getCacheOwnerId(), firm, instrumentId, id);
+    if (endedIds.isEnabled()) {
+      endedIds.addId(firm, instrumentId, id);
     }
   }
 
@@ -140,9 +174,13 @@ final class DuplicateDetector {
   OriginalUse findOriginalUse(OrderRequest request, Caller caller) {
     ClientOrderId id = request.getOriginalClientOrderId();
     boolean ofOpenDay = dayEnds.isOfOpenDay(request);
-    Lookup lookup = ofOpenDay && isEnded(request, id) ? Lookup.FOUND : findId(request, id, caller);
+    if (ofOpenDay
+        && !isAboveHighest(request, id)
+        && endedIds.containsId(request.getFirm(), request.getInstrumentId(), id)) {
+      return OriginalUse.USED;
+    }
+    Lookup lookup = findId(request, id, caller);
     if (lookup == Lookup.FOUND) {
-      endedIdCredit = Math.min(endedIdCredit + CACHED_IDS_PER_LATE_CANCEL, MAX_ENDED_ID_CREDIT);
       return ofOpenDay || isFoundUseChangeableBy(request)
           ? OriginalUse.USED
           : OriginalUse.CLOSED_DAY;
@@ -207,11 +245,7 @@ final class DuplicateDetector {
 
   private void addId(OrderRequest request, ClientOrderId id, boolean indexed) {
     if (indexed) {
-      index.addEntry(hashId(request, id), log.getOpenBlockNumber());
-    }
-    // A client that does not wait for the rejection of a replace will name its ID next.
-    if (endedIdCredit > 0 && request.getAction() != Action.NEW) {
-      addEndedId(request.getFirm(), request.getInstrumentId(), id);
+      index.addEntry(hashIndexKey(request, id), log.getOpenBlockNumber());
     }
     if (searches.getCount() > 0) {
       searches.releaseHash(hashId(request, id));
@@ -220,17 +254,21 @@ final class DuplicateDetector {
 
   /** Leaves the use behind a {@link Lookup#FOUND} in {@link #foundUse}. */
   private Lookup findId(OrderRequest request, ClientOrderId id, Caller caller) {
-    int counter = FirmIdTable.getCounter(request.getFirm(), id);
-    if (risingIds.getHighestIds().isAbove(counter, id)) {
-      return Lookup.ABSENT;
-    }
-    long hash = hashId(request, id);
-    long firstBlock = dayEnds.getFirstBlock(request);
-    return risingIds.mightContain(counter, id, firstBlock)
-            || index.mightContain(hash, firstBlock)
-            || mightHaveUnkeyedEntry(request, id, firstBlock)
-        ? searchForId(hash, request, id, caller)
+    return !isAboveHighest(request, id) && mightBeUsed(request, id, hashIndexKey(request, id))
+        ? searchForId(hashId(request, id), request, id, caller)
         : Lookup.ABSENT;
+  }
+
+  private boolean isAboveHighest(OrderRequest request, ClientOrderId id) {
+    return risingIds.getHighestIds().isAbove(FirmIdTable.getCounter(request.getFirm(), id), id);
+  }
+
+  /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
+  boolean mightBeUsed(OrderRequest request, ClientOrderId id, long indexHash) {
+    long firstBlock = dayEnds.getFirstBlock(request);
+    return risingIds.mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
+        || index.mightContain(indexHash, firstBlock)
+        || mightHaveUnkeyedEntry(request, id, firstBlock);
   }
 
   private boolean mightHaveUnkeyedEntry(OrderRequest request, ClientOrderId id, long firstBlock) {
@@ -260,14 +298,11 @@ final class DuplicateDetector {
     return Lookup.FOUND;
   }
 
-  private boolean isEnded(OrderRequest request, ClientOrderId id) {
-    return searches
-        .getCache()
-        .getEndedIds()
-        .containsId(searches.getCacheOwnerId(), request.getFirm(), request.getInstrumentId(), id);
+  private long hashId(OrderRequest request, ClientOrderId id) {
+    return getHasher().hashKey(request.getFirm(), request.getInstrumentId(), id);
   }
 
-  private long hashId(OrderRequest request, ClientOrderId id) {
-    return getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+  private long hashIndexKey(OrderRequest request, ClientOrderId id) {
+    return index.getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
   }
 }

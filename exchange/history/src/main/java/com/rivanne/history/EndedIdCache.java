@@ -1,139 +1,164 @@
 package com.rivanne.history;
 
-import com.rivanne.codec.BitMixer;
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Client order IDs that are used, and whose orders have recently ended. The longer requests wait,
- * the more cancels name such an ID, and searching the history for each would make requests wait
- * still longer.
+ * The whole keys of the orders that have ended on a leader during the last seconds of the open day.
+ * The longer requests wait, the more cancels name such an order, and searching the history for each
+ * would make requests wait still longer. Owned by the shard's event loop, with which it moves.
  *
- * <p>Two set-associative tables, for numeric and for text IDs, hold whole keys and evict the oldest
- * of a set. The shards of one event loop, which owns the cache, share it.
+ * <p>Keys are appended to generations of about one second each, and expire with them.
  */
 final class EndedIdCache {
-  private static final int WAY_COUNT = 4;
-  // The first word of a key holds the owner, the firm and the instrument. The ID follows.
-  private static final int INSTRUMENT_BITS = 16;
-  private static final int FIRM_BITS = 20;
-  private static final int NUMBER_KEY_WORDS = 2;
-  private static final int TEXT_KEY_WORDS = 1 + ClientOrderId.TEXT_WORD_COUNT;
-  // Pages are allocated on first use, so that an unused cache takes no memory.
-  private static final int MAX_SETS_PER_PAGE = 1 << 16;
-  private static final int INSERT_GROUP_SIZE = 32;
-  private static final int NO_SET = -1;
+  static final int MAX_KEY_WORD_COUNT = 1 + ClientOrderId.TEXT_WORD_COUNT;
+  // A client's default timeout, which bounds how late a cancel arrives.
+  static final long RETENTION_US = TimeUnit.SECONDS.toMicros(10);
 
-  private final int setsPerPageLog2;
-  private final int setsPerTable;
-  // The pages of numeric IDs, and then those of text IDs. Sets are numbered across all of them.
-  private final Page[] pages;
-  // Insertions are made in groups, whose cache misses overlap.
-  private final long[] pendingKeys = new long[INSERT_GROUP_SIZE * TEXT_KEY_WORDS];
-  private final int[] pendingSets = new int[INSERT_GROUP_SIZE];
-  private int pendingCount;
+  private static final long MIN_GENERATION_DURATION_US = TimeUnit.SECONDS.toMicros(1);
+  private static final long MAX_GENERATION_DURATION_US = 4 * MIN_GENERATION_DURATION_US;
+  // A shard keeps these also if others have used up the budget.
+  private static final int GUARANTEED_GENERATION_COUNT = 3;
+  private static final int INSTRUMENT_BITS = 17;
+  private static final int FIRM_BITS = 23;
 
-  // Only written, so that the compiler cannot remove the loads of insertPendingKeys.
-  @SuppressWarnings("UnusedVariable")
-  private long loadSink;
+  private final int minCapacity;
+  private final long[] soughtKey = new long[MAX_KEY_WORD_COUNT];
+  // Oldest first. The last is current.
+  private final List<EndedIdGeneration> generations = new ArrayList<>();
+  // Null while the cache is disabled.
+  private @Nullable EndedIdGeneration current;
+  private MemoryKeyHasher hasher;
+  private MemoryBudget budget;
+  private long byteCount;
+  private long timeUs;
 
-  private record Page(long[] keys, byte[] insertCounts) {}
-
-  /** Creates a cache for about {@code capacity} IDs of each kind. */
-  EndedIdCache(int capacity) {
-    int setCount = Math.max(1, capacity / WAY_COUNT);
-    setsPerPageLog2 =
-        Integer.numberOfTrailingZeros(Integer.highestOneBit(Math.min(setCount, MAX_SETS_PER_PAGE)));
-    int pagesPerTable = setCount >> setsPerPageLog2;
-    setsPerTable = pagesPerTable << setsPerPageLog2;
-    pages = new Page[2 * pagesPerTable];
+  /** {@code minCapacity} is the number of words in the smallest generation, and a power of two. */
+  EndedIdCache(MemoryKeyHasher hasher, MemoryBudget budget, int minCapacity) {
+    this.hasher = hasher;
+    this.budget = budget;
+    this.minCapacity = minCapacity;
   }
 
-  void addId(long ownerId, int firm, int instrumentId, ClientOrderId id) {
-    int set = encodeNextKey(ownerId, firm, instrumentId, id);
-    if (set == NO_SET) {
+  boolean isEnabled() {
+    return current != null;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Makes {@link #addId} take effect until {@link #disable}. */
+  void enable(MemoryKeyHasher newHasher) {
+    if (current == null) {
+      hasher = newHasher;
+      addGeneration(createGeneration(minCapacity));
+    }
+  }
+
+  /** Removes all keys, and returns their memory to the budget. */
+  void disable() {
+    generations.clear();
+    current = null;
+    addBytes(-byteCount);
+  }
+
+  /** Moves the cache's memory to the budget of another event loop. */
+  void setBudget(MemoryBudget newBudget) {
+    budget.addUsedBytes(-byteCount);
+    budget = newBudget;
+    budget.addUsedBytes(byteCount);
+  }
+
+  /** Sets the log's time. Frees the generations that a falling rate has left unused. */
+  void setTime(long newTimeUs) {
+    timeUs = newTimeUs;
+    if (current != null && timeUs - current.getStartTimeUs() > MAX_GENERATION_DURATION_US) {
+      startGeneration(Math.max(minCapacity, current.getCapacity() / 2));
+    }
+  }
+
+  void addId(int firm, int instrumentId, ClientOrderId id) {
+    EndedIdGeneration generation = current;
+    if (generation == null || !canEncode(firm, instrumentId, id)) {
       return;
     }
-    if (getPage(set) == null) {
-      pages[set >> setsPerPageLog2] =
-          new Page(
-              new long[(WAY_COUNT * getKeyWords(set)) << setsPerPageLog2],
-              new byte[1 << setsPerPageLog2]);
-    }
-    pendingSets[pendingCount++] = set;
-    if (pendingCount == INSERT_GROUP_SIZE) {
-      insertPendingKeys();
+    generation.finishKey(
+        encodeKey(firm, instrumentId, id, generation.getWords(), generation.getEndOffset()));
+    if (generation.isFull()) {
+      boolean isTooSmall = timeUs - generation.getStartTimeUs() < MIN_GENERATION_DURATION_US;
+      int capacity = generation.getCapacity() * (isTooSmall && !budget.isExceeded() ? 2 : 1);
+      startGeneration(Math.min(capacity, EndedIdGeneration.MAX_WORD_COUNT));
     }
   }
 
   /** Returns false if the ID is not cached, which says nothing about it. */
-  boolean containsId(long ownerId, int firm, int instrumentId, ClientOrderId id) {
-    insertPendingKeys();
-    int set = encodeNextKey(ownerId, firm, instrumentId, id);
-    if (set == NO_SET || getPage(set) == null) {
+  boolean containsId(int firm, int instrumentId, ClientOrderId id) {
+    if (current == null || !canEncode(firm, instrumentId, id)) {
       return false;
     }
-    int keyWords = getKeyWords(set);
-    for (int way = 0; way < WAY_COUNT; way++) {
-      int offset = getKeyOffset(set, way);
-      if (Arrays.equals(getPage(set).keys(), offset, offset + keyWords, pendingKeys, 0, keyWords)) {
+    encodeKey(firm, instrumentId, id, soughtKey, 0);
+    long hash = EndedIdGeneration.hashKey(hasher, soughtKey, 0);
+    for (int index = generations.size() - 1; index >= 0; index--) {
+      if (generations.get(index).containsKey(soughtKey, hash)) {
         return true;
       }
     }
     return false;
   }
 
-  private void insertPendingKeys() {
-    long sum = 0;
-    for (int index = 0; index < pendingCount; index++) {
-      int set = pendingSets[index];
-      Page page = getPage(set);
-      sum += page.insertCounts()[getIndexInPage(set)] + page.keys()[getKeyOffset(set, 1)];
+  private void startGeneration(int capacity) {
+    EndedIdGeneration reusable = null;
+    while (canDropOldestGeneration()) {
+      EndedIdGeneration dropped = generations.removeFirst();
+      addBytes(-dropped.getByteCount());
+      reusable = dropped.getCapacity() == capacity ? dropped : reusable;
     }
-    loadSink = sum;
-    for (int index = 0; index < pendingCount; index++) {
-      int set = pendingSets[index];
-      Page page = getPage(set);
-      int offset = getKeyOffset(set, page.insertCounts()[getIndexInPage(set)]++ & (WAY_COUNT - 1));
-      for (int word = 0; word < getKeyWords(set); word++) {
-        page.keys()[offset + word] = pendingKeys[index * TEXT_KEY_WORDS + word];
-      }
+    addGeneration(reusable == null ? createGeneration(capacity) : reusable);
+  }
+
+  private boolean canDropOldestGeneration() {
+    return generations.size() > 1
+        && (timeUs - generations.get(1).getStartTimeUs() > RETENTION_US
+            || (generations.size() >= GUARANTEED_GENERATION_COUNT && budget.isExceeded()));
+  }
+
+  private EndedIdGeneration createGeneration(int capacity) {
+    return new EndedIdGeneration(hasher, capacity);
+  }
+
+  private void addGeneration(EndedIdGeneration generation) {
+    generation.restart(timeUs);
+    generations.add(generation);
+    current = generation;
+    addBytes(generation.getByteCount());
+  }
+
+  private void addBytes(long addedByteCount) {
+    byteCount += addedByteCount;
+    budget.addUsedBytes(addedByteCount);
+  }
+
+  private static boolean canEncode(int firm, int instrumentId, ClientOrderId id) {
+    return ((firm >>> FIRM_BITS) | (instrumentId >>> INSTRUMENT_BITS)) == 0 && !id.isEmpty();
+  }
+
+  /** Writes a key, and returns the offset of its end. May overwrite later words. */
+  private static int encodeKey(
+      int firm, int instrumentId, ClientOrderId id, long[] target, int offset) {
+    int textWordCount = (id.getTextLength() + Long.BYTES - 1) / Long.BYTES;
+    long scope = ((long) firm << INSTRUMENT_BITS) | instrumentId;
+    long fields = (scope << EndedIdGeneration.TEXT_WORD_COUNT_BITS) | textWordCount;
+    target[offset] = Long.MIN_VALUE | (fields << EndedIdGeneration.LINK_BITS);
+    if (textWordCount == 0) {
+      target[offset + 1] = id.getNumber();
+      return offset + 2;
     }
-    pendingCount = 0;
-  }
-
-  /** Writes a key after the pending ones, and returns its set, or NO_SET if it does not fit. */
-  private int encodeNextKey(long ownerId, int firm, int instrumentId, ClientOrderId id) {
-    if (firm >>> FIRM_BITS != 0 || instrumentId >>> INSTRUMENT_BITS != 0) {
-      return NO_SET;
-    }
-    int offset = pendingCount * TEXT_KEY_WORDS;
-    long firmAndInstrument = ((long) firm << INSTRUMENT_BITS) | instrumentId;
-    pendingKeys[offset] = (ownerId << (FIRM_BITS + INSTRUMENT_BITS)) | firmAndInstrument;
-    // The owner is left out, because it differs between two runs of one simulation.
-    long hash = id.computeHash(BitMixer.mixBits(firmAndInstrument));
-    int set = (int) Math.unsignedMultiplyHigh(hash, setsPerTable);
-    if (id.isNumber()) {
-      pendingKeys[offset + 1] = id.getNumber();
-      return set;
-    }
-    id.copyTextWords(pendingKeys, offset + 1);
-    return setsPerTable + set;
-  }
-
-  private Page getPage(int set) {
-    return pages[set >> setsPerPageLog2];
-  }
-
-  private int getIndexInPage(int set) {
-    return set & ((1 << setsPerPageLog2) - 1);
-  }
-
-  private int getKeyWords(int set) {
-    return set < setsPerTable ? NUMBER_KEY_WORDS : TEXT_KEY_WORDS;
-  }
-
-  private int getKeyOffset(int set, int way) {
-    return (getIndexInPage(set) * WAY_COUNT + way) * getKeyWords(set);
+    id.copyTextWords(target, offset + 1);
+    return offset + 1 + textWordCount;
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayDeque;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the searches for client order IDs that only blocks can answer, and keeps their results until
  * they are released. It fills the {@link RetryCache} with the blocks that searches keep hitting.
- * Owned by the shard's event loop.
+ * Its hashes are those of {@link MemoryKeyHasher}. Owned by the shard's event loop.
  *
  * <p>A search stays valid until its ID is next used, which must release it. So timing decides only
  * when an answer is ready, never what it is.
@@ -86,10 +87,6 @@ final class IdSearches {
 
   void setCache(RetryCache retryCache) {
     cache = retryCache;
-  }
-
-  long getCacheOwnerId() {
-    return cacheOwnerId;
   }
 
   /** Sets what runs after each worker task, when more may be known. */
@@ -219,8 +216,7 @@ final class IdSearches {
   }
 
   private static int getBucket(long hash) {
-    // The lowest bit is the kind of key.
-    return (int) (hash >>> 1) & (BUCKET_COUNT - 1);
+    return (int) hash & (BUCKET_COUNT - 1);
   }
 
   /** Hands the queued searches to workers in groups, as far as those have room. */
@@ -281,7 +277,7 @@ final class IdSearches {
 
   private void cacheBlock(long blockNumber, boolean onLoop) {
     BlockRange block = log.captureRange(blockNumber, 1);
-    DecodedBlock decoded = new DecodedBlock(index.getHasher());
+    DecodedBlock decoded = new DecodedBlock(index.getHasher().getMemoryHasher());
     int day = dayEnds.getDayOfBlock(blockNumber);
     if (onLoop && block.isCached()) {
       // A worker's result could not arrive before the current entry's other retries.

@@ -1,7 +1,9 @@
 package com.rivanne.history;
 
+import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
 
 /**
  * Reads the memory that the duplicate checks of a group of requests need into the CPU cache. Java
@@ -11,15 +13,20 @@ import com.rivanne.protocol.OrderRequest;
 final class LookupPreloader {
   private final FirmIdTable highestIds;
   private final KeyIndex index;
+  private final DuplicateDetector duplicates;
 
   private long[] idReferences = {};
+  // The window positions and index hashes of the IDs that are not above their firm's highest.
+  private int[] lowPositions = {};
   private long[] hashes = {};
+  private int lowIdCount;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  LookupPreloader(FirmIdTable highestIds, KeyIndex index) {
+  LookupPreloader(FirmIdTable highestIds, KeyIndex index, DuplicateDetector duplicates) {
+    this.duplicates = duplicates;
     this.highestIds = highestIds;
     this.index = index;
   }
@@ -28,6 +35,7 @@ final class LookupPreloader {
   void preloadHighestIds(OrderRequest[] requests, int requestCount) {
     if (hashes.length < requestCount) {
       idReferences = new long[requests.length];
+      lowPositions = new int[requests.length];
       hashes = new long[requests.length];
     }
     long sum = 0;
@@ -46,15 +54,32 @@ final class LookupPreloader {
   /** Preloads what looking the requests' own IDs up needs. */
   void preloadLookups(OrderRequest[] requests, int requestCount) {
     preloadHighestIds(requests, requestCount);
-    int hashCount = 0;
+    int count = 0;
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
       ClientOrderId id = request.getClientOrderId();
-      if (!highestIds.isAbove(FirmIdTable.getCounter(request.getFirm(), id), id)) {
-        hashes[hashCount++] =
-            this.index.getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
-      }
+      lowPositions[count] = position;
+      count += highestIds.isAbove(FirmIdTable.getCounter(request.getFirm(), id), id) ? 0 : 1;
     }
-    loadSink = hashCount == 0 ? 0 : index.preloadHashes(hashes, hashCount);
+    lowIdCount = count;
+    KeyHasher hasher = index.getHasher();
+    for (int lowIndex = 0; lowIndex < count; lowIndex++) {
+      OrderRequest request = requests[lowPositions[lowIndex]];
+      hashes[lowIndex] =
+          hasher.hashRequestKey(
+              request.getFirm(), request.getInstrumentId(), request.getClientOrderId());
+    }
+    loadSink = count == 0 ? 0 : index.preloadHashes(hashes, count);
+  }
+
+  /** Flags the requests whose own ID the applied state is known to lack without a search. */
+  void findUnusedIds(OrderRequest[] requests, int requestCount, boolean[] unusedFlags) {
+    preloadLookups(requests, requestCount);
+    Arrays.fill(unusedFlags, 0, requestCount, true);
+    for (int lowIndex = 0; lowIndex < lowIdCount; lowIndex++) {
+      OrderRequest request = requests[lowPositions[lowIndex]];
+      unusedFlags[lowPositions[lowIndex]] =
+          !duplicates.mightBeUsed(request, request.getClientOrderId(), hashes[lowIndex]);
+    }
   }
 }

@@ -42,7 +42,7 @@ public final class RequestIndex {
     this.searches = searches;
     this.duplicates = duplicates;
     this.days = days;
-    preloader = new LookupPreloader(risingIds.getHighestIds(), index);
+    preloader = new LookupPreloader(risingIds.getHighestIds(), index, duplicates);
   }
 
   /**
@@ -54,7 +54,7 @@ public final class RequestIndex {
   public VerdictWriter createVerdictWriter(
       Runnable searchListener, Predicate<OrderRequest> originalLive) {
     searches.setListener(searchListener);
-    return new VerdictWriter(duplicates, days, config, originalLive);
+    return new VerdictWriter(duplicates, preloader, days, config, originalLive);
   }
 
   /**

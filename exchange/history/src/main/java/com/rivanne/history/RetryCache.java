@@ -29,13 +29,12 @@ public final class RetryCache {
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
   private static final long LOADED = Long.MAX_VALUE;
-  // The late cancels of a longer backlog miss, and load their blocks as a storm of retries does.
-  private static final int CACHED_REQUESTS_PER_ENDED_ID = 4;
+  private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
 
   private final int generationCapacity;
-  private final EndedIdCache endedIds;
+  private final MemoryBudget endedIdBudget;
   private final ByteReader reader = new ByteReader();
   private Generation young = new Generation();
   private Generation old = new Generation();
@@ -43,7 +42,7 @@ public final class RetryCache {
   /** Creates a cache for about {@code capacity} requests; 0 disables it. */
   public RetryCache(int capacity) {
     generationCapacity = capacity / 2;
-    endedIds = new EndedIdCache(capacity / CACHED_REQUESTS_PER_ENDED_ID);
+    endedIdBudget = new MemoryBudget(capacity * ENDED_ID_BYTES_PER_CACHED_REQUEST);
   }
 
   /**
@@ -54,9 +53,9 @@ public final class RetryCache {
     return LAST_OWNER_ID.incrementAndGet();
   }
 
-  /** Returns the loop's cache for late cancels, which outages cause along with retries. */
-  EndedIdCache getEndedIds() {
-    return endedIds;
+  /** Returns the memory for the {@link EndedIdCache} of each shard that the loop leads. */
+  MemoryBudget getEndedIdBudget() {
+    return endedIdBudget;
   }
 
   /** Drops the older generation and starts a new one. */

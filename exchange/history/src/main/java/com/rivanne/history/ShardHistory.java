@@ -69,7 +69,7 @@ public final class ShardHistory {
 
   /** Switches to the cache of the event loop to which the shard has moved. */
   public void setRetryCache(RetryCache retryCache) {
-    searches.setCache(retryCache);
+    duplicates.setRetryCache(retryCache);
   }
 
   /**
@@ -107,6 +107,7 @@ public final class ShardHistory {
 
   public void stop() {
     workers.stop();
+    duplicates.stop();
   }
 
   /** Call on a worker after {@link #stop}, once the replica's workers are idle. */

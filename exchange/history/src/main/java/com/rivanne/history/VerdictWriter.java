@@ -4,7 +4,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.DuplicateDetector.Caller;
 import com.rivanne.history.Verdict.OriginalUse;
 import com.rivanne.history.Verdict.OwnUse;
-import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
@@ -29,8 +29,8 @@ import org.agrona.collections.LongArrayQueue;
  */
 public final class VerdictWriter {
   private final DuplicateDetector duplicates;
+  private final LookupPreloader preloader;
   private final HistoryDays days;
-
   private final Predicate<OrderRequest> originalLive;
   private final RetentionPolicy retention;
   private final int maxDistance;
@@ -42,7 +42,7 @@ public final class VerdictWriter {
   // Includes all that are not empty.
   private final List<PrefetchedRequests> prefetchedQueues = new ArrayList<>();
   private final Verdict verdict = new Verdict();
-  private KeyHasher hasher;
+  private MemoryKeyHasher hasher;
   private long addedCount;
   private long appliedCount;
   private boolean referencesEnabled;
@@ -52,6 +52,8 @@ public final class VerdictWriter {
   private long outdatedCount = -1;
   // For each request of the window, the hash of its own and then of its original key.
   private long[] hashes = {};
+  // For each request of the window, whether the applied state is known to lack its own key.
+  private boolean[] unusedFlags = {};
 
   // Of the open entry.
   private final ByteWriter verdicts = new ByteWriter();
@@ -59,11 +61,13 @@ public final class VerdictWriter {
 
   VerdictWriter(
       DuplicateDetector duplicates,
+      LookupPreloader preloader,
       HistoryDays days,
       HistoryConfig config,
       Predicate<OrderRequest> originalLive) {
     this.originalLive = originalLive;
     this.duplicates = duplicates;
+    this.preloader = preloader;
     this.days = days;
     hasher = duplicates.getHasher();
     maxDistance = config.getCachedSequenceCount();
@@ -77,7 +81,10 @@ public final class VerdictWriter {
     referencesEnabled = true;
   }
 
-  /** Starts a window: the requests that the following calls identify by their indexes. */
+  /**
+   * Starts a window: the requests that the following calls identify by their indexes. No entry may
+   * be applied between those calls.
+   */
   public void startWindow(OrderRequest[] requests, int requestCount) {
     if (!dayEnds.equals(days.getDayEnds()) || !hasher.equals(duplicates.getHasher())) {
       hasher = duplicates.getHasher();
@@ -86,7 +93,10 @@ public final class VerdictWriter {
     }
     if (hashes.length < 2 * requestCount) {
       hashes = new long[2 * requests.length];
+      unusedFlags = new boolean[requests.length];
     }
+    duplicates.onAdmission();
+    preloader.findUnusedIds(requests, requestCount, unusedFlags);
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       long ownHash = hashId(request, request.getClientOrderId());
@@ -120,14 +130,16 @@ public final class VerdictWriter {
     }
     boolean resolved =
         isStillDefault(ownHash, prefetched)
-            || (resolveOwnId(request, ownHash)
+            || (resolveOwnId(request, ownHash, unusedFlags[index])
                 && (!needsOriginalLookup(request) || resolveOriginalId(request, originalHash)));
     if (!resolved) {
       return false;
     }
     prefetched.removeFirstIfAny();
     duplicates.releaseSearches(ownHash);
-    duplicates.releaseSearches(originalHash);
+    if (originalHash != ownHash) {
+      duplicates.releaseSearches(originalHash);
+    }
     latestRequests.addRequest(request);
     addedCount++;
     if (verdict.ownUse != OwnUse.REPEAT) {
@@ -166,8 +178,9 @@ public final class VerdictWriter {
     // matter.
     boolean hasDefaultVerdict =
         !hasKnownCarrier(hashes[2 * index])
-            && duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
-            && verdict.ownUse == OwnUse.NEW
+            && (unusedFlags[index]
+                || (duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
+                    && verdict.ownUse == OwnUse.NEW))
             && (!needsOriginalLookup(request)
                 || (!hasKnownCarrier(hashes[2 * index + 1])
                     && duplicates.findOriginalUse(request, Caller.PREFETCH) == OriginalUse.USED
@@ -214,6 +227,7 @@ public final class VerdictWriter {
   public void onEntryApplied(long timeUs) {
     long earlierCount = appliedCount;
     appliedCount = entryEnds.removeLong();
+    duplicates.setTime(timeUs);
     retention.onEntryApplied(timeUs, appliedCount);
     long expiredCount = retention.getExpiredCount();
     latestRequests.releaseRequests(expiredCount);
@@ -244,10 +258,10 @@ public final class VerdictWriter {
   }
 
   /** Sets the own use of the default {@link #verdict}, or returns false if the request waits. */
-  private boolean resolveOwnId(OrderRequest request, long hash) {
+  private boolean resolveOwnId(OrderRequest request, long hash, boolean isUnused) {
     long user = inFlightKeys.getUser(hash);
     if (user == InFlightKeys.NO_REQUEST) {
-      return duplicates.resolveOwnId(request, Caller.ADMISSION, verdict);
+      return isUnused || duplicates.resolveOwnId(request, Caller.ADMISSION, verdict);
     }
     long carrier = inFlightKeys.getCarrier(hash);
     if (hasResult(carrier) && latestRequests.isEqual(carrier, request)) {
@@ -360,6 +374,6 @@ public final class VerdictWriter {
   }
 
   private long hashId(OrderRequest request, ClientOrderId id) {
-    return hasher.hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+    return hasher.hashKey(request.getFirm(), request.getInstrumentId(), id);
   }
 }

@@ -2,39 +2,108 @@ package com.rivanne.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EndedIdCacheTest {
+  private static final MemoryKeyHasher HASHER = new KeyHasher(1).getMemoryHasher();
   private static final List<ClientOrderId> IDS =
       Stream.of(
               "7", "007", "65", "A", "AAAAAAAA", "AAAAAAAAA", "A".repeat(40), "A".repeat(39) + "B")
           .map(ClientOrderId::of)
           .toList();
+  private static final int IDS_PER_SECOND = 10_000;
+  private static final long ID_INTERVAL_US = 1_000_000 / IDS_PER_SECOND;
 
   @Test
   void shouldMatchOnlyTheWholeKey() {
-    for (ClientOrderId id : IDS) {
-      // All keys share its only set.
-      EndedIdCache cache = new EndedIdCache(4);
-      cache.addId(1, 2, 3, id);
+    // Of the 48 buckets and filter bits, each pair of keys shares one under some of these seeds.
+    for (int seed = 0; seed < 200; seed++) {
+      for (ClientOrderId id : IDS) {
+        EndedIdCache cache = createCache(new MemoryBudget(0));
+        cache.disable();
+        cache.enable(new KeyHasher(seed).getMemoryHasher());
+        cache.addId(2, 3, id);
 
-      assertThat(IDS).filteredOn(other -> cache.containsId(1, 2, 3, other)).containsExactly(id);
-      assertThat(cache.containsId(2, 2, 3, id)).isFalse();
-      assertThat(cache.containsId(1, 3, 3, id)).isFalse();
-      assertThat(cache.containsId(1, 2, 2, id)).isFalse();
+        // The first round scans the key, and the second finds it linked.
+        for (int round = 0; round < 2; round++) {
+          assertThat(cache.containsId(3, 3, id)).isFalse();
+          assertThat(cache.containsId(2, 2, id)).isFalse();
+          assertThat(IDS.stream().filter(other -> cache.containsId(2, 3, other)))
+              .containsExactly(id);
+        }
+      }
     }
   }
 
   @Test
-  void shouldEvictTheOldestKeyOfASet() {
-    EndedIdCache cache = new EndedIdCache(4);
-    List<ClientOrderId> ids = Stream.of(1, 2, 3, 4, 5).map(ClientOrderId::of).toList();
+  void shouldKeepEveryIdOfTheRetentionPeriodAndDropOlderOnes() {
+    EndedIdCache cache = createCache(new MemoryBudget(Long.MAX_VALUE));
+    int idCount = 30 * IDS_PER_SECOND;
+    int firstRetained = idCount - (int) (EndedIdCache.RETENTION_US / ID_INTERVAL_US);
 
-    ids.forEach(id -> cache.addId(1, 1, 0, id));
+    addIds(cache, idCount);
 
-    assertThat(ids).filteredOn(id -> cache.containsId(1, 1, 0, id)).isEqualTo(ids.subList(1, 5));
+    assertThat(countCachedIds(cache, firstRetained, idCount)).isEqualTo(idCount - firstRetained);
+    assertThat(countCachedIds(cache, 0, firstRetained - 4 * IDS_PER_SECOND)).isZero();
+  }
+
+  @Test
+  void shouldKeepTheLatestIdsWithinTheBudget() {
+    int limitBytes = 200_000;
+    EndedIdCache cache = createCache(new MemoryBudget(limitBytes));
+    int idCount = 10 * IDS_PER_SECOND;
+
+    addIds(cache, idCount);
+
+    assertThat(cache.getByteCount()).isLessThan(3L * limitBytes);
+    assertThat(countCachedIds(cache, idCount - 2000, idCount)).isEqualTo(2000);
+  }
+
+  @Test
+  void shouldTakeItsIdsAndTheirMemoryToAnotherBudget() {
+    MemoryBudget first = new MemoryBudget(0);
+    MemoryBudget second = new MemoryBudget(0);
+    EndedIdCache cache = createCache(first);
+    addIds(cache, 1);
+
+    cache.setBudget(second);
+
+    assertThat(countCachedIds(cache, 0, 1)).isOne();
+    assertThat(first.isExceeded()).isFalse();
+    assertThat(second.isExceeded()).isTrue();
+
+    cache.disable();
+
+    assertThat(countCachedIds(cache, 0, 1)).isZero();
+    assertThat(second.isExceeded()).isFalse();
+  }
+
+  private static EndedIdCache createCache(MemoryBudget budget) {
+    EndedIdCache cache = new EndedIdCache(HASHER, budget, 16);
+    cache.enable(HASHER);
+    return cache;
+  }
+
+  private static void addIds(EndedIdCache cache, int idCount) {
+    for (int index = 0; index < idCount; index++) {
+      cache.setTime(index * ID_INTERVAL_US);
+      cache.addId(1, 0, createId(index));
+    }
+  }
+
+  private static long countCachedIds(EndedIdCache cache, int firstIndex, int endIndex) {
+    return IntStream.range(firstIndex, endIndex)
+        .filter(index -> cache.containsId(1, 0, createId(index)))
+        .count();
+  }
+
+  private static ClientOrderId createId(int index) {
+    return ClientOrderId.of("x".repeat(index % 3 * 9) + (index + 1));
   }
 }

@@ -138,9 +138,9 @@ class ShardHistoryTest {
   }
 
   @Test
-  void shouldAnswerFurtherLateCancelsWithoutASearch() {
+  void shouldAnswerTheFirstLateCancelOnALeaderWithoutASearch() {
     acceptOrders(replica, 1, 500);
-    assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
+    prefetchOrder(501);
 
     long orderId = replica.history.getRecorder().beginOrder(createOrder(501));
     replica
@@ -158,7 +158,7 @@ class ShardHistoryTest {
   @Test
   void shouldAnswerLateCancelsOfOrdersThatNeverRestedWithoutASearch() {
     acceptOrders(replica, 1, 500);
-    assertThat(replica.awaitLookup(() -> findOriginal(1))).isEqualTo(Lookup.FOUND);
+    prefetchOrder(501);
 
     replica.history.getRecorder().beginOrder(createOrder(501).setTimeInForce(TimeInForce.IOC));
     replica.history.getRecorder().finishOrder(false);
@@ -168,6 +168,16 @@ class ShardHistoryTest {
     assertThat(findOriginal(501)).isEqualTo(Lookup.FOUND);
     assertThat(findOriginal(502)).isEqualTo(Lookup.FOUND);
     assertThat(findOriginal(503)).isEqualTo(Lookup.PENDING);
+  }
+
+  @Test
+  void shouldFreeTheEndedIdsOfAFormerLeader() {
+    prefetchOrder(1);
+    replica.history.getRecorder().appendRejected(createOrder(1), Reason.BOOK_FULL);
+
+    acceptOrders(replica, 2, 5000);
+
+    assertThat(findOriginal(1)).isEqualTo(Lookup.PENDING);
   }
 
   @Test

@@ -16,17 +16,25 @@ public final class KeyHasher {
   private final long seed;
 
   private final @Nullable HashKey key;
+  private final MemoryKeyHasher memoryHasher;
 
   /** Creates the hasher of cluster versions 1 to 3, for which clients can compute collisions. */
   public KeyHasher(long seed) {
     this.seed = seed;
     key = null;
+    memoryHasher = deriveMemoryHasher(new HashKey(seed, seed));
   }
 
   /** Creates a hasher that uses SipHash-1-3. */
   public KeyHasher(HashKey key) {
     seed = 0;
     this.key = key;
+    memoryHasher = deriveMemoryHasher(key);
+  }
+
+  /** Returns a faster hasher, whose secrets are derived from this one's and do not reveal them. */
+  public MemoryKeyHasher getMemoryHasher() {
+    return memoryHasher;
   }
 
   public @Nullable HashKey getKey() {
@@ -53,6 +61,14 @@ public final class KeyHasher {
             ? BitMixer.mixBits(seed + orderSequence)
             : computeSipHash(key, 0, orderSequence, NO_TEXT);
     return truncateHash(hash) | 1;
+  }
+
+  /** No request has a negative scope. */
+  private static MemoryKeyHasher deriveMemoryHasher(HashKey key) {
+    return new MemoryKeyHasher(
+        computeSipHash(key, -1, 0, NO_TEXT),
+        computeSipHash(key, -1, 1, NO_TEXT),
+        computeSipHash(key, -1, 2, NO_TEXT));
   }
 
   /** Hashes two little-endian words, followed by the text words of {@code id} after its first. */
