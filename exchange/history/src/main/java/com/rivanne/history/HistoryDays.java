@@ -31,8 +31,7 @@ public final class HistoryDays {
   private final ArchivedIds archivedIds = new ArchivedIds();
   private final List<String> obsoleteFileNames = new ArrayList<>();
   private DayEnds dayEnds = DayEnds.NONE;
-  private final TransactTimes transactTimes =
-      new TransactTimes(bounds -> setDayEnds(dayEnds.withTransactTimeBounds(bounds)));
+  private final TransactTimes transactTimes;
   private boolean idReuseEnabled;
 
   HistoryDays(
@@ -50,6 +49,7 @@ public final class HistoryDays {
     this.risingIds = risingIds;
     this.duplicates = duplicates;
     this.recorder = recorder;
+    transactTimes = new TransactTimes(recorder::getTimeUs, bounds -> setDayEnds(dayEnds.withTransactTimeBounds(bounds)));
   }
 
   public int getOpenDay() {

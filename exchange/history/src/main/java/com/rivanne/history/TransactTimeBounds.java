@@ -3,11 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
-import com.rivanne.protocol.Timestamps;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Upper bounds on the transact times that a shard had logged by the end of a day. Immutable.
@@ -21,8 +18,8 @@ record TransactTimeBounds(
     List<Close> closes, int upgradeDay, long beforeUpgradeDayUs, long upgradeDayUs) {
   static final TransactTimeBounds NONE = new TransactTimeBounds(List.of(), 0, 0, 0);
 
-  /** Each firm's highest value through the end of {@code day}. Nothing modifies the map. */
-  record Close(int day, Long2LongHashMap timesByFirm) {}
+  /** The values through the end of {@code day}. Nothing modifies {@code times}. */
+  record Close(int day, FirmTimeRanges times) {}
 
   /**
    * Returns the first day up to {@code latestDay} that may have logged a request with this value.
@@ -33,7 +30,7 @@ record TransactTimeBounds(
     }
     int firstDay = transactTimeUs <= upgradeDayUs ? Math.min(upgradeDay, latestDay) : latestDay;
     for (int index = closes.size() - 1;
-        index >= 0 && transactTimeUs <= closes.get(index).timesByFirm().get(firm);
+        index >= 0 && closes.get(index).times().containsTime(firm, transactTimeUs);
         index--) {
       firstDay = Math.min(firstDay, closes.get(index).day());
     }
@@ -62,7 +59,7 @@ record TransactTimeBounds(
     writer.writeVarInt(closes.size());
     for (Close close : closes) {
       writer.writeVarInt(close.day());
-      writeTimes(writer, close.timesByFirm());
+      close.times().writeTo(writer);
     }
     writer.writeVarInt(upgradeDay);
     writer.writeVarLong(beforeUpgradeDayUs);
@@ -71,27 +68,10 @@ record TransactTimeBounds(
 
   static TransactTimeBounds readFrom(ByteReader reader) {
     return new TransactTimeBounds(
-        ListCodec.readList(reader, close -> new Close(close.readVarInt(), readTimes(close))),
+        ListCodec.readList(reader, close -> new Close(close.readVarInt(), FirmTimeRanges.readFrom(close))),
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong());
-  }
-
-  /** Sorts the firms, so that the bytes do not depend on the map's history. */
-  static void writeTimes(ByteWriter writer, Long2LongHashMap timesByFirm) {
-    // The map's own iterators are cached in it, and therefore not thread-safe.
-    LongStream.Builder firms = LongStream.builder();
-    timesByFirm.forEachLong((firm, _) -> firms.add(firm));
-    writer.writeVarInt(timesByFirm.size());
-    firms.build().sorted().forEach(firm -> writer.writeVarLongPair(firm, timesByFirm.get(firm)));
-  }
-
-  static Long2LongHashMap readTimes(ByteReader reader) {
-    Long2LongHashMap timesByFirm = new Long2LongHashMap(Timestamps.NONE);
-    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      timesByFirm.put(reader.readVarLong(), reader.readVarLong());
-    }
-    return timesByFirm;
   }
 
   private TransactTimeBounds withCloses(Stream<Close> newCloses) {

@@ -6,35 +6,38 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Timestamps;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.function.LongSupplier;
 
 /**
- * Tracks each firm's highest transact time in a shard's log. A repeat has the value of its
- * original, so a value above that of a day's close was not logged on or before that day, whatever
+ * Tracks each firm's transact times in a shard's log. A repeat has the value of its
+ * original, so a value outside the ranges of a day's close was not logged on or before that day, whatever
  * any clock says. Owned by the shard's event loop; changed only by log entries.
  */
 public final class TransactTimes {
-  // A FIX gateway allows 120 s between its clock and SendingTime, and again to TransactTime.
+  // Twice what a FIX gateway allows between its clock and SendingTime.
   private static final long MAX_CLOCK_LEAD_US = TimeUnit.SECONDS.toMicros(240);
 
   private final Consumer<TransactTimeBounds> boundsListener;
-  private Long2LongHashMap highestByFirm = new Long2LongHashMap(Timestamps.NONE);
+  private final LongSupplier shardTimeUs;
+  private FirmTimeRanges loggedTimes = new FirmTimeRanges();
   private TransactTimeBounds bounds = TransactTimeBounds.NONE;
 
-  TransactTimes(Consumer<TransactTimeBounds> boundsListener) {
+  TransactTimes(LongSupplier shardTimeUs, Consumer<TransactTimeBounds> boundsListener) {
+    this.shardTimeUs = shardTimeUs;
     this.boundsListener = boundsListener;
   }
 
   /** Call for each logged request of an existing firm, also one that gets no event. */
   public void addRequest(OrderRequest request) {
-    if (isAboveHighest(request)) {
-      highestByFirm.put(request.getFirm(), request.getTransactTimeUs());
+    if (request.hasExtension()) {
+      loggedTimes.addTime(request.getFirm(), request.getTransactTimeUs(), shardTimeUs.getAsLong());
     }
   }
 
-  public boolean isAboveHighest(OrderRequest request) {
+  /** Returns whether a close would not cover the transact time of {@code request}. */
+  public boolean isUncovered(OrderRequest request) {
     return request.hasExtension()
-        && request.getTransactTimeUs() > highestByFirm.get(request.getFirm());
+        && !loggedTimes.containsTime(request.getFirm(), request.getTransactTimeUs());
   }
 
   /**
@@ -64,22 +67,22 @@ public final class TransactTimes {
 
   /** Returns an encoder of the current state that any thread may run. */
   public Consumer<ByteWriter> captureState() {
-    Long2LongHashMap capturedHighest = new Long2LongHashMap(highestByFirm);
+    FirmTimeRanges capturedTimes = loggedTimes.copyRanges();
     TransactTimeBounds capturedBounds = bounds;
     return writer -> {
-      TransactTimeBounds.writeTimes(writer, capturedHighest);
+      capturedTimes.writeTo(writer);
       capturedBounds.writeTo(writer);
     };
   }
 
   public void restoreState(ByteReader reader) {
-    highestByFirm = TransactTimeBounds.readTimes(reader);
+    loggedTimes = FirmTimeRanges.readFrom(reader);
     setBounds(TransactTimeBounds.readFrom(reader));
   }
 
   void endDay(int day) {
-    if (!highestByFirm.isEmpty()) {
-      var close = new TransactTimeBounds.Close(day, new Long2LongHashMap(highestByFirm));
+    if (!loggedTimes.isEmpty()) {
+      var close = new TransactTimeBounds.Close(day, loggedTimes.copyRanges());
       setBounds(bounds.withClose(close));
     }
   }

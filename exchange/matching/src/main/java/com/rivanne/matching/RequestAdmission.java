@@ -67,7 +67,7 @@ final class RequestAdmission implements Admission {
 
   private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
     return lookup == Lookup.FOUND
-        && (transactTimes.isAboveHighest(request)
+        && (transactTimes.isUncovered(request)
             || (days.needsRejectionRecord(request, lookup)
                 && findDayError(request, lookup) == Reason.NONE));
   }

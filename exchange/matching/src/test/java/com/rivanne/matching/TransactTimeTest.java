@@ -64,6 +64,28 @@ class TransactTimeTest {
   }
 
   @Test
+  void valuesFarInTheFutureCoverOnlyTheirOwnRepeats() {
+    shardTimeUs = HOUR_US;
+    closeDay();
+    long wrongYearUs = TimeUnit.DAYS.toMicros(365);
+    long wrongUnitUs = Long.MAX_VALUE / 5;
+    Answer first = assertAccepted(submitTimed(createOrder("1"), wrongUnitUs));
+    assertThat(submitTimed(createOrder("1").setQuantity(9), wrongYearUs).reason())
+        .isEqualTo(Reason.DUPLICATE_CLIENT_ORDER_ID);
+    assertAccepted(submitTimed(createOrder("2"), HOUR_US));
+    shard.restartFromSnapshot();
+    closeDay();
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("1"), wrongUnitUs)).isEqualTo(first);
+    assertThat(submitTimed(createOrder("1").setQuantity(9), wrongYearUs)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("2"), HOUR_US + 1));
+    archiveThrough(2);
+    assertThat(submitTimed(createOrder("1"), wrongUnitUs)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("1"), HOUR_US + 2));
+  }
+
+  @Test
   void repeatOfAnArchivedDayIsNotExecuted() {
     submitTimed(createOrder("5"), 100);
     submitTimed(createMassCancel("5"), 100);
