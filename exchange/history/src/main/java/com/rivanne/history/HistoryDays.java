@@ -49,7 +49,9 @@ public final class HistoryDays {
     this.risingIds = risingIds;
     this.duplicates = duplicates;
     this.recorder = recorder;
-    transactTimes = new TransactTimes(recorder::getTimeUs, bounds -> setDayEnds(dayEnds.withTransactTimeBounds(bounds)));
+    transactTimes =
+        new TransactTimes(
+            recorder::getTimeUs, bounds -> setDayEnds(dayEnds.withTransactTimeBounds(bounds)));
   }
 
   public int getOpenDay() {

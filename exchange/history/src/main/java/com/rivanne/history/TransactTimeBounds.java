@@ -68,7 +68,8 @@ record TransactTimeBounds(
 
   static TransactTimeBounds readFrom(ByteReader reader) {
     return new TransactTimeBounds(
-        ListCodec.readList(reader, close -> new Close(close.readVarInt(), FirmTimeRanges.readFrom(close))),
+        ListCodec.readList(
+            reader, close -> new Close(close.readVarInt(), FirmTimeRanges.readFrom(close))),
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong());

@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Tracks each firm's transact times in a shard's log. A repeat has the value of its
- * original, so a value outside the ranges of a day's close was not logged on or before that day, whatever
- * any clock says. Owned by the shard's event loop; changed only by log entries.
+ * Tracks each firm's transact times in a shard's log. A repeat has the value of its original, so a
+ * value outside the ranges of a day's close was not logged on or before that day, whatever any
+ * clock says. Owned by the shard's event loop; changed only by log entries.
  */
 public final class TransactTimes {
   // Twice what a FIX gateway allows between its clock and SendingTime.

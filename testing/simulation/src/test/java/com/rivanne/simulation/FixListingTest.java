@@ -78,6 +78,41 @@ class FixListingTest extends FixScenario {
   }
 
   @Test
+  void shouldRepeatTheRejectionOfAnUnlistedFirmAfterItsAddition() {
+    String order = ORDER + "11=a|55=SIM0|1=" + addedFirm;
+    String unlistedOrder = ORDER + "11=b|55=NEW|1=" + addedFirm;
+    String massCancel = "35=q|11=m|530=7|7001=" + addedFirm;
+    SimulatedInitiator early = logOn("EARLY", "RIVANNE", Map.of());
+    assertAnswers(early, order, "150=8|58=unknown_firm");
+    assertAnswers(early, unlistedOrder, "150=8|58=unknown_instrument");
+    assertAnswers(early, massCancel, "35=r|531=0|58=unknown_firm");
+    missAddition("NEW");
+    run.simulator().getNetwork().healPartitions();
+    runFor(3);
+
+    SimulatedInitiator late = logOn("LATE", "RIVANNE", Map.of());
+    assertAnswers(late, ORDER + "11=c|55=SIM0|1=" + addedFirm, "150=0");
+    assertAnswers(late, order, "150=8|58=unknown_firm");
+    assertAnswers(late, unlistedOrder, "150=8|58=unknown_instrument");
+    assertAnswers(late, massCancel, "35=r|531=0|58=unknown_firm");
+  }
+
+  @Test
+  void shouldNotExecuteOrderOfAnAddedFirmThatTheSessionLacks() {
+    SimulatedInitiator early = logOn("EARLY", "RIVANNE", Map.of());
+    missAddition("NEW");
+
+    early.sendMessage(ORDER + "11=a|55=SIM0|1=" + addedFirm);
+    run.simulator().runFor(Duration.ofMillis(100));
+    run.simulator().getNetwork().healPartitions();
+    runFor(3);
+
+    assertThat(early.received).hasSize(1);
+    assertAnswers(
+        logOn("LATE", "RIVANNE", Map.of()), "35=H|11=a|54=1|55=SIM0|1=" + addedFirm, "150=I|39=8");
+  }
+
+  @Test
   void shouldAcceptTheLogonOfAnAddedFirm() {
     missAddition("NEW");
 

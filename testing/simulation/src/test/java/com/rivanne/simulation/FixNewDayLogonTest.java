@@ -149,6 +149,19 @@ class FixNewDayLogonTest extends FixScenario {
     assertThat(countMessages("11=a|150=I|39=C")).isOne();
   }
 
+  /** It has the bytes of a new order under a reused ID, which the engine's resend has flagged. */
+  @Test
+  void shouldTakeFlaggedOrderWithNewTransactTimeThatIsLostInGapAsNew() throws IOException {
+    closeDayWhileDisconnected();
+    buyer.setConnecting(true);
+    runFor(3);
+    buyer.storeWithPossDup(ORDER + "a");
+    buyer.sendMessage(ORDER + "b");
+    runFor(3);
+
+    assertThat(countMessages("11=a|150=0")).isOne();
+  }
+
   @Test
   void shouldNotExecuteFlaggedRepeatThatFollowsResendOfLogon() throws IOException {
     createGapBeforeLogon();
@@ -225,6 +238,8 @@ class FixNewDayLogonTest extends FixScenario {
   @ValueSource(ints = {0, 1100})
   void shouldNotExecuteRepeatBehindDelayedLogon(int burstSize) {
     assertDelayedRepeatIsNotExecuted(Duration.ZERO, burstSize, true);
+    // The repeat of an accepted order is neither refused nor rejected.
+    assertThat(countMessages("379=b") + countMessages("11=b|150=8")).isZero();
   }
 
   @Test

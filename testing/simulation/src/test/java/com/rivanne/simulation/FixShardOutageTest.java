@@ -117,6 +117,27 @@ class FixShardOutageTest extends FixScenario {
     assertMessages(quoter.logOn(gateway, "7002=60000"), "35=A|34=" + expectedSequence);
   }
 
+  @Test
+  void shouldSendMissedReportIfTheFinalSaveCannotReachItsShard() {
+    runFor(3);
+    var network = run.simulator().getNetwork();
+    buyer.dropInput();
+    buyer.sendMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM0");
+    runFor(1);
+    for (SimulatedNode node : cluster.getNodes(Role.MATCHING)) {
+      network.blockTraffic(buyer.getGateway().getId(), node.getId());
+    }
+    // The final save waits behind a periodic one.
+    runFor(6);
+    disconnectBuyer();
+    network.healPartitions();
+    runFor(3);
+
+    expectMessages(buyer, () -> buyer.setConnecting(true), "11=a|150=0|97=Y");
+
+    assertThat(buyer.logonSequences.getLast()).isGreaterThan(1_000_000);
+  }
+
   private void assertTradesOn(int shard, SimulatedInitiator initiator) {
     runFor(2);
     assertAnswers(initiator, "35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + shard, "150=0");

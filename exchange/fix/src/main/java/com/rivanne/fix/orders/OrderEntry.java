@@ -48,6 +48,7 @@ public final class OrderEntry {
   private final OrderRequests orders;
   private final MassCancels massCancels;
   private final UnlistedSymbols unlistedSymbols;
+  private final UnlistedFirms unlistedFirms;
   // A request that waits for a lookup delays the later ones of its shard.
   private final ShardQueues submissions;
   private long belowLimitAtNs;
@@ -81,6 +82,7 @@ public final class OrderEntry {
     orders = new OrderRequests(context, submissions, days, tracker, lookup, answers);
     massCancels = new MassCancels(context, submissions, days, answers, sequencer);
     unlistedSymbols = new UnlistedSymbols(client, answers);
+    unlistedFirms = new UnlistedFirms(context, days);
     relay.setGate(tracker);
   }
 
@@ -144,17 +146,52 @@ public final class OrderEntry {
       }
     } catch (InvalidFieldException e) {
       if (e.getReason() == Reason.UNKNOWN_INSTRUMENT && !request.isStatusRequest()) {
-        rejectUnlistedSymbol(request, message, e);
+        rejectUnlistedSymbol(parser, request, message, e);
+      } else if (e.getReason() == Reason.NOT_AUTHORIZED && !request.isStatusRequest()) {
+        rejectOtherFirm(request, message, e);
       } else {
         rejectRequest(request, e);
       }
     }
   }
 
-  private void rejectUnlistedSymbol(
-      FixRequest request, Message message, InvalidFieldException cause) throws FieldNotFound {
+  private void rejectOtherFirm(FixRequest request, Message message, InvalidFieldException cause)
+      throws FieldNotFound {
+    RequestParser firmParser = null;
     try {
-      ReferenceRejection rejection = parser.parseUnlistedRequest(message);
+      firmParser = parser.createUnlistedFirmParser(message);
+      if (firmParser == null) {
+        rejectRequest(request, cause);
+      } else if (getPendingWeight() >= MAX_PENDING_REQUESTS) {
+        answers.refuseAsBusy(request);
+      } else {
+        List<OrderRequest> shardRequests = firmParser.parseShardRequests(message);
+        answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
+        unlistedFirms.findRejection(
+            request,
+            shardRequests,
+            reason -> {
+              if (reason == Reason.NOT_AUTHORIZED) {
+                rejectRequest(request, cause);
+              } else {
+                unlistedSymbols.sendAnswer(request, reason);
+              }
+            });
+      }
+    } catch (InvalidFieldException e) {
+      if (firmParser != null && e.getReason() == Reason.UNKNOWN_INSTRUMENT) {
+        rejectUnlistedSymbol(firmParser, request, message, cause);
+      } else {
+        rejectRequest(request, cause);
+      }
+    }
+  }
+
+  private void rejectUnlistedSymbol(
+      RequestParser firmParser, FixRequest request, Message message, InvalidFieldException cause)
+      throws FieldNotFound {
+    try {
+      ReferenceRejection rejection = firmParser.parseUnlistedRequest(message);
       if (rejection == null) {
         rejectRequest(request, cause);
       } else if (getPendingWeight() >= MAX_PENDING_REQUESTS) {

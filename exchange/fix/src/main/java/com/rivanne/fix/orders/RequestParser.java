@@ -21,6 +21,7 @@ import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.wire.Query;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -30,6 +31,7 @@ import quickfix.field.ClOrdID;
 import quickfix.field.ExecInst;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassStatusReqType;
+import quickfix.field.MsgType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
@@ -61,6 +63,33 @@ final class RequestParser {
     this.client = client;
     this.firms = firms;
     this.defaultSelfTradePrevention = defaultSelfTradePrevention;
+  }
+
+  /** Returns a parser that accepts the firm of {@code message} if it may be unlisted, or null. */
+  @Nullable RequestParser createUnlistedFirmParser(Message message) throws InvalidFieldException {
+    int firm = readFirm(message);
+    return firm == 0 || client.getLogon().permittedFirms().contains(firm)
+        ? null
+        : new RequestParser(client, FirmSet.of(firm), defaultSelfTradePrevention, fieldRules);
+  }
+
+  /** Parses an order, cancel, replace or mass cancel into one request for each of its shards. */
+  List<OrderRequest> parseShardRequests(Message message)
+      throws FieldNotFound, InvalidFieldException {
+    String type = Fields.getMessageType(message);
+    if (type.equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
+      List<OrderRequest> requests =
+          parseMassCancel(message).toShardRequests(client.getLogon().referenceData());
+      requests.forEach(RequestDate.parseFields(message)::applyTo);
+      return requests;
+    }
+    Action action =
+        switch (type) {
+          case MsgType.ORDER_SINGLE -> Action.NEW;
+          case MsgType.ORDER_CANCEL_REQUEST -> Action.CANCEL;
+          default -> Action.REPLACE;
+        };
+    return List.of(parseOrder(message, action, parseReference(message)));
   }
 
   /** Parses the fields that name an order, in a request of any type except a mass cancel. */
@@ -222,9 +251,13 @@ final class RequestParser {
         .setQuantity(Limits.toExactLong(message.getDecimal(OrderQty.FIELD)));
   }
 
-  private int parseFirm(Message message) throws InvalidFieldException {
+  private static int readFirm(Message message) throws InvalidFieldException {
     int tag = message.isSetField(MassCancelRequestType.FIELD) ? CustomTags.FIRM : Account.FIELD;
-    int firm = Fields.getPositiveInt(message, tag, Integer.MAX_VALUE);
+    return Fields.getPositiveInt(message, tag, Integer.MAX_VALUE);
+  }
+
+  private int parseFirm(Message message) throws InvalidFieldException {
+    int firm = readFirm(message);
     if (firm == 0 && firms.getFirmCount() == 1) {
       return firms.getFirstFirm(0);
     }

@@ -26,7 +26,7 @@ final class UnlistedSymbols {
                 request, result.reason() == Reason.NONE ? Reason.NO_LEADER : result.reason()));
   }
 
-  private void sendAnswer(FixRequest request, Reason reason) {
+  void sendAnswer(FixRequest request, Reason reason) {
     answers.recordIfProvisional(request, reason);
     answers.sendNow(
         request,
