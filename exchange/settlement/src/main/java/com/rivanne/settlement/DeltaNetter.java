@@ -1,134 +1,149 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.ledger.Int128;
-import com.rivanne.cluster.ledger.NetsReader;
-import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
 /**
- * Nets the fills of a {@link ShardDelta} by firm and instrument. Keeps its arrays between calls, so
- * each worker has its own instance.
+ * Nets the fills of a {@link ShardDelta} by asset and firm. Keeps its arrays between calls, so each
+ * worker has its own instance. Only {@link EpochAccumulator} reads the output:
+ *
+ * <pre>
+ * nets    = cash:section (instrumentId:varint section)*   by ID
+ * section = changeCount:int32 (firm:varint amount:zigzag)*   in no order
+ * </pre>
+ *
+ * <p>A sum that reaches {@link #SPLIT_CASH} or {@link #SPLIT_POSITION} is written and starts again
+ * at zero, so a firm may have several changes in a section, and none needs more than 64 bits.
  */
 public final class DeltaNetter {
-  private final RadixSorter fillsByInstrument = new RadixSorter();
-  // A value is the index of a fill for its buy side, and the complement of it for its sell side.
-  private final RadixSorter sidesByFirm = new RadixSorter();
-  private final ByteWriter positions = new ByteWriter();
-  private final ByteWriter rows = new ByteWriter();
+  static final long SPLIT_CASH = 1L << 61;
+  static final long SPLIT_POSITION = 1L << 46;
+
+  private final ByteWriter nets = new ByteWriter();
   private int[] instrumentIds = new int[0];
-  private int[] buyFirms = new int[0];
-  private int[] sellFirms = new int[0];
-  private long[] prices = new long[0];
   private long[] quantities = new long[0];
+  // Two longs for each fill: the buy firm above the sell firm, and the change of the buy firm.
+  private long[] cashTransfers = new long[0];
+  private long[] positionTransfers = new long[0];
+  // Zero outside writeSection.
+  private long[] sumsByFirm = new long[0];
+  private int[] changedFirms = new int[0];
+  private int changedFirmCount;
+  private int maxInstrumentId;
 
   /**
-   * Returns the delta's changes in the encoding of {@link NetsWriter}.
+   * Returns the delta's changes.
    *
-   * @throws DivergenceException if they differ from the digest that the replica has reported
+   * @throws DivergenceException if its fills differ from the digest that the replica has reported
    */
   public byte[] computeNets(ShardDelta delta) {
     decodeFills(delta);
-    sortSides(delta.fillCount());
-    rows.clear();
-    int sideIndex = 0;
-    while (sideIndex < sidesByFirm.getPairCount()) {
-      sideIndex = writeGroup(sideIndex);
+    nets.clear();
+    writeSection(cashTransfers, 0, delta.fillCount(), SPLIT_CASH);
+    int[] endIndexes = sortByInstrument(delta.fillCount());
+    int startIndex = 0;
+    for (int instrumentId = 0; instrumentId <= maxInstrumentId; instrumentId++) {
+      if (endIndexes[instrumentId] > startIndex) {
+        nets.writeVarInt(instrumentId);
+ writeSection(positionTransfers, startIndex, endIndexes[instrumentId], SPLIT_POSITION);
+        startIndex = endIndexes[instrumentId];
+      }
     }
-    byte[] nets = rows.toByteArray();
-    checkDigest(delta, nets);
-    return nets;
+    return nets.toByteArray();
   }
 
-  private static void checkDigest(ShardDelta delta, byte[] nets) {
+  private void decodeFills(ShardDelta delta) {
+    ensureFillCapacity(delta.fillCount());
+    ByteReader reader = new ByteReader(delta.fills().getArray(), 0, delta.fills().getLength());
     long digest = 0;
-    NetsReader reader = new NetsReader().wrap(nets);
-    while (reader.nextFirm()) {
-      while (reader.nextRow()) {
-        digest += NetsDigest.digestRow(reader.getFirm(), reader.getAsset(), reader.getChangeLow());
-      }
+    int firmBits = 0;
+    maxInstrumentId = 0;
+    for (int fill = 0; fill < delta.fillCount(); fill++) {
+      int instrumentId = reader.readVarInt();
+      int buyFirm = ByteReader.toInt(reader.readVarLongPair());
+      int sellFirm = ByteReader.toInt(reader.getSecondValue());
+      long price = reader.readVarLongPair();
+      long quantity = reader.getSecondValue();
+      digest += NetsDigest.digestFill(instrumentId, buyFirm, sellFirm, quantity, price * quantity);
+      instrumentIds[fill] = instrumentId;
+      cashTransfers[2 * fill] = ((long) buyFirm << Integer.SIZE) | sellFirm;
+      cashTransfers[2 * fill + 1] = -price * quantity;
+      quantities[fill] = quantity;
+      firmBits |= buyFirm | sellFirm;
+      maxInstrumentId = Math.max(maxInstrumentId, instrumentId);
     }
     if (digest != delta.digest()) {
       throw new DivergenceException(
           "this replica's fills of epoch %d have digest %d, but were sealed with digest %d"
               .formatted(delta.epoch(), digest, delta.digest()));
     }
+    if (firmBits >= sumsByFirm.length) {
+      sumsByFirm = new long[2 * Integer.highestOneBit(firmBits | 1)];
+    }
   }
 
-  private void decodeFills(ShardDelta delta) {
-    if (delta.fillCount() > instrumentIds.length) {
-      int capacity = delta.fillCount() + delta.fillCount() / 4;
+  private void ensureFillCapacity(int fillCount) {
+    if (fillCount > instrumentIds.length) {
+      int capacity = fillCount + fillCount / 4;
       instrumentIds = new int[capacity];
-      buyFirms = new int[capacity];
-      sellFirms = new int[capacity];
-      prices = new long[capacity];
       quantities = new long[capacity];
-    }
-    ByteReader reader = new ByteReader(delta.fills().getArray(), 0, delta.fills().getLength());
-    for (int fill = 0; fill < delta.fillCount(); fill++) {
-      instrumentIds[fill] = reader.readVarInt();
-      buyFirms[fill] = ByteReader.toInt(reader.readVarLongPair());
-      sellFirms[fill] = ByteReader.toInt(reader.getSecondValue());
-      prices[fill] = reader.readVarLongPair();
-      quantities[fill] = reader.getSecondValue();
+      cashTransfers = new long[2 * capacity];
+      positionTransfers = new long[2 * capacity];
+      changedFirms = new int[2 * capacity];
     }
   }
 
-  /** Orders the sides by firm and, because the sort is stable, by instrument within a firm. */
-  private void sortSides(int fillCount) {
-    fillsByInstrument.resetPairs(fillCount);
+  /** Fills {@link #positionTransfers}, and returns the index after each instrument's last fill. */
+  private int[] sortByInstrument(int fillCount) {
+    int[] indexes = new int[maxInstrumentId + 2];
     for (int fill = 0; fill < fillCount; fill++) {
-      fillsByInstrument.addPair(instrumentIds[fill], fill);
+      indexes[instrumentIds[fill] + 1]++;
     }
-    fillsByInstrument.sortByKey();
-    sidesByFirm.resetPairs(2 * fillCount);
-    for (int index = 0; index < fillCount; index++) {
-      int fill = fillsByInstrument.getValue(index);
-      sidesByFirm.addPair(buyFirms[fill], fill);
-      sidesByFirm.addPair(sellFirms[fill], ~fill);
+    for (int instrumentId = 1; instrumentId <= maxInstrumentId; instrumentId++) {
+      indexes[instrumentId] += indexes[instrumentId - 1];
     }
-    sidesByFirm.sortByKey();
+    for (int fill = 0; fill < fillCount; fill++) {
+      int index = indexes[instrumentIds[fill]]++;
+      positionTransfers[2 * index] = cashTransfers[2 * fill];
+      positionTransfers[2 * index + 1] = quantities[fill];
+    }
+    return indexes;
   }
 
-  /** Nets the sides of one firm, and returns the index of the next firm's first side. */
-  private int writeGroup(int firstSideIndex) {
-    int firm = sidesByFirm.getKey(firstSideIndex);
-    long cashHigh = 0;
-    long cashLow = 0;
-    long positionHigh = 0;
-    long positionLow = 0;
-    int instrumentId = 0;
-    positions.clear();
-    int index = firstSideIndex;
-    for (; index < sidesByFirm.getPairCount() && sidesByFirm.getKey(index) == firm; index++) {
-      // Buys and sells alternate at random, so the sign is applied without a branch.
-      int sellMask = sidesByFirm.getValue(index) >> 31;
-      int fill = sidesByFirm.getValue(index) ^ sellMask;
-      if (instrumentIds[fill] != instrumentId) {
-        writePosition(instrumentId, positionHigh, positionLow);
-        instrumentId = instrumentIds[fill];
-        positionHigh = 0;
-        positionLow = 0;
-      }
-      long quantity = (quantities[fill] ^ sellMask) - sellMask;
-      long cash = -quantity * prices[fill];
-      positionHigh =
-          Int128.addHigh(positionHigh, positionLow, Int128.extendSign(quantity), quantity);
-      positionLow += quantity;
-      cashHigh = Int128.addHigh(cashHigh, cashLow, Int128.extendSign(cash), cash);
-      cashLow += cash;
+  private void writeSection(long[] transfers, int startIndex, int endIndex, long splitMagnitude) {
+    int countOffset = nets.reserveBytes(Integer.BYTES);
+    int changeCount = 0;
+    changedFirmCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      long firms = transfers[2 * index];
+      long amount = transfers[2 * index + 1];
+      changeCount += addChange((int) (firms >>> Integer.SIZE), amount, splitMagnitude);
+      changeCount += addChange((int) firms, -amount, splitMagnitude);
     }
-    writePosition(instrumentId, positionHigh, positionLow);
-    if ((cashHigh | cashLow) != 0 || !positions.isEmpty()) {
-      NetsWriter.writeGroupHeader(rows, firm, cashHigh, cashLow, positions.getLength());
-      rows.writeBytes(positions);
+    for (int index = 0; index < changedFirmCount; index++) {
+      changeCount += drainSum(changedFirms[index]);
     }
-    return index;
+    nets.setInt(countOffset, changeCount);
   }
 
-  private void writePosition(int instrumentId, long changeHigh, long changeLow) {
-    if ((changeHigh | changeLow) != 0) {
-      NetsWriter.writePosition(positions, instrumentId, changeHigh, changeLow);
+  /** Returns the number of changes that it has written. */
+  private int addChange(int firm, long amount, long splitMagnitude) {
+    long sum = sumsByFirm[firm];
+    // Lists the firm if its sum is zero. A branch on that would be unpredictable.
+    changedFirms[changedFirmCount] = firm;
+    changedFirmCount += (int) (~(sum | -sum) >>> (Long.SIZE - 1));
+    sumsByFirm[firm] = sum + amount;
+    return Math.abs(sum + amount) < splitMagnitude ? 0 : drainSum(firm);
+  }
+
+  /** Writes and resets the sum of {@code firm} unless it is zero, and returns 1 or 0. */
+  private int drainSum(int firm) {
+    long sum = sumsByFirm[firm];
+    if (sum == 0) {
+      return 0;
     }
+    sumsByFirm[firm] = 0;
+    nets.writeVarLongPair(firm, Zigzag.encodeValue(sum));
+    return 1;
   }
 }

@@ -1,8 +1,6 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.ledger.NetsReader;
-import com.rivanne.cluster.ledger.NetsWriter;
-import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,75 +11,110 @@ import java.util.TreeMap;
  * Nets one epoch across shards, one delta at a time as they arrive. Not thread-safe.
  *
  * <p>Each instrument belongs to one shard, so a delta's positions are already final and only cash
- * has to be summed. Positions are never decoded: adding a delta counts their bytes by firm, and
- * {@link #buildChunks} copies them to the offsets that follow from those counts.
+ * has to be summed. Adding a delta counts its positions by firm, and {@link #buildChunks} moves
+ * them to the indexes that follow from those counts.
  */
 public final class EpochAccumulator {
-  private final NavigableMap<Integer, byte[]> rowsByShard = new TreeMap<>();
+  // The usual size of a row in the encoding of NetsWriter.
+  private static final int ROW_BYTES = 4;
+
+  private final NavigableMap<Integer, ByteReader> positionsByShard = new TreeMap<>();
   private final Int128Sums cashByFirm = new Int128Sums();
-  private final NetsReader reader = new NetsReader();
-  private int[] positionBytesByFirm = new int[0];
-  private int deltaBytes;
+  private int[] positionCountsByFirm = new int[0];
+  private int maxInstrumentId;
+  private boolean hasSplitPosition;
 
   /** Adds the output of {@link DeltaNetter}, once for each shard and in any order of shards. */
-  public void addDelta(int shard, byte[] rows) {
-    if (rowsByShard.putIfAbsent(shard, rows) != null) {
+  public void addDelta(int shard, byte[] nets) {
+    if (positionsByShard.containsKey(shard)) {
       throw new IllegalStateException("the delta of shard " + shard + " was already added");
     }
-    deltaBytes = Math.addExact(deltaBytes, rows.length);
-    reader.wrap(rows);
-    while (reader.nextFirm()) {
-      int firm = reader.getFirm();
-      cashByFirm.addValue(firm, reader.getChangeHigh(), reader.getChangeLow());
-      if (positionBytesByFirm.length < cashByFirm.getCapacity()) {
-        positionBytesByFirm = Arrays.copyOf(positionBytesByFirm, cashByFirm.getCapacity());
-      }
-      positionBytesByFirm[firm] += reader.getGroupEndOffset() - reader.getPositionsOffset();
+    ByteReader reader = new ByteReader(nets);
+    sumCash(reader);
+    positionsByShard.put(shard, copyReader(reader));
+    while (reader.hasRemaining()) {
+      maxInstrumentId = Math.max(maxInstrumentId, reader.readVarInt());
+      countPositions(reader);
     }
   }
 
   /**
-   * Returns the epoch's rows by firm, split between firms. A chunk exceeds {@code chunkBytes} only
-   * if it holds a single firm. The result does not depend on the order in which deltas were added.
+   * Returns the epoch's rows by firm, split between firms, for {@link PackedRows#unpackRows}. A
+   * chunk has more than a quarter of {@code chunkBytes} rows only if it holds a single firm. The
+   * result does not depend on the order in which deltas were added.
    */
-  public List<byte[]> buildChunks(int chunkBytes) {
-    ByteWriter rows = new ByteWriter(deltaBytes);
-    int[] positionOffsets = new int[positionBytesByFirm.length];
-    List<Integer> chunkOffsets = new ArrayList<>();
-    for (int firm = 0; firm < positionOffsets.length; firm++) {
-      int positionBytes = positionBytesByFirm[firm];
-      if (positionBytes == 0 && cashByFirm.isZero(firm)) {
-        continue;
-      }
-      int groupOffset = rows.getLength();
-      NetsWriter.writeGroupHeader(
-          rows, firm, cashByFirm.getHigh(firm), cashByFirm.getLow(firm), positionBytes);
-      positionOffsets[firm] = rows.reserveBytes(positionBytes);
-      if (chunkOffsets.isEmpty() || rows.getLength() - chunkOffsets.getLast() > chunkBytes) {
-        chunkOffsets.add(groupOffset);
-      }
-    }
-    chunkOffsets.add(rows.getLength());
-    for (byte[] deltaRows : rowsByShard.values()) {
-      copyPositions(deltaRows, rows.getArray(), positionOffsets);
-    }
+  public List<byte[]> buildChunks(int chunkBytes, int shardCount) {
+    FirmRows rows = sortByFirm();
+    RowPacker packer = new RowPacker(rows, shardCount, maxInstrumentId);
     List<byte[]> chunks = new ArrayList<>();
-    for (int index = 1; index < chunkOffsets.size(); index++) {
+    int startFirm = rows.findNextFirm(0);
+    while (startFirm < rows.getEndFirm()) {
+      int endFirm = rows.findChunkEnd(startFirm, chunkBytes / ROW_BYTES);
       chunks.add(
-          Arrays.copyOfRange(
-              rows.getArray(), chunkOffsets.get(index - 1), chunkOffsets.get(index)));
+          hasSplitPosition || rows.hasWideCash(startFirm, endFirm)
+              ? rows.encodeRows(startFirm, endFirm)
+              : packer.packRows(startFirm, endFirm));
+      startFirm = rows.findNextFirm(endFirm);
     }
+    // The parts of split positions can cancel out.
+    chunks.removeIf(chunk -> chunk.length == 0);
     return chunks;
   }
 
-  private void copyPositions(byte[] deltaRows, byte[] target, int[] targetOffsetsByFirm) {
-    reader.wrap(deltaRows);
-    while (reader.nextFirm()) {
-      int firm = reader.getFirm();
-      int byteCount = reader.getGroupEndOffset() - reader.getPositionsOffset();
-      System.arraycopy(
-          deltaRows, reader.getPositionsOffset(), target, targetOffsetsByFirm[firm], byteCount);
-      targetOffsetsByFirm[firm] += byteCount;
+  private void sumCash(ByteReader reader) {
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      int firm = readFirm(reader);
+      cashByFirm.addValue(firm, Zigzag.decodeValue(reader.getSecondValue()));
     }
+  }
+
+  private void countPositions(ByteReader reader) {
+    long zigzagBits = 0;
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      int firm = readFirm(reader);
+      positionCountsByFirm[firm]++;
+      zigzagBits |= reader.getSecondValue();
+    }
+    hasSplitPosition |= zigzagBits >= DeltaNetter.SPLIT_POSITION;
+  }
+
+  /** Reads a change, whose amount is then the second value of {@code reader}. */
+  private int readFirm(ByteReader reader) {
+    int firm = ByteReader.toInt(reader.readVarLongPair());
+    if (firm >= positionCountsByFirm.length) {
+      positionCountsByFirm = Arrays.copyOf(positionCountsByFirm, firm + firm / 4 + 1);
+      cashByFirm.ensureCapacity(positionCountsByFirm.length);
+    }
+    return firm;
+  }
+
+  private FirmRows sortByFirm() {
+    // Each firm's start is at the index after it, where adding its positions makes it the end.
+    int[] indexes = new int[positionCountsByFirm.length + 1];
+    int positionCount = 0;
+    for (int firm = 0; firm < positionCountsByFirm.length; firm++) {
+      indexes[firm + 1] = positionCount;
+      positionCount += positionCountsByFirm[firm];
+    }
+    long[] positions = new long[positionCount];
+    for (ByteReader shardPositions : positionsByShard.values()) {
+      ByteReader reader = copyReader(shardPositions);
+      while (reader.hasRemaining()) {
+        scatterPositions(reader, positions, indexes);
+      }
+    }
+    return new FirmRows(cashByFirm, positions, indexes);
+  }
+
+  private static void scatterPositions(ByteReader reader, long[] positions, int[] indexes) {
+    int instrumentId = reader.readVarInt();
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      int firm = (int) reader.readVarLongPair();
+      positions[indexes[firm + 1]++] = FirmRows.joinPosition(instrumentId, reader.getSecondValue());
+    }
+  }
+
+  private static ByteReader copyReader(ByteReader reader) {
+    return new ByteReader(reader.getArray(), reader.getPosition(), reader.getRemaining());
   }
 }

@@ -78,7 +78,7 @@ final class EpochRows implements RowSource {
       StoredSlice stored =
           Objects.requireNonNull(slices.findSlice(new NetsPosition(epoch, nextFirm)));
       nextSliceFirm = stored.slice().summary() == null ? stored.nextFirm() : FirmSums.NO_FIRM;
-      return reader.wrap(stored.slice().rows()).nextFirm();
+      return reader.wrap(stored.unpackRows(nextFirm, lastFirm)).nextFirm();
     }
   }
 }

@@ -26,10 +26,8 @@ import java.util.function.Supplier;
  * space. Owned by the ledger's event loop, which never touches a file.
  *
  * <p>Slices are packed into the blocks of a {@link BlockLog}. Only size and the close of a day end
- * a block,
- *
- * <p>so the files are a pure function of the committed log; the unfinished block belongs to the
- * snapshot. The latest slices, including all that are not written yet, are also cached.
+ * a block, so the files are a pure function of the committed log; the unfinished block belongs to the
+ * snapshot. The latest slices, including all that are not written yet, are also cached, unpacked.
  */
 public final class EpochStore {
   private static final int FIRM_BITS = 24;
@@ -70,15 +68,17 @@ public final class EpochStore {
   }
 
   public void appendEpoch(SettledEpoch epoch) {
-    List<byte[]> chunks = epoch.chunks().isEmpty() ? List.of(new byte[0]) : epoch.chunks();
+    boolean isEmpty = epoch.chunks().isEmpty();
+    List<byte[]> chunks = isEmpty ? List.of(new byte[0]) : epoch.chunks();
+    List<byte[]> storedChunks = isEmpty ? chunks : epoch.storedChunks();
     for (int index = 0; index < chunks.size() - 1; index++) {
       NetsReader nextChunk = new NetsReader().wrap(chunks.get(index + 1));
       nextChunk.nextFirm();
       EpochSlice slice = new EpochSlice(epoch.epoch(), chunks.get(index), null);
-      appendSlice(new StoredSlice(slice, nextChunk.getFirm()));
+      appendSlice(new StoredSlice(slice, nextChunk.getFirm()), storedChunks.get(index));
     }
     appendSlice(
-        new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0));
+        new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0), storedChunks.getLast());
   }
 
   /** Makes the epochs after {@code closeEpoch} start a file, so that a day can be dropped whole. */
@@ -162,7 +162,7 @@ public final class EpochStore {
     openBlockStartsDay = reader.readBoolean();
     cacheStart = submittedEnd;
     writtenEnd = submittedEnd;
-    decodeBlock(reader.readByteArray()).forEach(this::appendSlice);
+    decodeBlock(reader.readByteArray()).forEach(stored -> appendSlice(stored, stored.slice().rows()));
   }
 
   /** Closes the files. Call on a worker once no write is queued. */
@@ -170,11 +170,11 @@ public final class EpochStore {
     blocks.close();
   }
 
-  private void appendSlice(StoredSlice slice) {
+  private void appendSlice(StoredSlice slice, byte[] storedRows) {
     NetsPosition end = slice.getEnd();
     cachedSlicesByEnd.put(end, slice);
     cachedBytes += slice.estimateHeapBytes();
-    slice.writeTo(openBlock);
+    slice.withRows(storedRows).writeTo(openBlock);
     if (openBlock.getLength() >= config.blockBytes()) {
       submitOpenBlock(end);
     }

@@ -30,10 +30,18 @@ final class Int128Sums {
     halves[2 * index + 1] = 0;
   }
 
-  void addValue(int index, long high, long low) {
-    if (index >= getCapacity()) {
-      halves = Arrays.copyOf(halves, Math.max(2 * (index + 1), 2 * halves.length));
+  void ensureCapacity(int capacity) {
+    if (capacity > getCapacity()) {
+      halves = Arrays.copyOf(halves, Math.max(2 * capacity, 2 * halves.length));
     }
+  }
+
+  void addValue(int index, long value) {
+    addValue(index, Int128.extendSign(value), value);
+  }
+
+  void addValue(int index, long high, long low) {
+    ensureCapacity(index + 1);
     halves[2 * index] = Int128.addHigh(getHigh(index), getLow(index), high, low);
     halves[2 * index + 1] += low;
   }

@@ -6,7 +6,7 @@ import com.rivanne.storage.BlockLog;
  * The sizes of a ledger replica. {@code blockBytes} and {@code maxFileBytes} determine the stored
  * bytes, so they must be the same on all replicas for the life of a cluster.
  *
- * @param chunkBytes the size of the log entries into which an epoch's rows are split
+ * @param chunkBytes the usual unpacked size of the log entries into which an epoch's rows are split
  * @param blockBytes the size at which a block of the epoch store is complete
  * @param cacheBytes how much of the latest epochs stays in memory
  * @param fetchWindowFills the leader stops fetching deltas at the epoch that exceeds this many

@@ -51,7 +51,8 @@ final class PageBuilder {
     }
     skipToEpoch(slice.epoch());
     int firstFirm = position.firm();
-    reader.wrap(slice.rows());
+    byte[] rows = unpackRequestedRows(stored);
+    reader.wrap(rows);
     while (rangeIndex < request.firms().getRangeCount() && reader.nextFirm()) {
       if (reader.getFirm() >= firstFirm && isRequested(reader.getFirm())) {
         if (isFull()) {
@@ -59,7 +60,7 @@ final class PageBuilder {
           return false;
         }
         int groupBytes = reader.getGroupEndOffset() - reader.getGroupOffset();
-        epochRows.writeBytes(slice.rows(), reader.getGroupOffset(), groupBytes);
+        epochRows.writeBytes(rows, reader.getGroupOffset(), groupBytes);
         rowBytes += groupBytes;
       }
     }
@@ -68,7 +69,7 @@ final class PageBuilder {
       rangeIndex = 0;
     }
     position = stored.getEnd();
-    scannedBytes += stored.estimateHeapBytes();
+    scannedBytes += stored.estimateHeapBytes() + Math.max(0, rows.length - slice.rows().length);
     overheadBytes += stored.estimateHeapBytes() - slice.rows().length;
     return scannedBytes < MAX_SCANNED_BYTES && rowBytes + overheadBytes < MAX_PAGE_BYTES;
   }
@@ -94,6 +95,15 @@ final class PageBuilder {
   NetsPage buildPage() {
     finishSlice(position.epoch(), null);
     return new NetsPage(request.requestId(), slices, position, settledEpoch);
+  }
+
+  private byte[] unpackRequestedRows(StoredSlice stored) {
+    FirmSet firms = request.firms();
+    if (rangeIndex >= firms.getRangeCount()) {
+      return new byte[0];
+    }
+    int firstFirm = Math.max(position.firm(), firms.getFirstFirm(rangeIndex));
+    return stored.unpackRows(firstFirm, firms.getLastFirm(firms.getRangeCount() - 1));
   }
 
   private void skipToEpoch(long epoch) {

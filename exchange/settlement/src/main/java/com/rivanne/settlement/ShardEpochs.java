@@ -105,7 +105,7 @@ public final class ShardEpochs {
         trade.getQuantity());
   }
 
-  /** Adds a fill to the open epoch. {@code price * quantity} must be positive and fit a long. */
+  /** Adds a fill to the open epoch. Its quantity and notional must be within {@link Limits}. */
   public void addFill(int instrumentId, int buyFirm, int sellFirm, long price, long quantity) {
     openFills.writeVarInt(instrumentId);
     openFills.writeVarLongPair(buyFirm, sellFirm);

@@ -23,6 +23,7 @@ final class StagedEpoch {
   private final long term;
   private final long epoch;
   private final List<byte[]> chunks = new ArrayList<>();
+  private final List<byte[]> unpackedChunks = new ArrayList<>();
   private final Int128Sums sumsByAsset = new Int128Sums();
   private final MessageDigest rowsHash = Sha256.createDigest();
   private long digest;
@@ -46,10 +47,16 @@ final class StagedEpoch {
     return List.copyOf(chunks);
   }
 
-  void addChunk(byte[] rows) {
-    chunks.add(rows);
-    rowsHash.update(rows);
+  List<byte[]> getUnpackedChunks() {
+    return List.copyOf(unpackedChunks);
+  }
+
+  void addChunk(byte[] chunk) {
+    chunks.add(chunk);
     try {
+      byte[] rows = PackedRows.unpackRows(chunk);
+      unpackedChunks.add(rows);
+      rowsHash.update(rows);
       sumRows(rows);
     } catch (MalformedDataException exception) {
       encodingError = "chunk " + (chunks.size() - 1) + " is malformed: " + exception.getMessage();

@@ -7,7 +7,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
 /**
- * The unit of the epoch store: one chunk of a settled epoch.
+ * The unit of the epoch store: one chunk of a settled epoch, whose rows may be {@link PackedRows}.
  *
  * @param nextFirm the first firm of the epoch's next slice; unused in its last, which has a summary
  */
@@ -21,6 +21,15 @@ record StoredSlice(EpochSlice slice, int nextFirm) {
     return slice.summary() == null
         ? new NetsPosition(slice.epoch(), nextFirm)
         : NetsPosition.atStartOf(slice.epoch() + 1);
+  }
+
+  StoredSlice withRows(byte[] rows) {
+    return new StoredSlice(new EpochSlice(slice.epoch(), rows, slice.summary()), nextFirm);
+  }
+
+  /** Returns the unpacked rows of at least the firms in the inclusive range. */
+  byte[] unpackRows(int firstFirm, int lastFirm) {
+    return PackedRows.unpackRows(slice.rows(), firstFirm, lastFirm);
   }
 
   int estimateHeapBytes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Limits;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -41,6 +42,32 @@ class NettingTest {
   }
 
   @Test
+  void shouldSumPositionsBeyond64Bits() {
+    ShardEpochs epochs = new ShardEpochs();
+    for (int fill = 0; fill < 10_000_000; fill++) {
+      epochs.addFill(0, 1, 2, 1, Limits.MAX_QUANTITY);
+    }
+    epochs.sealEpochs(1, 0);
+    EpochAccumulator accumulator = new EpochAccumulator();
+    accumulator.addDelta(0, new DeltaNetter().computeNets(epochs.findDelta(1)));
+    Map<TestVenue.RowKey, BigInteger> nets = new HashMap<>();
+
+    accumulator.buildChunks(1024, 1).forEach(chunk -> TestVenue.collectRows(1, PackedRows.unpackRows(chunk), nets));
+
+    assertThat(nets).hasSize(4).containsEntry(new TestVenue.RowKey(1, 1, 0), BigInteger.TEN.pow(19));
+  }
+
+  @Test
+  void shouldOmitSplitSumsThatCancelOut() {
+    TestVenue venue = new TestVenue(1);
+    for (int fill = 0; fill < 1000; fill++) {
+      venue.addFill(0, fill < 500 ? 1 : 2, fill < 500 ? 2 : 1, 10_000, Limits.MAX_QUANTITY);
+    }
+
+    assertThat(settleEpoch(venue, 1024)).isEmpty();
+  }
+
+  @Test
   void shouldOmitChangesThatCancelOut() {
     TestVenue venue = new TestVenue(1);
     venue.addFill(0, 1, 2, 100, 5);
@@ -67,7 +94,7 @@ class NettingTest {
     assertThat(venue.closeEpoch(512))
         .filteredOn(LedgerEntry.Chunk.class::isInstance)
         .hasSizeGreaterThan(10)
-        .allMatch(entry -> ((LedgerEntry.Chunk) entry).rows().length <= 512);
+        .allMatch(entry -> countRows((LedgerEntry.Chunk) entry) <= 512 / 4);
   }
 
   @Test
@@ -87,10 +114,17 @@ class NettingTest {
   @Test
   void shouldRefuseSecondDeltaOfOneShard() {
     EpochAccumulator accumulator = new EpochAccumulator();
-    accumulator.addDelta(3, new byte[0]);
+    byte[] nets = new DeltaNetter().computeNets(new ShardDelta(1, 0, 0, FillTotals.NONE, new ByteWriter()));
+    accumulator.addDelta(3, nets);
 
-    assertThatThrownBy(() -> accumulator.addDelta(3, new byte[0]))
+    assertThatThrownBy(() -> accumulator.addDelta(3, nets))
         .hasMessage("the delta of shard 3 was already added");
+  }
+
+  private static int countRows(LedgerEntry.Chunk chunk) {
+    Map<TestVenue.RowKey, BigInteger> nets = new HashMap<>();
+    TestVenue.collectRows(1, PackedRows.unpackRows(chunk.rows()), nets);
+    return nets.size();
   }
 
   private static Map<TestVenue.RowKey, BigInteger> settleEpoch(TestVenue venue, int chunkBytes) {

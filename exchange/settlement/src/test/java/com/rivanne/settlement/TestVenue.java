@@ -89,7 +89,7 @@ final class TestVenue {
       accumulator.addDelta(range.shard(), netter.computeNets(delta));
     }
     List<LedgerEntry> entries = new ArrayList<>();
-    for (byte[] rows : accumulator.buildChunks(chunkBytes)) {
+    for (byte[] rows : accumulator.buildChunks(chunkBytes, SHARD_COUNT)) {
       entries.add(new LedgerEntry.Chunk(epoch, rows));
     }
     entries.add(new LedgerEntry.Close(epoch - 1, epoch, entries.size(), ranges));

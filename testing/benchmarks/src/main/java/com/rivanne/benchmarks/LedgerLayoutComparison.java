@@ -22,7 +22,7 @@ import java.util.SplittableRandom;
  * <p>Arguments: fills per epoch, epoch count, and one or more {@link Variant}s.
  */
 public final class LedgerLayoutComparison {
-  private static final int SHARD_COUNT = 64;
+  static final int SHARD_COUNT = 64;
   // Coprime to the firm count, so it spreads the popularity ranks over all firms.
   private static final int RANK_MULTIPLIER = 7919;
   private static final int READ_REPEAT_COUNT = 3;

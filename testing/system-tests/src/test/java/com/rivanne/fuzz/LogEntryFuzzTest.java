@@ -82,7 +82,7 @@ class LogEntryFuzzTest {
         FrameList.recordFrames(
             frames ->
                 Stream.of(
-                        new LedgerEntry.Chunk(1, accumulator.buildChunks(1024).getFirst()),
+                        new LedgerEntry.Chunk(1, accumulator.buildChunks(1024, 1).getFirst()),
                         new LedgerEntry.Close(0, 1, 1, ranges),
                         new LedgerEntry.Close(1, 5, 0, List.of()))
                     .forEach(

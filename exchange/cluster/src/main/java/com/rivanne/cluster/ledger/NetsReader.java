@@ -1,6 +1,7 @@
 package com.rivanne.cluster.ledger;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.LittleEndian;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.NetChange;
 import java.math.BigInteger;
@@ -25,6 +26,7 @@ public final class NetsReader {
   public static final int CASH = NetChange.CASH;
 
   private static final int AMOUNT_BITS = 128;
+  private static final long CONTINUATION_FLAGS = 0x8080_8080_8080_8080L;
 
   private final ByteReader reader = new ByteReader();
   private int groupOffset;
@@ -120,6 +122,22 @@ public final class NetsReader {
   }
 
   private void readChange() {
+    if (hasShortVarint()) {
+      changeLow = reader.readSignedVarLong();
+      changeHigh = changeLow >> (Long.SIZE - 1);
+    } else {
+      readWideChange();
+    }
+  }
+
+  /** Returns whether the next varint is known to end within eight bytes. */
+  private boolean hasShortVarint() {
+    byte[] bytes = reader.getArray();
+    return reader.getPosition() <= bytes.length - Long.BYTES
+        && (~LittleEndian.getLong(bytes, reader.getPosition()) & CONTINUATION_FLAGS) != 0;
+  }
+
+  private void readWideChange() {
     long zigzagHigh = 0;
     long zigzagLow = 0;
     for (int shift = 0; shift < AMOUNT_BITS; shift += 7) {

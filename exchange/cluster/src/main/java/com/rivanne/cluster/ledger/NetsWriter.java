@@ -3,8 +3,7 @@ package com.rivanne.cluster.ledger;
 import com.rivanne.codec.ByteWriter;
 
 /**
- * Encodes net changes by firm. Shard deltas, ledger entries, the epoch store and pages all use this
- * encoding:
+ * Encodes net changes by firm. Pages, rollups and the hashes of epochs use this encoding:
  *
  * <pre>
  * rows     = group*
@@ -31,6 +30,11 @@ public final class NetsWriter {
       ByteWriter positions, int instrumentId, long changeHigh, long changeLow) {
     positions.writeVarInt(instrumentId);
     writeAmount(positions, changeHigh, changeLow);
+  }
+
+  /** Writes a position whose change fits 64 bits, and is already in zigzag encoding. */
+  public static void writeZigzagPosition(ByteWriter positions, int instrumentId, long zigzagChange) {
+    positions.writeVarLongPair(instrumentId, zigzagChange);
   }
 
   private static void writeAmount(ByteWriter writer, long high, long low) {

@@ -1,11 +1,11 @@
 package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.ledger.FillRange;
-import com.rivanne.settlement.EpochAccumulator;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.SealQuorum;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,19 +15,24 @@ import java.util.TreeMap;
  * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch
  * exactly once, and closes complete epochs in order. Owned by the ledger's event loop for one term;
  * nothing here is replicated, because shards keep their deltas for the next leader.
+ *
+ * <p>The first report of a shard's next epoch already starts the fetch, so netting overlaps with
+ * the wait for the majority. An epoch is closed only with the ranges that the majorities report.
  */
 final class DeltaCollector {
-
   private final LedgerContext context;
   private final EpochProposer proposer;
   private final List<SealHistory> historiesByShard = new ArrayList<>();
-  // The unsettled epochs in which some shard has reported fills.
+  // The highest epoch that any replica of each shard has reported.
+  private final long[] reportedEpochs;
+  // The unsettled epochs in which some replica has reported fills.
   private final NavigableMap<Long, PendingEpoch> pendingEpochs = new TreeMap<>();
 
   DeltaCollector(LedgerContext context, Ledger ledger, EpochProposer proposer) {
     this.context = context;
     this.proposer = proposer;
-    for (int shard = 0; shard < context.links().getShardCount(); shard++) {
+    reportedEpochs = new long[context.links().getShardCount()];
+    for (int shard = 0; shard < reportedEpochs.length; shard++) {
       historiesByShard.add(new SealHistory(ledger.getSettledEpoch(), ledger.getFillTotals(shard)));
     }
   }
@@ -38,27 +43,37 @@ final class DeltaCollector {
 
   /** Adds the epochs of {@code shard} on which {@code quorum} newly agrees. */
   void addReports(int shard, SealQuorum quorum) {
-    SealHistory agreed = quorum.findHistoryFrom(getSealedEpoch(shard));
+    long previousEpoch = getSealedEpoch(shard);
+    SealHistory agreed = quorum.findHistoryFrom(previousEpoch);
     if (agreed == null) {
       return;
     }
-    historiesByShard
-        .get(shard)
-        .mergeReport(shard, agreed)
-        .forEach(
-            (epoch, range) -> {
-              PendingEpoch pending = pendingEpochs.computeIfAbsent(epoch, _ -> new PendingEpoch());
-              pending.rangesByShard.put(shard, range);
-              pending.fetchesByShard.put(shard, new DeltaFetch(epoch, range));
-              pending.fillCount += range.fillCount();
-            });
+    Map<Long, FillRange> rangesByEpoch = historiesByShard.get(shard).mergeReport(shard, agreed);
+    pendingEpochs
+        .subMap(previousEpoch, false, getSealedEpoch(shard), true)
+        .replaceAll((epoch, pending) -> pending.withoutDisputedRange(shard, rangesByEpoch.get(epoch)));
+    rangesByEpoch.forEach(this::addRange);
   }
 
-  /** Folds the rows of a delta, unless another replica's copy arrived first. */
-  void addRows(int shard, long epoch, byte[] rows) {
+  /** Adds what {@code link} alone reports for the epoch after the agreed ones of {@code shard}. */
+  void addSingleReport(int shard, SettlementLink link) {
+    SealHistory history = link.findHistory(shard);
+    if (history == null || link.isDeltaOverdue()) {
+      return;
+    }
+    reportedEpochs[shard] = Math.max(reportedEpochs[shard], history.getSealedEpoch());
+    long epoch = getSealedEpoch(shard) + 1;
+    FillRange range = history.findRange(shard, epoch);
+    if (range != null && range.fillCount() > 0) {
+      addRange(epoch, range);
+    }
+  }
+
+  /** Folds a delta, unless another replica's copy arrived first. */
+  void addDelta(SettlementLink source, int shard, long epoch, byte[] nets) {
     PendingEpoch pending = pendingEpochs.get(epoch);
-    if (pending != null && pending.fetchesByShard.remove(shard) != null) {
-      context.nettingWorker().execute(() -> pending.accumulator.addDelta(shard, rows));
+    if (pending != null) {
+      pending.addDelta(source, shard, nets);
     }
   }
 
@@ -67,10 +82,8 @@ final class DeltaCollector {
     long nowNs = context.loop().getTimeNs();
     long fillCount = 0;
     for (PendingEpoch pending : pendingEpochs.values()) {
-      for (DeltaFetch fetch : pending.fetchesByShard.values()) {
-        fetch.sendRequestIfDue(context.links(), nowNs);
-      }
-      fillCount += pending.fillCount;
+      pending.requestDeltas(nowNs);
+      fillCount += pending.getFillCount();
       if (fillCount > context.config().fetchWindowFills()) {
         return;
       }
@@ -83,14 +96,19 @@ final class DeltaCollector {
     for (Map.Entry<Long, PendingEpoch> entry :
         pendingEpochs.subMap(proposer.getClosedEpoch(), false, sealedEpoch, true).entrySet()) {
       PendingEpoch pending = entry.getValue();
-      if (!pending.fetchesByShard.isEmpty()) {
+      if (!pending.hasAllDeltas()) {
         return;
       }
-      List<FillRange> fillRanges = List.copyOf(pending.rangesByShard.values());
-      proposer.closeThrough(entry.getKey(), fillRanges, pending.accumulator);
+      proposer.closeThrough(entry.getKey(), pending.listRanges(), pending::buildChunks);
     }
     if (sealedEpoch > proposer.getClosedEpoch()) {
-      proposer.closeThrough(sealedEpoch, List.of(), new EpochAccumulator());
+      proposer.closeThrough(sealedEpoch, List.of(), List::of);
+    }
+    PendingEpoch next = pendingEpochs.get(sealedEpoch + 1);
+    if (next != null
+        && next.hasAllDeltas()
+        && Arrays.stream(reportedEpochs).allMatch(epoch -> epoch > sealedEpoch)) {
+      next.prepareChunks();
     }
   }
 
@@ -101,11 +119,7 @@ final class DeltaCollector {
     }
   }
 
-  private static final class PendingEpoch {
-    private final Map<Integer, FillRange> rangesByShard = new TreeMap<>();
-    private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
-    // Used only by the netting worker.
-    private final EpochAccumulator accumulator = new EpochAccumulator();
-    private long fillCount;
+  private void addRange(long epoch, FillRange range) {
+    pendingEpochs.computeIfAbsent(epoch, _ -> new PendingEpoch(context, epoch)).addRange(range);
   }
 }

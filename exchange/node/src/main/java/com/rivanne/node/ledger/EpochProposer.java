@@ -2,7 +2,6 @@ package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.replication.Replica;
-import com.rivanne.settlement.EpochAccumulator;
 import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Turns complete epochs into log entries on the netting worker, and proposes the entries in order
@@ -27,7 +27,6 @@ final class EpochProposer {
   private final Replica replica;
   private final EventLoop loop;
   private final Executor nettingWorker;
-  private final int chunkBytes;
   private final long term;
   private final Queue<byte[]> payloads = new ArrayDeque<>();
   private long unappliedBytes;
@@ -38,7 +37,6 @@ final class EpochProposer {
     this.replica = replica;
     this.loop = context.loop();
     this.nettingWorker = context.nettingWorker();
-    this.chunkBytes = context.config().chunkBytes();
     this.term = replica.getTerm();
     this.closedEpoch = settledEpoch;
   }
@@ -51,15 +49,15 @@ final class EpochProposer {
   /**
    * Closes {@code epoch} and the epochs without fills before it.
    *
-   * @param accumulator belongs to the netting worker, on which all its deltas are already queued
+   * @param chunks runs on the netting worker, on which all the epoch's deltas are already queued
    */
-  void closeThrough(long epoch, List<FillRange> fillRanges, EpochAccumulator accumulator) {
+  void closeThrough(long epoch, List<FillRange> fillRanges, Supplier<List<byte[]>> chunks) {
     long previousEpoch = closedEpoch;
     closedEpoch = epoch;
     nettingWorker.execute(
         () -> {
           List<byte[]> entries = new ArrayList<>();
-          for (byte[] rows : accumulator.buildChunks(chunkBytes)) {
+          for (byte[] rows : chunks.get()) {
             entries.add(new LedgerEntry.Chunk(epoch, rows).toPayload());
           }
           entries.add(

@@ -79,7 +79,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   @Override
-  public void onSealReport(int shard) {
+  public void onSealReport(SettlementLink link, int shard) {
     if (shard >= links.getShardCount()) {
       throw new MalformedDataException("seal report of unknown shard " + shard);
     }
@@ -89,6 +89,7 @@ final class LedgerLeader implements SettlementLink.Listener {
       return;
     }
     collector.addReports(shard, quorum);
+    collector.addSingleReport(shard, link);
     // Shards that sealed at their own pace are ahead; the numbering continues from the highest.
     cutEpoch = Math.max(cutEpoch, collector.getSealedEpoch(shard));
     advanceTask.requestRun();
@@ -105,8 +106,8 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   @Override
-  public void onDeltaRows(int shard, long epoch, byte[] rows) {
-    collector.addRows(shard, epoch, rows);
+  public void onDeltaRows(SettlementLink link, int shard, long epoch, byte[] rows) {
+    collector.addDelta(link, shard, epoch, rows);
     advanceTask.requestRun();
   }
 

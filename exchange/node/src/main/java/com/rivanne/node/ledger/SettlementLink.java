@@ -50,11 +50,11 @@ final class SettlementLink implements ConnectionHandler {
     void onLinkOpen(SettlementLink link);
 
     /** The seals or the voters that a replica of {@code shard} reports have changed. */
-    void onSealReport(int shard);
+    void onSealReport(SettlementLink link, int shard);
 
     void onCutRefusal(long minLedgerTerm);
 
-    void onDeltaRows(int shard, long epoch, byte[] rows);
+    void onDeltaRows(SettlementLink link, int shard, long epoch, byte[] rows);
   }
 
   SettlementLink(EventLoop loop, Endpoint.Service endpoint) {
@@ -165,7 +165,7 @@ final class SettlementLink implements ConnectionHandler {
     switch (message) {
       case SealReport report -> {
         recordReport(report);
-        listener.onSealReport(report.status().shard());
+        listener.onSealReport(this, report.status().shard());
       }
       case CutRefusal refusal -> listener.onCutRefusal(refusal.minLedgerTerm());
       case ShardDeparture departure -> historiesByShard.remove(departure.shard());
@@ -173,7 +173,7 @@ final class SettlementLink implements ConnectionHandler {
         deltaOverdue = false;
         partialRows.writeBytes(part.bytes());
         if (part.last()) {
-          listener.onDeltaRows(part.shard(), part.epoch(), partialRows.toByteArray());
+          listener.onDeltaRows(this, part.shard(), part.epoch(), partialRows.toByteArray());
           partialRows.clear();
         }
       }
@@ -195,7 +195,7 @@ final class SettlementLink implements ConnectionHandler {
       ShardStatus previous = previousStatuses.get(status.shard());
       if (listener != null
           && (previous == null || !previous.voterIds().equals(status.voterIds()))) {
-        listener.onSealReport(status.shard());
+        listener.onSealReport(this, status.shard());
       }
     }
   }

@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.replication.Replica;
-import com.rivanne.settlement.DeltaNetter;
-import com.rivanne.settlement.EpochAccumulator;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.settlement.LedgerEntry;
-import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.transport.EventLoop;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -32,7 +30,7 @@ class EpochProposerTest {
             loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1));
     EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
 
-    proposer.closeThrough(1, List.of(), netFills(300_000));
+    proposer.closeThrough(1, List.of(), () -> Collections.nCopies(300, new byte[16 << 10]));
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(countProposedBytes()).isBetween(1, HANDOVER_BACKLOG_BYTES);
 
@@ -45,17 +43,6 @@ class EpochProposerTest {
 
   private int countProposedBytes() {
     return entries.stream().mapToInt(entry -> entry.length).sum();
-  }
-
-  private static EpochAccumulator netFills(int fillCount) {
-    ShardEpochs shard = new ShardEpochs();
-    for (int number = 1; number <= fillCount; number++) {
-      shard.addFill(0, number, fillCount + number, 100, 1);
-    }
-    shard.sealEpochs(1, 0);
-    EpochAccumulator accumulator = new EpochAccumulator();
-    accumulator.addDelta(0, new DeltaNetter().computeNets(shard.findDelta(1)));
-    return accumulator;
   }
 
   private Replica createLeader() {

@@ -1,0 +1,105 @@
+package com.rivanne.node.ledger;
+
+import com.rivanne.cluster.ledger.FillRange;
+import com.rivanne.settlement.EpochAccumulator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deltas of one unsettled epoch, which it fetches and folds. Owned by the ledger's event loop,
+ * except where noted.
+ */
+final class PendingEpoch {
+  private final LedgerContext context;
+  private final long epoch;
+  private final int shardCount;
+  private final Map<Integer, FillRange> rangesByShard = new TreeMap<>();
+  private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
+  private long fillCount;
+  private boolean buildRequested;
+  // Used only by the netting worker.
+  private final EpochAccumulator accumulator = new EpochAccumulator();
+  private @Nullable List<byte[]> chunks;
+
+  PendingEpoch(LedgerContext context, long epoch) {
+    this.context = context;
+    this.epoch = epoch;
+    shardCount = context.links().getShardCount();
+  }
+
+  long getFillCount() {
+    return fillCount;
+  }
+
+  /** Returns the ranges by shard. */
+  List<FillRange> listRanges() {
+    return List.copyOf(rangesByShard.values());
+  }
+
+  /** Adds {@code range}, unless its shard already has one. */
+  void addRange(FillRange range) {
+    if (rangesByShard.putIfAbsent(range.shard(), range) == null) {
+      fetchesByShard.put(range.shard(), new DeltaFetch(epoch, range));
+      fillCount += range.fillCount();
+    }
+  }
+
+  /**
+   * Returns this, unless it has a range of {@code shard} other than {@code agreedRange}. A folded
+   * delta cannot be removed, so the result then lacks that range and fetches all others again.
+   */
+  PendingEpoch withoutDisputedRange(int shard, @Nullable FillRange agreedRange) {
+    FillRange range = rangesByShard.get(shard);
+    if (range == null || range.equals(agreedRange)) {
+      return this;
+    }
+    PendingEpoch replacement = new PendingEpoch(context, epoch);
+    rangesByShard.values().stream().filter(other -> other.shard() != shard).forEach(replacement::addRange);
+    return replacement;
+  }
+
+  boolean hasAllDeltas() {
+    return fetchesByShard.isEmpty();
+  }
+
+  void requestDeltas(long nowNs) {
+    for (DeltaFetch fetch : fetchesByShard.values()) {
+      fetch.sendRequestIfDue(context.links(), nowNs);
+    }
+  }
+
+  /** Folds a missing delta, if {@code source} has reported the expected range for it. */
+  void addDelta(SettlementLink source, int shard, byte[] nets) {
+    if (fetchesByShard.containsKey(shard)
+        && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
+      fetchesByShard.remove(shard);
+      buildRequested = false;
+      context
+          .nettingWorker()
+          .execute(
+              () -> {
+                chunks = null;
+                accumulator.addDelta(shard, nets);
+              });
+    }
+  }
+
+  /** Has the worker prepare the result of {@link #buildChunks} for the deltas so far. */
+  void prepareChunks() {
+    if (!buildRequested) {
+      buildRequested = true;
+      context.nettingWorker().execute(this::buildChunks);
+    }
+  }
+
+  /** Call on the netting worker. */
+  List<byte[]> buildChunks() {
+    if (chunks == null) {
+      chunks = accumulator.buildChunks(context.config().chunkBytes(), shardCount);
+    }
+    return chunks;
+  }
+}
