@@ -45,7 +45,7 @@ public final class DeltaNetter {
     for (int instrumentId = 0; instrumentId <= maxInstrumentId; instrumentId++) {
       if (endIndexes[instrumentId] > startIndex) {
         nets.writeVarInt(instrumentId);
- writeSection(positionTransfers, startIndex, endIndexes[instrumentId], SPLIT_POSITION);
+        writeSection(positionTransfers, startIndex, endIndexes[instrumentId], SPLIT_POSITION);
         startIndex = endIndexes[instrumentId];
       }
     }

@@ -26,8 +26,9 @@ import java.util.function.Supplier;
  * space. Owned by the ledger's event loop, which never touches a file.
  *
  * <p>Slices are packed into the blocks of a {@link BlockLog}. Only size and the close of a day end
- * a block, so the files are a pure function of the committed log; the unfinished block belongs to the
- * snapshot. The latest slices, including all that are not written yet, are also cached, unpacked.
+ * a block, so the files are a pure function of the committed log; the unfinished block belongs to
+ * the snapshot. The latest slices, including all that are not written yet, are also cached,
+ * unpacked.
  */
 public final class EpochStore {
   private static final int FIRM_BITS = 24;
@@ -78,7 +79,8 @@ public final class EpochStore {
       appendSlice(new StoredSlice(slice, nextChunk.getFirm()), storedChunks.get(index));
     }
     appendSlice(
-        new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0), storedChunks.getLast());
+        new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0),
+        storedChunks.getLast());
   }
 
   /** Makes the epochs after {@code closeEpoch} start a file, so that a day can be dropped whole. */
@@ -162,7 +164,8 @@ public final class EpochStore {
     openBlockStartsDay = reader.readBoolean();
     cacheStart = submittedEnd;
     writtenEnd = submittedEnd;
-    decodeBlock(reader.readByteArray()).forEach(stored -> appendSlice(stored, stored.slice().rows()));
+    decodeBlock(reader.readByteArray())
+        .forEach(stored -> appendSlice(stored, stored.slice().rows()));
   }
 
   /** Closes the files. Call on a worker once no write is queued. */

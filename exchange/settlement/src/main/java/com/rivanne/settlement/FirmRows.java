@@ -1,8 +1,8 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.cluster.ledger.Int128;
 
 /** The changes of one epoch in arrays, ordered by firm. Ranges of firms exclude their end. */
 final class FirmRows {

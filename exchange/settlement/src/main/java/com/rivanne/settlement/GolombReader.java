@@ -21,14 +21,34 @@ final class GolombReader {
   long readCode(int order) {
     long bits = peekBits();
     int zeroCount = Long.numberOfTrailingZeros(bits);
-    int suffixBitCount = zeroCount + order;
-    int bitCount = zeroCount + 1 + suffixBitCount;
+    int bitCount = 2 * zeroCount + 1 + order;
     if (bitCount > GolombWriter.MAX_CODE_BITS) {
       return readEscape();
     }
     bitOffset += bitCount;
-    long leadingBit = 1L << suffixBitCount;
-    return ((bits >>> (zeroCount + 1)) & (leadingBit - 1)) + leadingBit - (1L << order);
+    return decodeValue(bits, zeroCount, order);
+  }
+
+  /** Reads {@code pairCount} pairs of codes. The first of each pair must be below 2^31. */
+  void readPairs(
+      int firstOrder, int secondOrder, int[] firstValues, long[] secondValues, int pairCount) {
+    for (int index = 0; index < pairCount; index++) {
+      // Each code must wait for the length of the one before, so one load for both is faster.
+      long bits = peekBits();
+      int firstZeroCount = Long.numberOfTrailingZeros(bits);
+      int firstBitCount = 2 * firstZeroCount + 1 + firstOrder;
+      long secondBits = bits >>> firstBitCount;
+      int secondZeroCount = Long.numberOfTrailingZeros(secondBits);
+      int bitCount = firstBitCount + 2 * secondZeroCount + 1 + secondOrder;
+      if (bitCount <= GolombWriter.MAX_CODE_BITS) {
+        bitOffset += bitCount;
+        firstValues[index] = (int) decodeValue(bits, firstZeroCount, firstOrder);
+        secondValues[index] = decodeValue(secondBits, secondZeroCount, secondOrder);
+      } else {
+        firstValues[index] = (int) readCode(firstOrder);
+        secondValues[index] = readCode(secondOrder);
+      }
+    }
   }
 
   /** Reads a code whose value must be below {@code limit}. */
@@ -38,6 +58,11 @@ final class GolombReader {
       throw createException("a value below " + limit);
     }
     return (int) value;
+  }
+
+  private static long decodeValue(long bits, int zeroCount, int order) {
+    long leadingBit = 1L << (zeroCount + order);
+    return ((bits >>> (zeroCount + 1)) & (leadingBit - 1)) + leadingBit - (1L << order);
   }
 
   private long readEscape() {

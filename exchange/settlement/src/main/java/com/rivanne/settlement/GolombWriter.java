@@ -5,7 +5,8 @@ import java.util.Arrays;
 
 /**
  * Writes non-negative longs as exponential Golomb codes, lowest bit first. A code of order k takes
- * k + 1 bits for a value below 2^k, and two more for each doubling. {@link GolombReader} reads them.
+ * k + 1 bits for a value below 2^k, and two more for each doubling. {@link GolombReader} reads
+ * them.
  */
 final class GolombWriter {
   /** A longer code is replaced by this many zeros and the value's 64 bits. */
@@ -30,14 +31,25 @@ final class GolombWriter {
   }
 
   void writeCode(long value, int order) {
-    long biased = value + (1L << order);
-    int suffixBitCount = Long.SIZE - 1 - Long.numberOfLeadingZeros(biased);
-    int zeroCount = suffixBitCount - order;
-    int bitCount = zeroCount + 1 + suffixBitCount;
+    int bitCount = countCodeBits(value, order);
     if (bitCount <= MAX_CODE_BITS) {
-      writeBits((((biased ^ (1L << suffixBitCount)) << 1) | 1) << zeroCount, bitCount);
+      writeBits(encodeValue(value, order), bitCount);
     } else {
       writeEscape(value);
+    }
+  }
+
+  /** Writes the same bits as two calls of {@link #writeCode}, usually with one store. */
+  void writePair(long first, int firstOrder, long second, int secondOrder) {
+    int firstBitCount = countCodeBits(first, firstOrder);
+    int bitCount = firstBitCount + countCodeBits(second, secondOrder);
+    if (bitCount <= MAX_CODE_BITS) {
+      writeBits(
+          encodeValue(first, firstOrder) | (encodeValue(second, secondOrder) << firstBitCount),
+          bitCount);
+    } else {
+      writeCode(first, firstOrder);
+      writeCode(second, secondOrder);
     }
   }
 
@@ -50,6 +62,20 @@ final class GolombWriter {
     pendingBits = 0;
     pendingBitCount = 0;
     return written;
+  }
+
+  private static int countSuffixBits(long value, int order) {
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(value + (1L << order));
+  }
+
+  private static int countCodeBits(long value, int order) {
+    return 2 * countSuffixBits(value, order) + 1 - order;
+  }
+
+  private static long encodeValue(long value, int order) {
+    int suffixBitCount = countSuffixBits(value, order);
+    long suffix = value + (1L << order) - (1L << suffixBitCount);
+    return (2 * suffix + 1) << (suffixBitCount - order);
   }
 
   private void writeEscape(long value) {

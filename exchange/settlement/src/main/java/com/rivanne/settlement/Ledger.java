@@ -263,7 +263,8 @@ public final class Ledger {
       }
       hash = rows.computeHash(hash, close.fillRanges());
       EpochSummary summary = new EpochSummary(hash, close.fillRanges());
-      epochConsumer.accept(new SettledEpoch(settledEpoch, rows.getUnpackedChunks(), rows.getChunks(), summary));
+      epochConsumer.accept(
+          new SettledEpoch(settledEpoch, rows.getUnpackedChunks(), rows.getChunks(), summary));
     }
     calendar.settleThrough(settledEpoch, hash);
     return null;

@@ -47,7 +47,10 @@ public sealed interface LedgerEntry {
     };
   }
 
-  /** The {@link PackedRows} of the next firms of {@code epoch}, which take effect only with its {@link Close}. */
+  /**
+   * The {@link PackedRows} of the next firms of {@code epoch}, which take effect only with its
+   * {@link Close}.
+   */
   record Chunk(long epoch, byte[] rows) implements LedgerEntry {
     private static final int TYPE = 1;
 

@@ -23,11 +23,12 @@ final class NetsDigest {
         * (getAssetWeight(instrumentId) * quantity - CASH_WEIGHT * cash);
   }
 
-  static long digestRow(int firm, int asset, long changeLow) {
-    return getFirmWeight(firm) * getAssetWeight(asset) * changeLow;
+  /** The digest of a firm's rows is the sum of these values, times the firm's weight. */
+  static long weighChange(int asset, long changeLow) {
+    return getAssetWeight(asset) * changeLow;
   }
 
-  private static long getFirmWeight(int firm) {
+  static long getFirmWeight(int firm) {
     return BitMixer.mixBits(FIRM_SEED + firm) | 1;
   }
 

@@ -1,8 +1,10 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.cluster.ledger.Int128;
+import com.rivanne.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a chunk in the ledger's log and epoch store, which takes half the bytes of {@link
@@ -37,15 +39,23 @@ public final class PackedRows {
   private static final int MAX_SHARD_COUNT = 1 << 12;
 
   private final GolombReader codes;
+  private final int chunkBytes;
   private final int shardCount;
   private final int slotCount;
   private final int[] cashOrders = new int[CLASS_COUNT];
   private final int[] keyOrders = new int[CLASS_COUNT];
   private final int[] changeOrders = new int[CLASS_COUNT];
   private final ByteWriter positions = new ByteWriter();
+  // The current group.
+  private long cash;
+  private int positionCount;
+  private int[] keyGaps = new int[0];
+  private int[] instrumentIds = new int[0];
+  private long[] zigzagChanges = new long[0];
 
   private PackedRows(byte[] chunk) {
     codes = new GolombReader(chunk);
+    chunkBytes = chunk.length;
     codes.readBits(Byte.SIZE);
     shardCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_SHARD_COUNT);
     slotCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_COUNT);
@@ -64,12 +74,16 @@ public final class PackedRows {
 
   /** As {@link #unpackRows(byte[])}, but may omit firms outside the inclusive range. */
   static byte[] unpackRows(byte[] chunk, int firstFirm, int lastFirm) {
-    if (chunk.length == 0 || chunk[0] != MARKER) {
-      return chunk;
+    return isPacked(chunk) ? new PackedRows(chunk).unpackGroups(firstFirm, lastFirm, null) : chunk;
+  }
+
+  /** As {@link #unpackRows(byte[])}, and adds the rows to {@code sums}. */
+  static byte[] unpackAndSumRows(byte[] chunk, RowSums sums) {
+    if (isPacked(chunk)) {
+      return new PackedRows(chunk).unpackGroups(0, Integer.MAX_VALUE, sums);
     }
-    ByteWriter rows = new ByteWriter(firstFirm == lastFirm ? 0 : 5 * chunk.length / 2);
-    new PackedRows(chunk).unpackGroups(firstFirm, lastFirm, rows);
-    return rows.toByteArray();
+    sums.addRows(chunk);
+    return chunk;
   }
 
   static int getSizeClass(int positionCount) {
@@ -80,48 +94,61 @@ public final class PackedRows {
     return codes.readCodeBelow(HEADER_ORDER, MAX_ORDER + 1);
   }
 
-  private void unpackGroups(int firstFirm, int lastFirm, ByteWriter rows) {
+  private static boolean isPacked(byte[] chunk) {
+    return chunk.length > 0 && chunk[0] == MARKER;
+  }
+
+  private byte[] unpackGroups(int firstFirm, int lastFirm, @Nullable RowSums sums) {
+    ByteWriter rows = new ByteWriter(firstFirm == lastFirm ? 0 : 2 * chunkBytes);
     int firmOrder = readOrder();
     int firm = 0;
     for (long remaining = codes.readCode(HEADER_ORDER); remaining > 0; remaining--) {
       firm += 1 + codes.readCodeBelow(firmOrder, EpochStore.MAX_FIRM - firm);
       if (firm > lastFirm) {
-        return;
+        break;
       }
-      int positionCount = codes.readCodeBelow(POSITION_COUNT_ORDER, MAX_COUNT);
-      long cashCode = codes.readCode(cashOrders[getSizeClass(positionCount)]);
-      if (firm < firstFirm) {
-        skipPositions(positionCount);
-      } else {
-        unpackPositions(positionCount);
-        long cash = Zigzag.decodeValue(cashCode >>> 1) * (1 + (cashCode & 1) * (UNITS_PER_CENT - 1));
-        NetsWriter.writeGroupHeader(
-            rows, firm, Int128.extendSign(cash), cash, positions.getLength());
-        rows.writeBytes(positions);
+      readGroup();
+      if (firm >= firstFirm) {
+        writeGroup(firm, rows);
+      }
+      if (sums != null) {
+        sums.addGroup(firm, cash, instrumentIds, zigzagChanges, positionCount);
       }
     }
+    return rows.toByteArray();
   }
 
-  private void skipPositions(int positionCount) {
+  private void readGroup() {
+    positionCount = codes.readCodeBelow(POSITION_COUNT_ORDER, MAX_COUNT);
     int sizeClass = getSizeClass(positionCount);
-    for (int index = 0; index < positionCount; index++) {
-      codes.readCode(keyOrders[sizeClass]);
-      codes.readCode(changeOrders[sizeClass]);
+    long cashCode = codes.readCode(cashOrders[sizeClass]);
+    cash = Zigzag.decodeValue(cashCode >>> 1) * (1 + (cashCode & 1) * (UNITS_PER_CENT - 1));
+    if (positionCount > keyGaps.length) {
+      keyGaps = new int[2 * positionCount];
+      instrumentIds = new int[keyGaps.length];
+      zigzagChanges = new long[keyGaps.length];
     }
+    codes.readPairs(
+        keyOrders[sizeClass], changeOrders[sizeClass], keyGaps, zigzagChanges, positionCount);
   }
 
-  private void unpackPositions(int positionCount) {
-    int keyOrder = keyOrders[getSizeClass(positionCount)];
-    int changeOrder = changeOrders[getSizeClass(positionCount)];
+  /** Also fills {@link #instrumentIds}. */
+  private void writeGroup(int firm, ByteWriter rows) {
     int keyCount = shardCount * slotCount;
     int key = -1;
     positions.clear();
     for (int index = 0; index < positionCount; index++) {
-      key += 1 + codes.readCodeBelow(keyOrder, keyCount);
+      if (Integer.compareUnsigned(keyGaps[index], keyCount) >= 0) {
+        throw new MalformedDataException(
+            "a gap of firm " + firm + " exceeds " + keyCount + " keys");
+      }
+      key += 1 + keyGaps[index];
       key -= key >= keyCount ? keyCount : 0;
       int shard = key / slotCount;
-      int instrumentId = (key - shard * slotCount) * shardCount + shard;
-      NetsWriter.writeZigzagPosition(positions, instrumentId, codes.readCode(changeOrder));
+      instrumentIds[index] = (key - shard * slotCount) * shardCount + shard;
+      NetsWriter.writeZigzagPosition(positions, instrumentIds[index], zigzagChanges[index]);
     }
+    NetsWriter.writeGroupHeader(rows, firm, Int128.extendSign(cash), cash, positions.getLength());
+    rows.writeBytes(positions);
   }
 }

@@ -89,8 +89,8 @@ final class RowPacker {
     int endIndex = rows.getStartIndex(firm + 1);
     for (int index = rows.getStartIndex(firm); index < endIndex; index++) {
       int key = getKey(index);
-      codes.writeCode(computeKeyGap(previousKey, key), keyOrder);
-      codes.writeCode(rows.getZigzagChange(index), changeOrder);
+      codes.writePair(
+          computeKeyGap(previousKey, key), keyOrder, rows.getZigzagChange(index), changeOrder);
       previousKey = key;
     }
   }

@@ -9,7 +9,8 @@ import java.util.List;
  * @param chunks its rows by firm; none if all fills cancel out
  * @param storedChunks the same chunks as they were logged; see {@link PackedRows}
  */
-public record SettledEpoch(long epoch, List<byte[]> chunks, List<byte[]> storedChunks, EpochSummary summary) {
+public record SettledEpoch(
+    long epoch, List<byte[]> chunks, List<byte[]> storedChunks, EpochSummary summary) {
   /** Creates an epoch that is stored unpacked. */
   SettledEpoch(long epoch, List<byte[]> chunks, EpochSummary summary) {
     this(epoch, chunks, chunks, summary);

@@ -11,6 +11,7 @@ import com.rivanne.codec.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +19,12 @@ import org.jspecify.annotations.Nullable;
  * summed and hashed when it is added, so closing a large epoch does not stall the event loop.
  */
 final class StagedEpoch {
-  private static final int MAX_INSTRUMENT_ID = 0xFFFF;
-
   private final long term;
   private final long epoch;
   private final List<byte[]> chunks = new ArrayList<>();
   private final List<byte[]> unpackedChunks = new ArrayList<>();
-  private final Int128Sums sumsByAsset = new Int128Sums();
+  private final RowSums sums = new RowSums();
   private final MessageDigest rowsHash = Sha256.createDigest();
-  private long digest;
-  private int lastFirm;
   private @Nullable String encodingError;
 
   StagedEpoch(long term, long epoch) {
@@ -54,10 +51,12 @@ final class StagedEpoch {
   void addChunk(byte[] chunk) {
     chunks.add(chunk);
     try {
-      byte[] rows = PackedRows.unpackRows(chunk);
+      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums);
+      if (rows.length == 0) {
+        throw new MalformedDataException("it has no rows");
+      }
       unpackedChunks.add(rows);
       rowsHash.update(rows);
-      sumRows(rows);
     } catch (MalformedDataException exception) {
       encodingError = "chunk " + (chunks.size() - 1) + " is malformed: " + exception.getMessage();
     }
@@ -71,13 +70,12 @@ final class StagedEpoch {
     if (chunks.size() != close.chunkCount()) {
       return chunks.size() + " chunks are staged, expected " + close.chunkCount();
     }
-    for (int index = 0; index < sumsByAsset.getCapacity(); index++) {
-      if (!sumsByAsset.isZero(index)) {
-        int asset = index + NetsReader.CASH;
-        return (asset == NetsReader.CASH ? "cash" : "instrument " + asset)
-            + " does not sum to zero";
-      }
+    OptionalInt asset = sums.findUnbalancedAsset();
+    if (asset.isPresent()) {
+      return (asset.getAsInt() == NetsReader.CASH ? "cash" : "instrument " + asset.getAsInt())
+          + " does not sum to zero";
     }
+    long digest = sums.getDigest();
     long expectedDigest = close.fillRanges().stream().mapToLong(FillRange::digest).sum();
     return digest == expectedDigest
         ? null
@@ -92,28 +90,5 @@ final class StagedEpoch {
     input.writeBytes(rowsHash.digest());
     ListCodec.writeList(input, fillRanges, FillRange::writeTo);
     return EpochHash.readFrom(new ByteReader(Sha256.createDigest().digest(input.toByteArray())));
-  }
-
-  private void sumRows(byte[] rows) {
-    if (rows.length == 0) {
-      throw new MalformedDataException("it has no rows");
-    }
-    NetsReader reader = new NetsReader().wrap(rows);
-    while (reader.nextFirm()) {
-      int firm = reader.getFirm();
-      if (firm <= lastFirm || firm > EpochStore.MAX_FIRM) {
-        throw new MalformedDataException("firm " + firm + " cannot follow firm " + lastFirm);
-      }
-      lastFirm = firm;
-      while (reader.nextRow()) {
-        int asset = reader.getAsset();
-        if (asset > MAX_INSTRUMENT_ID) {
-          throw new MalformedDataException("instrument " + asset + " exceeds " + MAX_INSTRUMENT_ID);
-        }
-        sumsByAsset.addValue(
-            asset - NetsReader.CASH, reader.getChangeHigh(), reader.getChangeLow());
-        digest += NetsDigest.digestRow(firm, asset, reader.getChangeLow());
-      }
-    }
   }
 }

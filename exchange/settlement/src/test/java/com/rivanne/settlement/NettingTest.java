@@ -52,9 +52,13 @@ class NettingTest {
     accumulator.addDelta(0, new DeltaNetter().computeNets(epochs.findDelta(1)));
     Map<TestVenue.RowKey, BigInteger> nets = new HashMap<>();
 
-    accumulator.buildChunks(1024, 1).forEach(chunk -> TestVenue.collectRows(1, PackedRows.unpackRows(chunk), nets));
+    accumulator
+        .buildChunks(1024, 1)
+        .forEach(chunk -> TestVenue.collectRows(1, PackedRows.unpackRows(chunk), nets));
 
-    assertThat(nets).hasSize(4).containsEntry(new TestVenue.RowKey(1, 1, 0), BigInteger.TEN.pow(19));
+    assertThat(nets)
+        .hasSize(4)
+        .containsEntry(new TestVenue.RowKey(1, 1, 0), BigInteger.TEN.pow(19));
   }
 
   @Test
@@ -114,7 +118,8 @@ class NettingTest {
   @Test
   void shouldRefuseSecondDeltaOfOneShard() {
     EpochAccumulator accumulator = new EpochAccumulator();
-    byte[] nets = new DeltaNetter().computeNets(new ShardDelta(1, 0, 0, FillTotals.NONE, new ByteWriter()));
+    byte[] nets =
+        new DeltaNetter().computeNets(new ShardDelta(1, 0, 0, FillTotals.NONE, new ByteWriter()));
     accumulator.addDelta(3, nets);
 
     assertThatThrownBy(() -> accumulator.addDelta(3, nets))

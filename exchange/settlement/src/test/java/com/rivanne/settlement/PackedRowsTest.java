@@ -54,7 +54,8 @@ class PackedRowsTest {
 
     byte[] rows = PackedRows.unpackRows(accumulator.buildChunks(1 << 20, 7).getFirst());
 
-    assertThat(rows).isEqualTo(PackedRows.unpackRows(accumulator.buildChunks(1 << 20, 1).getFirst()));
+    assertThat(rows)
+        .isEqualTo(PackedRows.unpackRows(accumulator.buildChunks(1 << 20, 1).getFirst()));
     assertThat(collectRows(rows)).hasSize(202);
   }
 

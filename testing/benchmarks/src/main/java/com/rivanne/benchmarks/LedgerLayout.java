@@ -54,7 +54,8 @@ final class LedgerLayout implements LedgerStore.Workers, AutoCloseable {
         () -> {
           EpochAccumulator accumulator = new EpochAccumulator();
           deltas.forEach(delta -> accumulator.addDelta(delta.range().shard(), delta.rows()));
-          chunks.addAll(accumulator.buildChunks(config.chunkBytes(), LedgerLayoutComparison.SHARD_COUNT));
+          chunks.addAll(
+              accumulator.buildChunks(config.chunkBytes(), LedgerLayoutComparison.SHARD_COUNT));
         });
     long number = ledger.getSettledEpoch() + 1;
     applyTime.measureTask(

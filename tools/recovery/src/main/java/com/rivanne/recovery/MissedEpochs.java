@@ -116,7 +116,8 @@ final class MissedEpochs {
         accumulator.addDelta(range.shard(), netter.computeNets(delta));
       }
     }
-    return new Epoch(epoch, accumulator.buildChunks(LedgerConfig.DEFAULT.chunkBytes(), shards.size()), ranges);
+    return new Epoch(
+        epoch, accumulator.buildChunks(LedgerConfig.DEFAULT.chunkBytes(), shards.size()), ranges);
   }
 
   /** The fills of one shard between two totals. */

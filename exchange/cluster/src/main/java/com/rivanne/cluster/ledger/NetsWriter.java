@@ -33,7 +33,8 @@ public final class NetsWriter {
   }
 
   /** Writes a position whose change fits 64 bits, and is already in zigzag encoding. */
-  public static void writeZigzagPosition(ByteWriter positions, int instrumentId, long zigzagChange) {
+  public static void writeZigzagPosition(
+      ByteWriter positions, int instrumentId, long zigzagChange) {
     positions.writeVarLongPair(instrumentId, zigzagChange);
   }
 

@@ -51,7 +51,8 @@ final class DeltaCollector {
     Map<Long, FillRange> rangesByEpoch = historiesByShard.get(shard).mergeReport(shard, agreed);
     pendingEpochs
         .subMap(previousEpoch, false, getSealedEpoch(shard), true)
-        .replaceAll((epoch, pending) -> pending.withoutDisputedRange(shard, rangesByEpoch.get(epoch)));
+        .replaceAll(
+            (epoch, pending) -> pending.withoutDisputedRange(shard, rangesByEpoch.get(epoch)));
     rangesByEpoch.forEach(this::addRange);
   }
 

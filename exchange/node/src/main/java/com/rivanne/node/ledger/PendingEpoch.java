@@ -57,7 +57,9 @@ final class PendingEpoch {
       return this;
     }
     PendingEpoch replacement = new PendingEpoch(context, epoch);
-    rangesByShard.values().stream().filter(other -> other.shard() != shard).forEach(replacement::addRange);
+    rangesByShard.values().stream()
+        .filter(other -> other.shard() != shard)
+        .forEach(replacement::addRange);
     return replacement;
   }
 

@@ -1,0 +1,71 @@
+package com.rivanne.settlement;
+
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.codec.MalformedDataException;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/** The sums by asset and the {@link NetsDigest} of an epoch's rows, whose firms must ascend. */
+final class RowSums {
+  private static final int MAX_INSTRUMENT_ID = 0xFFFF;
+
+  private final Int128Sums sumsByAsset = new Int128Sums();
+  private long digest;
+  private int firm;
+
+  long getDigest() {
+    return digest;
+  }
+
+  /** Returns the first asset whose sum is not zero. */
+  OptionalInt findUnbalancedAsset() {
+    return IntStream.range(0, sumsByAsset.getCapacity())
+        .filter(index -> !sumsByAsset.isZero(index))
+        .map(index -> index + NetsReader.CASH)
+        .findFirst();
+  }
+
+  /** Adds unpacked rows. */
+  void addRows(byte[] rows) {
+    NetsReader reader = new NetsReader().wrap(rows);
+    while (reader.nextFirm()) {
+      startFirm(reader.getFirm());
+      while (reader.nextRow()) {
+        int asset = checkAsset(reader.getAsset());
+        sumsByAsset.addValue(
+            asset - NetsReader.CASH, reader.getChangeHigh(), reader.getChangeLow());
+        digest +=
+            NetsDigest.getFirmWeight(firm) * NetsDigest.weighChange(asset, reader.getChangeLow());
+      }
+    }
+  }
+
+  /** Adds the rows of {@code newFirm}: its cash, and the first {@code positionCount} elements. */
+  void addGroup(
+      int newFirm, long cash, int[] instrumentIds, long[] zigzagChanges, int positionCount) {
+    startFirm(newFirm);
+    sumsByAsset.addValue(0, cash);
+    long weighedSum = NetsDigest.weighChange(NetsReader.CASH, cash);
+    for (int index = 0; index < positionCount; index++) {
+      int asset = checkAsset(instrumentIds[index]);
+      long change = Zigzag.decodeValue(zigzagChanges[index]);
+      sumsByAsset.addValue(asset - NetsReader.CASH, change);
+      weighedSum += NetsDigest.weighChange(asset, change);
+    }
+    digest += NetsDigest.getFirmWeight(firm) * weighedSum;
+  }
+
+  private void startFirm(int newFirm) {
+    if (newFirm <= firm || newFirm > EpochStore.MAX_FIRM) {
+      throw new MalformedDataException("firm " + newFirm + " cannot follow firm " + firm);
+    }
+    firm = newFirm;
+  }
+
+  private static int checkAsset(int asset) {
+    if (asset > MAX_INSTRUMENT_ID) {
+      throw new MalformedDataException("instrument " + asset + " exceeds " + MAX_INSTRUMENT_ID);
+    }
+    return asset;
+  }
+}
