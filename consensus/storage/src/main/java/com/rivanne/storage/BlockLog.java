@@ -1,7 +1,9 @@
 package com.rivanne.storage;
 
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.BlockSegment.IndexEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +29,9 @@ public final class BlockLog implements AutoCloseable {
   public static final int DEFAULT_MAX_FILE_BYTES = 64 << 20;
 
   private static final int MAX_READ_SURPLUS = 256;
+  private static final int MAX_WRITE_BYTES = PacedAppender.WRITE_BACK_BYTES;
+  private static final ThreadLocal<ByteWriter> JOINED_PAYLOADS =
+      ThreadLocal.withInitial(ByteWriter::new);
 
   private final Directory directory;
   private final String name;
@@ -89,21 +94,33 @@ public final class BlockLog implements AutoCloseable {
 
   /** Appends a block, which is durable after the next {@link #syncFiles}. */
   public void appendBlock(long key, byte[] source, int offset, int length) {
-    if (key <= lastKey) {
-      throw new IllegalArgumentException("key " + key + " must exceed last key " + lastKey);
+    appendToFile(key, source, offset, new int[] {length});
+  }
+
+  /**
+   * Appends blocks with consecutive keys as {@link #appendBlock} does, in fewer writes.
+   *
+   * @param startsFile whether the first is appended as {@link #appendBlockToNewFile} does
+   */
+  public void appendBlocks(long firstKey, List<byte[]> payloads, boolean startsFile) {
+    int[] lengths = payloads.stream().mapToInt(payload -> payload.length).toArray();
+    int start = 0;
+    if (startsFile) {
+      appendBlockToNewFile(firstKey, payloads.get(start++));
     }
-    UnsyncedFiles files = openFilesForAppend(key);
-    BlockSegment segment = getLastSegment();
-    int checksum = Checksums.computeChecksum(source, offset, length);
-    files.data().appendBytes(source, offset, length);
-    // A log that is read more often than written would only fetch its evicted pages again.
-    if (readSurplus.updateAndGet(surplus -> Math.max(surplus - 1, 0)) == 0) {
-      files.data().evictOldBytes(length);
+    while (start < lengths.length) {
+      long fileRoom = maxFileBytes - getAppendPosition();
+      int byteCount = lengths[start];
+      int end = start + 1;
+      while (end < lengths.length && byteCount < Math.min(fileRoom, MAX_WRITE_BYTES)) {
+        byteCount += lengths[end++];
+      }
+      ByteWriter bytes = JOINED_PAYLOADS.get();
+      bytes.clear();
+      payloads.subList(start, end).forEach(bytes::writeBytes);
+      appendToFile(firstKey + start, bytes.getArray(), 0, Arrays.copyOfRange(lengths, start, end));
+      start = end;
     }
-    var entry = new IndexEntry(key, Math.toIntExact(segment.dataLength()), length, checksum);
-    entry.writeTo(files.index(), segment.blockCount());
-    publishSegment(segment.withLastEntry(segment.blockCount(), entry));
-    lastKey = key;
   }
 
   /**
@@ -170,6 +187,43 @@ public final class BlockLog implements AutoCloseable {
     closeUnsyncedFiles();
   }
 
+  /** Appends adjacent payloads of {@code source}, which all belong to one file. */
+  private void appendToFile(long firstKey, byte[] source, int offset, int[] lengths) {
+    if (firstKey <= lastKey) {
+      throw new IllegalArgumentException("key " + firstKey + " must exceed last key " + lastKey);
+    }
+    UnsyncedFiles files = openFilesForAppend(firstKey);
+    BlockSegment segment = getLastSegment();
+    long indexPosition = segment.getIndexLength();
+    ByteWriter entries = new ByteWriter(lengths.length * BlockSegment.INDEX_ENTRY_BYTES);
+    int byteCount = 0;
+    for (int index = 0; index < lengths.length; index++) {
+      int checksum = Checksums.computeChecksum(source, offset + byteCount, lengths[index]);
+      int position = Math.toIntExact(segment.dataLength());
+      var entry = new IndexEntry(firstKey + index, position, lengths[index], checksum);
+      entry.writeTo(entries);
+      segment = segment.withLastEntry(segment.blockCount(), entry);
+      byteCount += lengths[index];
+    }
+    files.data().appendBytes(source, offset, byteCount);
+    // A log that is read more often than written would only fetch its evicted pages again.
+    if (readSurplus.updateAndGet(surplus -> Math.max(surplus - lengths.length, 0)) == 0) {
+      files.data().evictOldBytes(byteCount);
+    }
+    files.index().write(indexPosition, entries.getArray(), 0, entries.getLength());
+    publishSegment(segment);
+    lastKey = segment.lastKey();
+  }
+
+  private boolean needsNewFile() {
+    return segmentsByFirstKey.isEmpty() || getLastSegment().dataLength() >= maxFileBytes;
+  }
+
+  /** Returns the position of the next block in its data file. */
+  private long getAppendPosition() {
+    return needsNewFile() ? FileFormat.HEADER_BYTES : getLastSegment().dataLength();
+  }
+
   private void closeUnsyncedFiles() {
     if (unsyncedFiles != null) {
       unsyncedFiles.data().close();
@@ -198,7 +252,7 @@ public final class BlockLog implements AutoCloseable {
   }
 
   private UnsyncedFiles openFilesForAppend(long key) {
-    if (segmentsByFirstKey.isEmpty() || getLastSegment().dataLength() >= maxFileBytes) {
+    if (needsNewFile()) {
       syncLastSegment();
       createSegment(key);
     }

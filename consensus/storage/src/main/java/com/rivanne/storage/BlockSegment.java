@@ -70,15 +70,14 @@ record BlockSegment(String baseName, long firstKey, long lastKey, int blockCount
       return (long) position + length;
     }
 
-    void writeTo(StorageFile indexFile, int blockIndex) {
-      ByteWriter writer = new ByteWriter(INDEX_ENTRY_BYTES);
+    void writeTo(ByteWriter writer) {
+      int offset = writer.getLength();
       writer.writeLong(key);
       writer.writeInt(position);
       writer.writeInt(length);
       writer.writeInt(checksum);
-      Checksums.appendChecksum(writer);
-      indexFile.write(
-          (long) blockIndex * INDEX_ENTRY_BYTES, writer.getArray(), 0, INDEX_ENTRY_BYTES);
+      writer.writeInt(
+          Checksums.computeChecksum(writer.getArray(), offset, writer.getLength() - offset));
     }
   }
 }

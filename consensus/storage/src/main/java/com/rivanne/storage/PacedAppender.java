@@ -1,9 +1,9 @@
 package com.rivanne.storage;
 
 /**
- * Appends bulk data to a file and writes it back after every {@link #WRITE_BACK_BYTES}, so that a
- * sync of the write-ahead log never queues behind one large write. Only {@link #sync} makes the
- * data durable, and reports a failed write-back. Not thread-safe.
+ * Appends bulk data to a file and writes it back at each multiple of {@link #WRITE_BACK_BYTES}, so
+ * that a sync of the write-ahead log never queues behind one large write. Only {@link #sync} makes
+ * the data durable, and reports a failed write-back. Not thread-safe.
  */
 public final class PacedAppender implements AutoCloseable {
   // The replicas of a group fill their files in step, so on a shared disk they all write at once.
@@ -14,7 +14,6 @@ public final class PacedAppender implements AutoCloseable {
 
   private final StorageFile file;
   private long length;
-  private int dirtyBytes;
 
   /** Takes ownership of {@code file} and appends at its end. */
   public PacedAppender(StorageFile file) {
@@ -29,21 +28,20 @@ public final class PacedAppender implements AutoCloseable {
   public void appendBytes(byte[] source, int offset, int byteCount) {
     int writtenBytes = 0;
     while (writtenBytes < byteCount) {
-      int chunkBytes = Math.min(byteCount - writtenBytes, WRITE_BACK_BYTES - dirtyBytes);
+      // An aligned write-back leaves no partial page, which the next one would write again.
+      int bytesToWriteBack = WRITE_BACK_BYTES - (int) (length % WRITE_BACK_BYTES);
+      int chunkBytes = Math.min(byteCount - writtenBytes, bytesToWriteBack);
       file.write(length, source, offset + writtenBytes, chunkBytes);
       length += chunkBytes;
       writtenBytes += chunkBytes;
-      dirtyBytes += chunkBytes;
-      if (dirtyBytes == WRITE_BACK_BYTES) {
+      if (chunkBytes == bytesToWriteBack) {
         file.writeBack();
-        dirtyBytes = 0;
       }
     }
   }
 
   public void sync() {
     file.sync();
-    dirtyBytes = 0;
   }
 
   /** Call after an append of {@code appendedBytes}, to keep only the file's tail in memory. */

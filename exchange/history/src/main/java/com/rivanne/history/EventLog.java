@@ -126,15 +126,7 @@ final class EventLog {
     boolean startsFile = firstBlock == fileStartBlockNumber;
     workers.runTask(
         workers.writer,
-        () -> {
-          for (int index = 0; index < payloads.size(); index++) {
-            if (index == 0 && startsFile) {
-              blockLog.appendBlockToNewFile(firstBlock, payloads.getFirst());
-            } else {
-              blockLog.appendBlock(firstBlock + index, payloads.get(index));
-            }
-          }
-        },
+        () -> blockLog.appendBlocks(firstBlock, payloads, startsFile),
         () -> onBlocksWritten(endBlock));
   }
 

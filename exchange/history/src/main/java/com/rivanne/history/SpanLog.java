@@ -90,13 +90,7 @@ final class SpanLog {
 
   private void writeSpan(Span span, long dayFirstKey) {
     long key = getFirstKey(span.firstBlock());
-    for (byte[] page : span.pages()) {
-      if (key == dayFirstKey) {
-        blockLog.appendBlockToNewFile(key++, page);
-      } else {
-        blockLog.appendBlock(key++, page);
-      }
-    }
+    blockLog.appendBlocks(key, span.pages(), /* startsFile= */ key == dayFirstKey);
   }
 
   /** The spans that were complete at its capture. Any thread may read them. */

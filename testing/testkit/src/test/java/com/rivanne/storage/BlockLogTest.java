@@ -68,6 +68,29 @@ class BlockLogTest {
   }
 
   @Test
+  void shouldWriteTheSameFilesForBatchesOfAnySize() {
+    MemoryDisk otherDisk = new MemoryDisk(2);
+    BlockLog batchedLog = openLog(otherDisk.getRoot());
+    long key = 0;
+    for (int batchSize = 1; batchSize <= 30; batchSize++) {
+      boolean startsFile = batchSize % 7 == 0;
+      List<byte[]> payloads = new ArrayList<>();
+      for (; payloads.size() < batchSize; key++) {
+        if (startsFile && payloads.isEmpty()) {
+          log.appendBlockToNewFile(key, createPayload(key));
+        } else {
+          log.appendBlock(key, createPayload(key));
+        }
+        payloads.add(createPayload(key));
+      }
+      batchedLog.appendBlocks(key - batchSize, payloads, startsFile);
+    }
+
+    assertThat(batchedLog.syncFiles()).hasSizeGreaterThan(60).isEqualTo(log.syncFiles());
+    assertThat(otherDisk.captureImage()).usingRecursiveComparison().isEqualTo(disk.captureImage());
+  }
+
+  @Test
   void shouldNameTheFileOfEveryBitFlip() {
     for (long key = 0; key < 20; key++) {
       log.appendBlock(key, createPayload(key));
