@@ -146,12 +146,22 @@ public final class OrderRequest {
 
   /** Returns {@link #hasOriginalId} as 0 or 1, without a branch. */
   public int countOriginalIds() {
+    return countOriginalIds(attributes);
+  }
+
+  /** As above, for the output of {@link #getAttributes}. Ignores higher bits. */
+  public static int countOriginalIds(int attributes) {
     // Only the codes of a cancel and a replace have two different bits.
     return (attributes ^ (attributes >> 1)) & 1;
   }
 
   /** Returns {@link #hasTerms} as 0 or 1, without a branch. */
   public int countTerms() {
+    return countTerms(attributes);
+  }
+
+  /** As above, for the output of {@link #getAttributes}. Ignores higher bits. */
+  public static int countTerms(int attributes) {
     return ~attributes & 1;
   }
 

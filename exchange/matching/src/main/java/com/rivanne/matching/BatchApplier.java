@@ -1,21 +1,27 @@
 package com.rivanne.matching;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.BookPreloader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the entries of requests, one window of records at a time, and resumes a suspended one.
  * Owned by the shard's event loop.
  */
 final class BatchApplier {
+  private static final int NOT_SUSPENDED = -1;
+
   private final ShardComponents shard;
   private final ShardHistory history;
   private final BookPreloader bookPreloader;
   private final RequestAdmission currentAdmission;
   private final LegacyRequestAdmission legacyAdmission;
-  // The offset of the request at which the current entry is suspended, or 0.
-  private int resumeOffset;
+  // The offset of the request at which the current entry is suspended, or NOT_SUSPENDED.
+  private int resumeOffset = NOT_SUSPENDED;
+  // A row can be read only once, so a suspended entry of rows continues from these records.
+  private @Nullable ByteReader remainingRecords;
 
   BatchApplier(ShardComponents shard, RequestAdmission admission, BookPreloader bookPreloader) {
     this.shard = shard;
@@ -26,7 +32,7 @@ final class BatchApplier {
   }
 
   void requireNoSuspendedEntry() {
-    if (resumeOffset != 0) {
+    if (resumeOffset != NOT_SUSPENDED) {
       throw new IllegalStateException("an entry is suspended at offset " + resumeOffset);
     }
   }
@@ -37,7 +43,11 @@ final class BatchApplier {
    * @param verdicts empty unless the entry has verdicts
    */
   boolean applyBatch(
-      ByteReader entry, ByteReader verdicts, RecordWindow window, ResultListener results) {
+      ByteReader entry,
+      boolean hasRows,
+      ByteReader verdicts,
+      RecordWindow window,
+      ResultListener results) {
     Admission admission =
         shard.getRules().hasLegacyAdmission() ? legacyAdmission : currentAdmission;
     admission.startBatch(entry.readByte());
@@ -47,25 +57,76 @@ final class BatchApplier {
     if (fillEpoch > shard.epochs.getOpenEpoch() && !shard.days.sealEpochs(fillEpoch - 1, 0)) {
       return false;
     }
-    if (resumeOffset != 0) {
-      entry.skipBytes(resumeOffset - entry.getPosition());
-    } else if (verdicts.hasRemaining()) {
+    boolean resumed = resumeOffset != NOT_SUSPENDED;
+    if (!resumed && verdicts.hasRemaining()) {
       history.startVerdicts(verdicts);
     }
-    while (window.readRecords(entry)) {
-      shard.streams.preloadStreams(window);
-      history.preloadRequests(window.getRequests(), window.getCount());
-      bookPreloader.preloadRequests(window.getRequests(), window.getCount());
-      for (int position = 0; position < window.getCount(); position++) {
-        if (!admission.applyRequest(window.getRecord(position), results)) {
-          resumeOffset = window.getOffset(position);
-          return false;
-        }
-        history.finishRequest(window.getRequests()[position]);
-      }
+    ByteReader records = remainingRecords == null ? entry : remainingRecords;
+    boolean finished =
+        (hasRows && !resumed)
+            ? applyRows(entry, admission, window, results)
+            : applyRecords(records, admission, window, results);
+    if (!finished) {
+      return false;
     }
     history.finishEntry();
-    resumeOffset = 0;
+    resumeOffset = NOT_SUSPENDED;
+    remainingRecords = null;
     return true;
+  }
+
+  private boolean applyRows(
+      ByteReader entry, Admission admission, RecordWindow window, ResultListener results) {
+    window.startRows(entry);
+    while (window.readRows(entry, shard.aliases)) {
+      int appliedCount = applyWindow(admission, window, results);
+      if (appliedCount < window.getCount()) {
+        saveRemainingRows(entry, window, appliedCount);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void saveRemainingRows(ByteReader entry, RecordWindow window, int appliedCount) {
+    ByteWriter records = new ByteWriter();
+    int firstIndex = appliedCount;
+    do {
+      for (int index = firstIndex; index < window.getCount(); index++) {
+        window.getRecord(index).writeTo(records);
+      }
+      firstIndex = 0;
+    } while (window.readRows(entry, shard.aliases));
+    remainingRecords = new ByteReader(records.getArray(), 0, records.getLength());
+    resumeOffset = 0;
+  }
+
+  private boolean applyRecords(
+      ByteReader records, Admission admission, RecordWindow window, ResultListener results) {
+    if (resumeOffset != NOT_SUSPENDED) {
+      records.setPosition(resumeOffset);
+    }
+    while (window.readRecords(records)) {
+      int appliedCount = applyWindow(admission, window, results);
+      if (appliedCount < window.getCount()) {
+        resumeOffset = window.getOffset(appliedCount);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the number of requests before the first that suspends the entry. */
+  private int applyWindow(Admission admission, RecordWindow window, ResultListener results) {
+    shard.streams.preloadStreams(window);
+    history.preloadRequests(window.getRequests(), window.getCount());
+    bookPreloader.preloadRequests(window.getRequests(), window.getCount());
+    for (int position = 0; position < window.getCount(); position++) {
+      if (!admission.applyRequest(window.getRecord(position), results)) {
+        return position;
+      }
+      history.finishRequest(window.getRequests()[position]);
+    }
+    return window.getCount();
   }
 }

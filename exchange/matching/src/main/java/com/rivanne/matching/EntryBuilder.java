@@ -1,6 +1,5 @@
 package com.rivanne.matching;
 
-import com.rivanne.cluster.shard.RecordPacker;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -11,6 +10,7 @@ import com.rivanne.history.VerdictWriter;
 import com.rivanne.matching.RequestFilter.Decision;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.matching.entry.RequestRowWriter;
 import com.rivanne.protocol.OrderRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -25,31 +25,34 @@ public final class EntryBuilder {
   private final BookPreloader bookPreloader;
   private final RecordWindow window;
   private final VerdictWriter verdicts;
-  private final RecordPacker packer = new RecordPacker();
+  private final RequestRowWriter rows;
   private final ByteWriter takenEntry = new ByteWriter();
   private final ShardComponents shard;
   private int windowEndOffset;
+  private int recordByteCount;
 
   EntryBuilder(
       ShardComponents shard,
       BookPreloader bookPreloader,
       RecordWindow window,
+      long hashSeed,
       Runnable searchListener) {
     this.shard = shard;
     history = shard.history;
     markets = shard.markets;
     this.bookPreloader = bookPreloader;
     this.window = window;
+    rows = new RequestRowWriter(hashSeed);
     verdicts = history.createVerdictWriter(searchListener, this::isOriginalLive);
   }
 
   public boolean isEmpty() {
-    return packer.isEmpty();
+    return rows.isEmpty();
   }
 
-  /** Returns about the size of the open entry. */
+  /** Returns the size of the open entry's verdicts, and of its records as they were offered. */
   public int getLength() {
-    return packer.getRecords().getLength() + verdicts.getLength();
+    return recordByteCount + verdicts.getLength();
   }
 
   /**
@@ -88,6 +91,7 @@ public final class EntryBuilder {
           "batch has %d records and %d more bytes, expected %d records"
               .formatted(windowCount, batch.getRemaining(), recordCount));
     }
+    rows.preloadAliases(window.getRecords(), windowCount);
     for (int index = 0; index < windowCount; index++) {
       RequestRecord record = window.getRecord(index);
       OrderRequest request = record.getRequest();
@@ -98,7 +102,8 @@ public final class EntryBuilder {
         decision = filter.filterRequest(index, request, verdicts.isOwnIdInFlight(index));
       }
       if (decision == Decision.LOG && verdicts.addRequest(index, request, prefetched)) {
-        packer.addRecord(record, batch.getArray(), getEndOffset(index));
+        rows.addRecord(record);
+        recordByteCount += getEndOffset(index) - window.getOffset(index);
       } else if (decision == Decision.SKIP) {
         verdicts.skipRequest(index, prefetched);
       } else if (decision != Decision.WAIT && holder != null) {
@@ -147,9 +152,8 @@ public final class EntryBuilder {
    */
   public ByteWriter takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
     takenEntry.clear();
-    ShardEntries.writeResolvedRequests(
-        takenEntry, verdicts, packer.getRecords(), fillEpoch, diskFull, timeUs);
-    packer.clear();
+    ShardEntries.writeResolvedRequests(takenEntry, verdicts, rows, fillEpoch, diskFull, timeUs);
+    recordByteCount = 0;
     return takenEntry;
   }
 

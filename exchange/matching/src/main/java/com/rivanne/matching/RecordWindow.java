@@ -2,6 +2,8 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.matching.entry.RequestRowReader;
+import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
@@ -17,6 +19,7 @@ public final class RecordWindow {
   private final RequestRecord[] records = new RequestRecord[CAPACITY];
   private final OrderRequest[] requests = new OrderRequest[CAPACITY];
   private final int[] offsets = new int[CAPACITY];
+  private final RequestRowReader rows = new RequestRowReader(CAPACITY);
   private int count;
 
   public RecordWindow() {
@@ -35,12 +38,28 @@ public final class RecordWindow {
     return count > 0;
   }
 
+  /** Call before {@link #readRows} for an entry. */
+  void startRows(ByteReader entry) {
+    rows.startRows(entry);
+  }
+
+  /** As {@link #readRecords}, for an entry of rows. Those have no offsets. */
+  boolean readRows(ByteReader entry, StreamAliases aliases) {
+    count = rows.readRecords(entry, aliases, records);
+    return count > 0;
+  }
+
   int getCount() {
     return count;
   }
 
   RequestRecord getRecord(int index) {
     return records[index];
+  }
+
+  /** Returns an array whose first {@link #getCount} elements are valid. */
+  RequestRecord[] getRecords() {
+    return records;
   }
 
   /** Returns the position in the entry at which a record starts. */

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
+import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.settlement.ShardEpochs;
 
 /**
@@ -13,6 +14,7 @@ final class ShardComponents {
   final ShardEpochs epochs;
   final Markets markets;
   final StreamTable streams;
+  final StreamAliases aliases = new StreamAliases();
   final RevocationTable revocations = new RevocationTable();
   final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
   final ReferenceRejections referenceRejections = new ReferenceRejections();

@@ -9,6 +9,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.history.index.HashKey;
+import com.rivanne.matching.entry.RequestRowWriter;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.List;
  *       | 16 day:varint shiftUs:i64
  *       | 17 timeUs:varint lastSequence:varint openDay:varint
  *       | 18 referenceRejection
+ *       | 19 flags:u8 fillEpoch:varint rows
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -74,7 +76,8 @@ public final class ShardEntries {
     // Has no effect. Only release 0.3.0 writes it.
     SET_OPEN_SHIFT,
     RESET_UNUSED_TIME,
-    REJECTION
+    REJECTION,
+    REQUEST_ROWS
   }
 
   private ShardEntries() {}
@@ -95,15 +98,16 @@ public final class ShardEntries {
    */
   public static byte[] encodeRequests(ByteWriter records, long fillEpoch, boolean diskFull) {
     ByteWriter entry = new ByteWriter(MAX_HEADER_BYTES + records.getLength());
-    writeRequests(entry, records, fillEpoch, diskFull);
+    beginRequests(entry, Type.REQUESTS, fillEpoch, diskFull);
+    entry.writeBytes(records);
     return entry.toByteArray();
   }
 
-  /** As {@link #encodeRequests}, with the open entry of {@code verdicts}, which this finishes. */
+  /** As {@link #encodeRequests}, for the open entry of both writers, which this finishes. */
   static void writeResolvedRequests(
       ByteWriter entry,
       VerdictWriter verdicts,
-      ByteWriter records,
+      RequestRowWriter rows,
       long fillEpoch,
       boolean diskFull,
       long timeUs) {
@@ -111,15 +115,14 @@ public final class ShardEntries {
     entry.writeVarLong(timeUs);
     entry.writeByte(Type.VERDICTS.ordinal());
     verdicts.finishEntry(entry);
-    writeRequests(entry, records, fillEpoch, diskFull);
+    beginRequests(entry, Type.REQUEST_ROWS, fillEpoch, diskFull);
+    rows.finishRows(entry);
   }
 
-  private static void writeRequests(
-      ByteWriter entry, ByteWriter records, long fillEpoch, boolean diskFull) {
-    entry.writeByte(Type.REQUESTS.ordinal());
+  private static void beginRequests(ByteWriter entry, Type type, long fillEpoch, boolean diskFull) {
+    entry.writeByte(type.ordinal());
     entry.writeByte(diskFull ? DISK_FULL : 0);
     entry.writeVarLong(fillEpoch);
-    entry.writeBytes(records);
   }
 
   /** Encodes a seal that leaves the shard's schedule of trading days as it is. */

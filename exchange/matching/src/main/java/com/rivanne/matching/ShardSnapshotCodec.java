@@ -48,6 +48,7 @@ final class ShardSnapshotCodec {
     return List.of(
         new Section("markets", shard.markets::captureState, shard.markets::restoreState),
         new Section("streams", shard.streams::captureState, shard.streams::restoreState),
+        new Section("aliases", shard.aliases::captureState, shard.aliases::restoreState),
         new Section(
             "checkpoints", shard.checkpoints::captureState, shard.checkpoints::restoreState),
         new Section("controls", shard.commands::captureState, shard.commands::restoreState),

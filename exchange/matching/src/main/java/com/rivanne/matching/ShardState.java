@@ -33,6 +33,7 @@ public final class ShardState {
   private final BatchApplier batchApplier;
   // Empty unless the current entry has verdicts.
   private final ByteReader verdicts = new ByteReader();
+  private final long hashSeed;
   private RecordWindow window;
 
   /**
@@ -46,6 +47,7 @@ public final class ShardState {
   public ShardState(
       ShardHistory history, @Nullable ByteReader snapshot, long hashSeed, RecordWindow window) {
     this.window = window;
+    this.hashSeed = hashSeed;
     shard =
         snapshot == null
             ? new ShardComponents(history, new ShardEpochs(), hashSeed)
@@ -145,7 +147,7 @@ public final class ShardState {
    * @param searchListener runs whenever a search has finished
    */
   public EntryBuilder createEntryBuilder(Runnable searchListener) {
-    return new EntryBuilder(shard, bookPreloader, window, searchListener);
+    return new EntryBuilder(shard, bookPreloader, window, hashSeed, searchListener);
   }
 
   /**
@@ -164,7 +166,8 @@ public final class ShardState {
     TransactTimes transactTimes = shard.history.getDays().getTransactTimes();
     transactTimes.limitUpgradeBounds(shard.history.getTimeUs());
     ShardEntries.readVerdicts(entry, verdicts);
-    switch (ShardEntries.readType(entry)) {
+    ShardEntries.Type type = ShardEntries.readType(entry);
+    switch (type) {
       case VERDICTS, TIME, CONFIRMED_TIME ->
           throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> shard.markets.applyConfig(ShardConfig.readFrom(entry));
@@ -211,8 +214,10 @@ public final class ShardState {
           return false;
         }
       }
-      case REQUESTS -> {
-        if (!batchApplier.applyBatch(entry, verdicts, window, shard.digest.wrapListener(results))) {
+      case REQUESTS, REQUEST_ROWS -> {
+        ResultListener listener = shard.digest.wrapListener(results);
+        if (!batchApplier.applyBatch(
+            entry, type == ShardEntries.Type.REQUEST_ROWS, verdicts, window, listener)) {
           return false;
         }
       }

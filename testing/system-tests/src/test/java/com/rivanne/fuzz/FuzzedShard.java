@@ -6,8 +6,10 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryConfig;
+import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
@@ -37,6 +39,7 @@ final class FuzzedShard {
   private final SimulatedHost host = simulator.startNode(0, 1);
   private final Executor writer = host.createWorker("writer", WorkerKind.BACKGROUND);
   private final ShardState state;
+  private final EntryBuilder builder;
   private long lastIndex;
 
   /** Restores the snapshot in {@code store}, or configures a new shard if there is none. */
@@ -57,6 +60,7 @@ final class FuzzedShard {
             HistoryConfig.SMALL,
             reader);
     state = new ShardState(history, reader, 1, new RecordWindow());
+    builder = state.createEntryBuilder(() -> {});
     history.start();
     applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
     applyEntry(
@@ -75,6 +79,21 @@ final class FuzzedShard {
       simulator.runFor(STEP);
     }
     return results;
+  }
+
+  /** Builds and applies the entry of one record as a leader does, and returns that entry. */
+  byte[] commitRecord(byte[] record, long fillEpoch) {
+    ByteReader batch = new ByteReader(record);
+    for (int stepCount = 0;
+        builder.addRecords(batch, 1, new PrefetchedRequests()) == 0;
+        stepCount++) {
+      assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
+      simulator.runFor(STEP);
+    }
+    byte[] entry = builder.takeEntry(fillEpoch, false, 0).toByteArray();
+    applyEntry(entry);
+    builder.onEntryApplied();
+    return entry;
   }
 
   void saveSnapshot(SnapshotStore store) {

@@ -29,6 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A committed entry that makes {@code apply} throw would stop every replica permanently. */
 class LogEntryFuzzTest {
+  private record Request(ByteWriter record, long fillEpoch) {}
+
   static Stream<Object> createShardEntries() {
     return Seeds.addMutations(
         FrameList.recordFrames(
@@ -46,7 +48,7 @@ class LogEntryFuzzTest {
   @MethodSource("createShardEntries")
   @FuzzTest
   void shouldApplyShardEntriesEquallyAcrossSnapshots(byte[] input) {
-    List<byte[]> entries = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
     FrameList.decodeFrames(
         input,
         frame -> {
@@ -54,16 +56,19 @@ class LogEntryFuzzTest {
           while (frame.hasRemaining()) {
             ByteWriter records = new ByteWriter();
             new RequestRecord().readFrom(frame).writeTo(records);
-            entries.add(ShardEntries.encodeRequests(records, fillEpoch, false));
+            requests.add(new Request(records, fillEpoch));
           }
         });
+    FuzzedShard leader = new FuzzedShard(new SnapshotStore(new MemoryDisk(1).getRoot()));
     FuzzedShard uninterrupted = new FuzzedShard(new SnapshotStore(new MemoryDisk(1).getRoot()));
     SnapshotStore store = new SnapshotStore(new MemoryDisk(1).getRoot());
     // The second part repeats the first, so duplicates are answered from the restored history.
-    for (List<byte[]> part : List.of(entries.subList(0, entries.size() * 2 / 3), entries)) {
+    for (List<Request> part : List.of(requests.subList(0, requests.size() * 2 / 3), requests)) {
       FuzzedShard restored = new FuzzedShard(store);
-      for (byte[] entry : part) {
-        assertThat(restored.applyEntry(entry)).isEqualTo(uninterrupted.applyEntry(entry));
+      for (Request request : part) {
+        byte[] packed = leader.commitRecord(request.record().toByteArray(), request.fillEpoch());
+        byte[] plain = ShardEntries.encodeRequests(request.record(), request.fillEpoch(), false);
+        assertThat(restored.applyEntry(packed)).isEqualTo(uninterrupted.applyEntry(plain));
       }
       restored.saveSnapshot(store);
     }

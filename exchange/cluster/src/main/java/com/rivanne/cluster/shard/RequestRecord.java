@@ -22,8 +22,8 @@ import com.rivanne.protocol.Prices;
  *
  * <p>Numbers without a type are varints. The attributes are those of {@link
  * OrderRequest#writeAttributes}, with "requires predecessor" as their flag. The day stamp is {@link
- * OrderRequest#getDayStamp}. A reference, which only {@link RecordPacker} writes, starts {@code
- * distance} bytes after the literal that it repeats.
+ * OrderRequest#getDayStamp}. A reference, which only entries before cluster version 5 have, starts
+ * {@code distance} bytes after the literal that it repeats.
  */
 public final class RequestRecord {
   private static final int REQUIRES_PREDECESSOR = 1 << 7;
@@ -36,7 +36,6 @@ public final class RequestRecord {
   private boolean predecessorRequired;
   private long sessionId;
   private int gracePeriodMs;
-  private int bodyOffset;
 
   public OrderRequest getRequest() {
     return request;
@@ -73,51 +72,30 @@ public final class RequestRecord {
     return gracePeriodMs;
   }
 
+  /** Returns whether {@link #writeTo} writes the session, which only an order needs. */
+  public boolean hasSession() {
+    return gracePeriodMs != 0 && request.hasTerms();
+  }
+
   public RequestRecord setSession(long sessionId, int gracePeriodMs) {
     this.sessionId = sessionId;
     this.gracePeriodMs = gracePeriodMs;
     return this;
   }
 
-  /** Writes a record that depends on no other. */
   public void writeTo(ByteWriter writer) {
-    writeHeader(writer);
-    writeLiteral(writer);
-    writeBody(writer);
-  }
-
-  void writeHeader(ByteWriter writer) {
-    if (gracePeriodMs != 0 && request.hasTerms()) {
+    if (hasSession()) {
       writer.writeByte(SESSION_PREFIX);
       writer.writeVarInt(gracePeriodMs);
       writer.writeLong(sessionId);
     }
     request.writeAttributes(writer, predecessorRequired ? REQUIRES_PREDECESSOR : 0);
-  }
-
-  void writeLiteral(ByteWriter writer) {
     writer.writeVarLong(2L * request.getDayStamp());
     writer.writeLong(streamId);
     writer.writeVarLong(sequence);
-  }
-
-  void writeReference(ByteWriter writer, int literalOffset, long literalSequence) {
-    writer.writeVarLong(2L * (writer.getLength() - literalOffset) + 1);
-    writer.writeVarLong(sequence - literalSequence);
-  }
-
-  /** Returns the offset at which the last {@link #readFrom} found the fields after the position. */
-  int getBodyOffset() {
-    return bodyOffset;
-  }
-
-  private void writeBody(ByteWriter writer) {
     writer.writeVarInt(request.getFirm());
     writer.writeVarInt(request.getInstrumentId());
-    request.getClientOrderId().writeTo(writer);
-    if (request.hasOriginalId()) {
-      request.getOriginalClientOrderId().writeTo(writer);
-    }
+    writeIds(writer, request);
     if (request.hasTerms()) {
       writer.writeVarLong(request.getPrice());
       writer.writeVarLong(request.getQuantity());
@@ -135,22 +113,34 @@ public final class RequestRecord {
     predecessorRequired = (attributes & REQUIRES_PREDECESSOR) != 0;
     request.readAttributes(attributes, reader);
     readPosition(reader);
-    bodyOffset = reader.getPosition();
     request
         .setFirm(ByteReader.toInt(reader.readVarLongPair()))
         .setInstrumentId(ByteReader.toInt(reader.getSecondValue()));
-    readRequiredId(reader, request.getClientOrderId());
-    if (!request.hasOriginalId()) {
-      request.getOriginalClientOrderId().clear();
-    } else {
-      readRequiredId(reader, request.getOriginalClientOrderId());
-    }
+    readIds(reader, request);
     if (!request.hasTerms()) {
       request.setPrice(Prices.NONE).setQuantity(0);
     } else {
       request.setPrice(reader.readVarLongPair()).setQuantity(reader.getSecondValue());
     }
     return this;
+  }
+
+  /** Writes the own ID of {@code request}, and the original one if it has that. */
+  public static void writeIds(ByteWriter writer, OrderRequest request) {
+    request.getClientOrderId().writeTo(writer);
+    if (request.hasOriginalId()) {
+      request.getOriginalClientOrderId().writeTo(writer);
+    }
+  }
+
+  /** Reads the output of {@link #writeIds} into a request that has its attributes already. */
+  public static void readIds(ByteReader reader, OrderRequest request) {
+    readRequiredId(reader, request.getClientOrderId());
+    if (!request.hasOriginalId()) {
+      request.getOriginalClientOrderId().clear();
+    } else {
+      readRequiredId(reader, request.getOriginalClientOrderId());
+    }
   }
 
   private void readPosition(ByteReader reader) {

@@ -59,48 +59,20 @@ class RecordCodecTest {
         .isEqualTo("80 00 0807060504030201 ac02 a09c01 b009 a08d06 c0843d 64".replace(" ", ""));
   }
 
-  @Property(tries = 50, seed = "4")
-  void shouldPackRequests(@ForAll long seed) {
-    RandomGenerator random = new SplittableRandom(seed);
-    long[] streamIds = random.longs(1L << random.nextInt(12)).toArray();
-    RecordPacker packer = new RecordPacker();
-    ByteWriter expected = new ByteWriter();
-    for (int index = 0; index < 3000; index++) {
-      RequestRecord drawn = drawRequest(random);
-      drawn.setStreamPosition(
-          streamIds[random.nextInt(streamIds.length)], drawn.getSequence(), random.nextBoolean());
-      drawn.getRequest().setTradingDay(random.nextInt(20) / 19);
-      ByteWriter batch = new ByteWriter();
-      drawn.writeTo(batch);
-      ByteReader reader = new ByteReader(batch.toByteArray());
-      if (random.nextInt(1000) == 0) {
-        packer.clear();
-        expected.clear();
-      }
-      packRecords(packer, reader);
-      expected.writeBytes(batch);
-    }
-
-    ByteWriter unpacked = new ByteWriter();
-    ByteReader packed = new ByteReader(packer.getRecords().toByteArray());
-    while (packed.hasRemaining()) {
-      new RequestRecord().readFrom(packed).writeTo(unpacked);
-    }
-    assertThat(unpacked.toByteArray()).isEqualTo(expected.toByteArray());
-  }
-
   @Test
-  void shouldPackRepeatedStreamIntoTwoBytes() {
-    RequestRecord drawn = new RequestRecord();
-    drawn.getRequest().getClientOrderId().setNumber(1);
-    ByteWriter batch = new ByteWriter();
-    drawn.setStreamPosition(7, 300, false).writeTo(batch);
-    drawn.setStreamPosition(7, 301, true).writeTo(batch);
+  void shouldReadTheStreamReferencesOfStoredEntries() {
+    String literal = "00 02 0700000000000000 ac02 01 02 06 64 05";
+    String reference = "80 23 01 01 02 08 64 05";
+    ByteReader entry =
+        new ByteReader(HexFormat.of().parseHex((literal + reference).replace(" ", "")));
 
-    RecordPacker packer = new RecordPacker();
-    packRecords(packer, new ByteReader(batch.toByteArray()));
+    RequestRecord second = new RequestRecord().readFrom(entry).readFrom(entry);
 
-    assertThat(packer.getRecords().getLength()).isEqualTo(batch.getLength() - 11 + 2);
+    assertThat(second.getStreamId()).isEqualTo(7);
+    assertThat(second.getSequence()).isEqualTo(301);
+    assertThat(second.getRequest().getTradingDay()).isEqualTo(1);
+    assertThat(second.getRequest().getClientOrderId().getNumber()).isEqualTo(4);
+    assertThat(entry.hasRemaining()).isFalse();
   }
 
   @Property(tries = 50, seed = "2")
@@ -137,12 +109,6 @@ class RecordCodecTest {
         .containsExactly(5L, 100L, 200L, 9L);
     reports.forEach(expected -> assertThat(reader.readReport()).hasToString(expected.toString()));
     assertThat(reader.hasNextReport()).isFalse();
-  }
-
-  private static void packRecords(RecordPacker packer, ByteReader batch) {
-    while (batch.hasRemaining()) {
-      packer.addRecord(new RequestRecord().readFrom(batch), batch.getArray(), batch.getPosition());
-    }
   }
 
   private static RequestRecord drawRequest(RandomGenerator random) {

@@ -52,7 +52,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   // A copy of its length, which saves each arriving batch several cache misses.
   private int openEntryBytes;
 
-  private final ArrayDeque<byte[]> unproposedEntries = new ArrayDeque<>();
+  private final ArrayDeque<QueuedEntry> unproposedEntries = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final FlowControl flowControl;
   // The unanswered requests in log order, as runs of one channel each.
@@ -77,6 +77,8 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private boolean stopped;
 
   private record Proposal(long index, long timeNs) {}
+
+  private record QueuedEntry(byte[] payload, int unpackedBytes) {}
 
   RequestPipeline(
       EventLoop loop,
@@ -156,7 +158,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   /** Queues a complete entry, to be proposed before any batch that is added later. */
   private void addEntry(byte[] payload) {
-    unproposedEntries.add(payload);
+    unproposedEntries.add(new QueuedEntry(payload, payload.length));
     proposeTask.requestRun();
   }
 
@@ -277,9 +279,10 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
       if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
         return;
       }
+      int unpackedBytes = openEntryBytes;
       ByteWriter entry = takeOpenEntry();
-      if (!tryPropose(entry.getArray(), entry.getLength())) {
-        unproposedEntries.add(entry.toByteArray());
+      if (!tryPropose(entry.getArray(), entry.getLength(), unpackedBytes)) {
+        unproposedEntries.add(new QueuedEntry(entry.toByteArray(), unpackedBytes));
       }
     }
   }
@@ -287,8 +290,8 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   /** Returns whether no entry is left to propose. */
   private boolean proposeQueuedEntries() {
     while (!unproposedEntries.isEmpty()) {
-      byte[] payload = unproposedEntries.getFirst();
-      if (!tryPropose(payload, payload.length)) {
+      QueuedEntry entry = unproposedEntries.getFirst();
+      if (!tryPropose(entry.payload(), entry.payload().length, entry.unpackedBytes())) {
         scheduleRetry();
         return false;
       }
@@ -297,12 +300,13 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     return true;
   }
 
-  private boolean tryPropose(byte[] payload, int length) {
+  /** Flow control counts {@code unpackedBytes}, which follows the work of applying the entry. */
+  private boolean tryPropose(byte[] payload, int length, int unpackedBytes) {
     long index = replica.proposeBatch(payload, length);
     if (index == Replica.NOT_PROPOSED) {
       return false;
     }
-    flowControl.recordProposal(length);
+    flowControl.recordProposal(unpackedBytes);
     long nowNs = loop.getTimeNs();
     if (proposals.isEmpty()) {
       progressTimeNs = nowNs;

@@ -1,0 +1,166 @@
+package com.rivanne.matching.entry;
+
+import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * For each alias of a client stream, the last logged request, to which the next row refers. A
+ * replica's table is a function of its log. A leader has a second one, which is ahead by the
+ * entries in flight, and refers only to aliases that it has defined itself. Not thread-safe.
+ */
+public final class StreamAliases {
+  static final int MAX_ALIAS_COUNT = 4096;
+
+  private static final int STREAM_ID = 0;
+  private static final int SEQUENCE = 1;
+  private static final int BASE_ID = 2;
+  // The firm in the low half, and above it the day stamp and HAS_SESSION.
+  private static final int SENDER = 3;
+  private static final int ALIAS_WORDS = 4;
+  private static final long HAS_SESSION = Long.MIN_VALUE;
+
+  private static final int SESSION_ID = 0;
+  private static final int GRACE_PERIOD_MS = 1;
+  private static final int SESSION_WORDS = 2;
+
+  private static final int SERIAL_ID_BITS = 48;
+  private static final int INITIAL_CAPACITY = 4;
+
+  private long[] words = new long[INITIAL_CAPACITY * ALIAS_WORDS];
+  // Separate, so that other streams take half a cache line.
+  private long[] sessions = new long[INITIAL_CAPACITY * SESSION_WORDS];
+  private int aliasCount;
+
+  int getAliasCount() {
+    return aliasCount;
+  }
+
+  /** {@code alias} must be below {@link #getAliasCount}, here and in the other getters. */
+  long getStreamId(int alias) {
+    return words[alias * ALIAS_WORDS + STREAM_ID];
+  }
+
+  long getSequence(int alias) {
+    return words[alias * ALIAS_WORDS + SEQUENCE];
+  }
+
+  long getBaseId(int alias) {
+    return words[alias * ALIAS_WORDS + BASE_ID];
+  }
+
+  int getFirm(int alias) {
+    return (int) words[alias * ALIAS_WORDS + SENDER];
+  }
+
+  /** Reads an alias, which need not be defined, into the CPU cache. Returns an arbitrary value. */
+  long preloadAlias(int alias) {
+    int offset = (alias * ALIAS_WORDS) & (words.length - 1);
+    return words[offset] + words[offset + ALIAS_WORDS - 1];
+  }
+
+  /** Redefines {@code alias}, or adds it if it equals {@link #getAliasCount}. */
+  void defineAlias(int alias, RequestRecord record) {
+    if (alias >= aliasCount) {
+      addAlias(alias);
+    }
+    OrderRequest request = record.getRequest();
+    int offset = alias * ALIAS_WORDS;
+    words[offset + STREAM_ID] = record.getStreamId();
+    words[offset + SEQUENCE] = record.getSequence();
+    words[offset + BASE_ID] = request.getClientOrderId().getNumber();
+    boolean hasSession = record.hasSession();
+    words[offset + SENDER] =
+        request.getFirm()
+            | ((long) request.getDayStamp() << Integer.SIZE)
+            | (hasSession ? HAS_SESSION : 0);
+    sessions[alias * SESSION_WORDS + SESSION_ID] = hasSession ? record.getSessionId() : 0;
+    sessions[alias * SESSION_WORDS + GRACE_PERIOD_MS] = hasSession ? record.getGracePeriodMs() : 0;
+  }
+
+  /** Returns whether {@link #copyContext} would give {@code record} its day and its session. */
+  boolean matchesContext(int alias, RequestRecord record) {
+    long sender = words[alias * ALIAS_WORDS + SENDER];
+    if (getDayStamp(sender) != record.getRequest().getDayStamp()) {
+      return false;
+    }
+    if ((sender & HAS_SESSION) == 0 || !record.getRequest().hasTerms()) {
+      return !record.hasSession();
+    }
+    return sessions[alias * SESSION_WORDS + SESSION_ID] == record.getSessionId()
+        && sessions[alias * SESSION_WORDS + GRACE_PERIOD_MS] == record.getGracePeriodMs();
+  }
+
+  /** Sets the day and the session of {@code record}, which has its attributes already. */
+  void copyContext(int alias, RequestRecord record) {
+    long sender = words[alias * ALIAS_WORDS + SENDER];
+    record.getRequest().setDayStamp(getDayStamp(sender));
+    if ((sender & HAS_SESSION) == 0 || !record.getRequest().hasTerms()) {
+      record.setSession(0, 0);
+    } else {
+      int offset = alias * SESSION_WORDS;
+      record.setSession(sessions[offset + SESSION_ID], (int) sessions[offset + GRACE_PERIOD_MS]);
+    }
+  }
+
+  void advanceStream(int alias, long sequence, int firm) {
+    int offset = alias * ALIAS_WORDS;
+    words[offset + SEQUENCE] = sequence;
+    words[offset + SENDER] = (words[offset + SENDER] & (-1L << Integer.SIZE)) | firm;
+  }
+
+  /**
+   * Makes {@code id} the base, unless it is {@code wide} (1) and the base looks like a serial
+   * number. Firms with random IDs then do not disturb the others of their stream.
+   */
+  void advanceBaseId(int alias, long id, int wide) {
+    long baseId = getBaseId(alias);
+    int isSerial = (int) (((baseId >>> SERIAL_ID_BITS) - 1) >>> 63);
+    words[alias * ALIAS_WORDS + BASE_ID] = RowFormat.selectValue(wide & isSerial, baseId, id);
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  public Consumer<ByteWriter> captureState() {
+    int count = aliasCount;
+    long[] wordsCopy = Arrays.copyOf(words, count * ALIAS_WORDS);
+    long[] sessionsCopy = Arrays.copyOf(sessions, count * SESSION_WORDS);
+    return writer -> {
+      writer.writeVarInt(count);
+      Arrays.stream(wordsCopy).forEach(writer::writeVarLong);
+      Arrays.stream(sessionsCopy).forEach(writer::writeVarLong);
+    };
+  }
+
+  /** Loads the output of {@link #captureState} into this empty table. */
+  public void restoreState(ByteReader reader) {
+    for (int count = reader.readCount(); aliasCount < count; ) {
+      addAlias(aliasCount);
+    }
+    for (int offset = 0; offset < aliasCount * ALIAS_WORDS; offset++) {
+      words[offset] = reader.readVarLong();
+    }
+    for (int offset = 0; offset < aliasCount * SESSION_WORDS; offset++) {
+      sessions[offset] = reader.readVarLong();
+    }
+  }
+
+  private void addAlias(int alias) {
+    if (alias != aliasCount || alias == MAX_ALIAS_COUNT) {
+      throw new MalformedDataException(
+          "new alias %d is not the next of %d, or exceeds the limit of %d aliases"
+              .formatted(alias, aliasCount, MAX_ALIAS_COUNT));
+    }
+    if (aliasCount++ * ALIAS_WORDS == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+      sessions = Arrays.copyOf(sessions, 2 * sessions.length);
+    }
+  }
+
+  private static int getDayStamp(long sender) {
+    return (int) ((sender & ~HAS_SESSION) >>> Integer.SIZE);
+  }
+}
