@@ -1,6 +1,8 @@
 # Decisions: latency, throughput and the transport
 
 - [Baseline](baseline.md)
+- [When a follower applies, and which commits it is told](commit-notices.md)
+- [Measuring the cost of each stage](cost-of-each-stage.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [CPU time of the load generator and the gateways](edge-cpu.md)
 - [Log entries without copies](entry-allocation.md)
