@@ -43,7 +43,7 @@ final class ArchivedIds {
         return day > 0;
       }
       archivedBounds = new FirmIdTable();
-      archivedBounds.restoreState(new ByteReader(encodedBounds), /* withWords= */ false);
+      archivedBounds.restoreRows(new ByteReader(encodedBounds), /* withWords= */ false);
       decodedBoundsByDay.put(day, archivedBounds);
     }
     return !archivedBounds.isAbove(FirmIdTable.getCounter(firm, id), id);

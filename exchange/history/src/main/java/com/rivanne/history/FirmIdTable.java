@@ -3,6 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.collections.ClientOrderIdPool;
+import com.rivanne.history.column.TableReader;
+import com.rivanne.history.column.TableWriter;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +24,11 @@ final class FirmIdTable {
   private static final int NUMBER = 0;
   private static final int TEXT = 1;
   private static final long NO_ID = 0;
+
+  // The columns of a packed table, whose rows also have the ID.
+  private static final int FIRM_CHANGE_COLUMN = 0;
+  private static final int WORD_COLUMN = 1;
+  private static final int COLUMN_COUNT = 2;
 
   private final ClientOrderIdPool pool;
   // For each kind of ID, the reference and then the word of each firm.
@@ -133,20 +140,46 @@ final class FirmIdTable {
   }
 
   /** Copies the table, and returns its encoder for any thread. */
-  Consumer<ByteWriter> captureState(boolean withWords) {
-    long[][] capturedRows = {rows[NUMBER].clone(), rows[TEXT].clone()};
-    Supplier<ClientOrderIdPool> capturedPool = pool.captureCopy();
-    return state -> new FirmIdTable(capturedPool.get(), capturedRows).writeTo(state, withWords);
+  Consumer<ByteWriter> captureState() {
+    Supplier<FirmIdTable> copy = captureCopy();
+    return state -> copy.get().writeTable(state);
   }
 
-  /** Returns the IDs without their words, as {@link #restoreState} reads them. */
+  /** Copies the table. Any thread may call the result once. */
+  Supplier<FirmIdTable> captureCopy() {
+    long[][] capturedRows = {rows[NUMBER].clone(), rows[TEXT].clone()};
+    Supplier<ClientOrderIdPool> capturedPool = pool.captureCopy();
+    return () -> new FirmIdTable(capturedPool.get(), capturedRows);
+  }
+
+  /** Returns the IDs without their words, as {@link #restoreRows} reads them. */
   byte[] encodeIds() {
     ByteWriter writer = new ByteWriter();
-    writeTo(writer, /* withWords= */ false);
+    writer.writeVarInt(countIds());
+    visitCounters(
+        (counter, _) -> {
+          writer.writeVarInt(getFirm(counter));
+          getId(counter).writeTo(writer);
+        });
     return writer.toByteArray();
   }
 
-  void restoreState(ByteReader state, boolean withWords) {
+  void restoreState(ByteReader state) {
+    int idCount = state.readVarInt();
+    TableReader table = new TableReader(state, COLUMN_COUNT);
+    ClientOrderId id = new ClientOrderId();
+    int firm = 0;
+    for (int index = 0; index < idCount; index++) {
+      table.startRow();
+      firm += (int) table.readSignedValue(FIRM_CHANGE_COLUMN);
+      int counter = getCounter(firm, table.readId(id));
+      setId(counter, id);
+      setWord(counter, table.readValue(WORD_COLUMN));
+    }
+  }
+
+  /** Reads varint rows. Those with words are in the snapshots of releases up to 0.3.0. */
+  void restoreRows(ByteReader state, boolean withWords) {
     ClientOrderId id = new ClientOrderId();
     for (int remainingCount = state.readCount(); remainingCount > 0; remainingCount--) {
       int counter = getCounter(state.readVarInt(), id.readFrom(state));
@@ -155,18 +188,25 @@ final class FirmIdTable {
     }
   }
 
-  private void writeTo(ByteWriter state, boolean withWords) {
-    int[] counterCount = {0};
-    visitCounters((_, _) -> counterCount[0]++);
-    state.writeVarInt(counterCount[0]);
+  private void writeTable(ByteWriter state) {
+    state.writeVarInt(countIds());
+    TableWriter table = new TableWriter(state, COLUMN_COUNT);
+    int[] previousFirm = {0};
     visitCounters(
         (counter, word) -> {
-          state.writeVarInt(getFirm(counter));
-          getId(counter).writeTo(state);
-          if (withWords) {
-            state.writeVarLong(word);
-          }
+          table.addSignedValue(FIRM_CHANGE_COLUMN, (long) getFirm(counter) - previousFirm[0]);
+          previousFirm[0] = getFirm(counter);
+          table.addValue(WORD_COLUMN, word);
+          table.addId(getId(counter));
+          table.finishRow();
         });
+    table.finishTable();
+  }
+
+  private int countIds() {
+    int[] idCount = {0};
+    visitCounters((_, _) -> idCount[0]++);
+    return idCount[0];
   }
 
   private long getReference(int counter) {

@@ -7,6 +7,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceData;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Bounds each firm's archived IDs without those of its mass cancels for every instrument, which
@@ -72,16 +73,17 @@ public final class InstrumentIdBounds {
 
   /** Returns an encoder of the current state that any thread may run. */
   public Consumer<ByteWriter> captureState() {
+    Supplier<FirmIdTable> capturedIds = trackedIds.captureCopy();
     byte[] counters = trackedCounters.toByteArray();
     Consumer<ByteWriter> counterWriter = state -> state.writeByteArray(counters);
     return counterWriter
-        .andThen(trackedIds.captureState(/* withWords= */ false))
+        .andThen(state -> state.writeBytes(capturedIds.get().encodeIds()))
         .andThen(archivedIds.captureState());
   }
 
   public void restoreState(ByteReader state) {
     trackedCounters.or(BitSet.valueOf(state.readByteArray()));
-    trackedIds.restoreState(state, /* withWords= */ false);
+    trackedIds.restoreRows(state, /* withWords= */ false);
     archivedIds.restoreState(state);
   }
 

@@ -70,9 +70,13 @@ final class KeyIndex {
   }
 
   /** Loads the directory's segments and the state of {@link #captureSnapshot}. Blocks. */
-  void restoreState(ByteReader state) {
+  void restoreState(ByteReader state, boolean packed) {
     activeTableNumber = state.readVarLong();
-    activeTable.restoreState(state);
+    if (packed) {
+      activeTable.restoreState(state);
+    } else {
+      activeTable.restoreLegacyState(state);
+    }
     long tableCount = 0;
     for (String fileName : directory.listFiles()) {
       SegmentId id = SegmentId.parseFileName(fileName);

@@ -141,23 +141,23 @@ final class RisingIds {
 
   /** Copies the state, and returns its encoder for any thread. */
   Consumer<ByteWriter> captureState() {
-    Consumer<ByteWriter> highest = highestIds.captureState(enabled);
+    Consumer<ByteWriter> highest = highestIds.captureState();
     if (!enabled) {
       return highest;
     }
     long capturedFirstBlock = spanFirstBlock;
     return highest
-        .andThen(lowestUnindexedIds.captureState(/* withWords= */ true))
-        .andThen(highestUnindexedIds.captureState(/* withWords= */ false))
+        .andThen(lowestUnindexedIds.captureState())
+        .andThen(highestUnindexedIds.captureState())
         .andThen(state -> state.writeVarLong(capturedFirstBlock));
   }
 
-  void restoreState(ByteReader state, boolean omissionEnabled) {
+  void restoreState(ByteReader state, boolean omissionEnabled, boolean packed) {
     enabled = omissionEnabled;
-    highestIds.restoreState(state, enabled);
+    restoreTable(highestIds, state, packed, /* withWords= */ enabled);
     if (enabled) {
-      lowestUnindexedIds.restoreState(state, /* withWords= */ true);
-      highestUnindexedIds.restoreState(state, /* withWords= */ false);
+      restoreTable(lowestUnindexedIds, state, packed, /* withWords= */ true);
+      restoreTable(highestUnindexedIds, state, packed, /* withWords= */ false);
       spanFirstBlock = state.readVarLong();
       highestIds.visitCounters(
           (counter, word) -> {
@@ -165,6 +165,15 @@ final class RisingIds {
               addSpanCounter(counter, 0);
             }
           });
+    }
+  }
+
+  private static void restoreTable(
+      FirmIdTable table, ByteReader state, boolean packed, boolean withWords) {
+    if (packed) {
+      table.restoreState(state);
+    } else {
+      table.restoreRows(state, withWords);
     }
   }
 

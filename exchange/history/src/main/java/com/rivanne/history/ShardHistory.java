@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * queries and pages in flight.
  */
 public final class ShardHistory {
-  private static final int STATE_VERSION = 3;
-  // The format until enableVersion2.
+  private static final int STATE_VERSION = 4;
+  // Releases up to 0.3.0 wrote varint rows: in version 2 until enableVersion2, and then in 3.
   private static final int FIRST_STATE_VERSION = 2;
 
   private final int shard;
@@ -125,14 +125,15 @@ public final class ShardHistory {
     Consumer<ByteWriter> highestIds = risingIds.captureState();
     CapturedSnapshot indexSnapshot = index.captureSnapshot();
     Consumer<ByteWriter> dayEnds = days.captureState();
-    int version = days.isIdReuseEnabled() ? STATE_VERSION : FIRST_STATE_VERSION;
+    boolean hasVersion2 = days.isIdReuseEnabled();
     long timeUs = recorder.getTimeUs();
     List<String> obsolete = new ArrayList<>(days.takeObsoleteFileNames());
     return state -> {
-      state.writeByte(version);
+      state.writeByte(STATE_VERSION);
       layout.writeTo(state);
+      state.writeBoolean(hasVersion2);
       counters.accept(state);
-      if (version == STATE_VERSION) {
+      if (hasVersion2) {
         state.writeVarLong(timeUs);
       }
       dayEnds.accept(state);
@@ -292,7 +293,7 @@ public final class ShardHistory {
 
   private void restoreState(ByteReader state) {
     int version = state.readByte();
-    if (version != FIRST_STATE_VERSION) {
+    if (version < FIRST_STATE_VERSION || version > STATE_VERSION) {
       FileFormat.verifyVersion("snapshot", version, STATE_VERSION);
     }
     HistoryLayout storedLayout = HistoryLayout.readFrom(state);
@@ -300,17 +301,19 @@ public final class ShardHistory {
       throw new IllegalStateException(
           "snapshot has " + storedLayout + ", but the node is configured with " + layout);
     }
+    boolean packed = version == STATE_VERSION;
+    boolean hasVersion2 = packed ? state.readBoolean() : version > FIRST_STATE_VERSION;
     recorder.restoreState(state);
-    if (version == STATE_VERSION) {
+    if (hasVersion2) {
       recorder.resetTime(state.readVarLong());
     }
-    days.restoreState(state, version == STATE_VERSION);
+    days.restoreState(state, hasVersion2);
     log.restoreOpenBlock(state.readByteArray());
-    risingIds.restoreState(state, version == STATE_VERSION);
-    if (version == STATE_VERSION) {
+    risingIds.restoreState(state, hasVersion2, packed);
+    if (hasVersion2) {
       index.enableOmission();
       log.enablePacking();
     }
-    index.restoreState(state);
+    index.restoreState(state, packed);
   }
 }

@@ -19,7 +19,7 @@ final class LegacyShardSnapshotReader {
     ShardComponents shard = new ShardComponents(history, ShardEpochs.readFrom(snapshot), hashSeed);
     shard.setClusterVersion(rules.clusterVersion());
     shard.digest.setValue(digest);
-    shard.markets.restoreState(snapshot);
+    shard.markets.restoreLegacyState(snapshot);
     shard.streams.restoreState(snapshot);
     shard.checkpoints.restoreState(snapshot);
     shard.commands.restoreState(snapshot);

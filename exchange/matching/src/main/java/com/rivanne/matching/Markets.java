@@ -13,6 +13,7 @@ import com.rivanne.protocol.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The configuration, markets and resting orders of a shard. Owned by the shard's event loop. */
 final class Markets {
-  // In a snapshot, a flag beside the side of an order.
-  private static final int HAS_SESSION = 2;
-
   private final OrderStore orders;
   private ShardConfig config = ShardConfig.EMPTY;
   // Indexed by instrument ID; null for the instruments of other shards.
@@ -135,7 +133,7 @@ final class Markets {
             .toArray();
     return writer -> {
       capturedConfig.writeTo(writer);
-      writeOrders(capturedOrders.get(), writer);
+      RestingOrderCodec.writeOrders(capturedOrders.get(), writer);
       for (long counter : counters) {
         writer.writeVarLong(counter);
       }
@@ -148,54 +146,26 @@ final class Markets {
    */
   static long estimateRestoredBytes(ByteReader reader) {
     int bookCount = ShardConfig.readFrom(reader).instruments().size();
-    return OrderStore.estimateMinHeapBytes(reader.readCount(), bookCount);
+    return OrderStore.estimateMinHeapBytes(reader.readVarInt(), bookCount);
   }
 
   /** Loads the output of {@link #captureState} into this unconfigured instance. */
   void restoreState(ByteReader reader) {
+    restoreState(reader, RestingOrderCodec::readOrders);
+  }
+
+  /** As {@link #restoreState}, for releases up to 0.3.0. */
+  void restoreLegacyState(ByteReader reader) {
+    restoreState(reader, RestingOrderCodec::readLegacyOrders);
+  }
+
+  private void restoreState(ByteReader reader, BiConsumer<ByteReader, Markets> readOrders) {
     applyConfig(ShardConfig.readFrom(reader));
-    OrderRequest terms = new OrderRequest();
-    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      int flags = reader.readByte();
-      terms
-          .setInstrumentId(reader.readVarInt())
-          .setFirm(reader.readVarInt())
-          .setSide(Side.fromCode(flags & ~HAS_SESSION))
-          .setPrice(reader.readVarLong())
-          .setQuantity(reader.readVarLong());
-      terms.getClientOrderId().readFrom(reader);
-      long orderId = reader.readVarLong();
-      long remainingQuantity = reader.readVarLong();
-      int order = getBook(terms.getInstrumentId()).addOrder(orderId, terms, remainingQuantity);
-      if ((flags & HAS_SESSION) != 0) {
-        orders.setSessionId(order, reader.readLong());
-      }
-    }
+    readOrders.accept(reader, this);
     for (InstrumentConfig instrument : config.instruments()) {
       OrderBook book = getBook(instrument.id());
       book.setFillCount(reader.readVarLong());
       book.setLevelChangeCount(reader.readVarLong());
     }
-  }
-
-  private static void writeOrders(OrderStore source, ByteWriter writer) {
-    ClientOrderId clientOrderId = new ClientOrderId();
-    writer.writeVarInt(source.getOrderCount());
-    source.visitOrders(
-        order -> {
-          long sessionId = source.getSessionId(order);
-          boolean hasSession = sessionId != OrderStore.NO_SESSION;
-          writer.writeByte(source.getSide(order).getCode() | (hasSession ? HAS_SESSION : 0));
-          writer.writeVarInt(source.getInstrumentId(order));
-          writer.writeVarInt(source.getFirm(order));
-          writer.writeVarLong(source.getPrice(order));
-          writer.writeVarLong(source.getQuantity(order));
-          source.loadClientOrderId(order, clientOrderId).writeTo(writer);
-          writer.writeVarLong(source.getOrderId(order));
-          writer.writeVarLong(source.getRemainingQuantity(order));
-          if (hasSession) {
-            writer.writeLong(sessionId);
-          }
-        });
   }
 }

@@ -23,7 +23,7 @@ public final class SnapshotScheduler {
   static final int MAX_CONCURRENT_SAVES = 2;
 
   private static final int MAX_CONCURRENT_DOWNLOADS = 4;
-  private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(20);
   private static final int LOW_RATE_DIVISOR = 4;
   private static final int MAX_REPLAY_DIVISOR = 2;
   private static final long MIN_SKIPPED_BYTES = 4 * ApplyScheduler.BATCH_BYTES;

@@ -2,6 +2,8 @@ package com.rivanne.history.index;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.column.TableReader;
+import com.rivanne.history.column.TableWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -18,6 +20,11 @@ public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
   private static final int NO_LINK = 0;
   private static final int MAX_UNLINKED_COUNT = 32;
+
+  // The columns of a snapshot.
+  private static final int HASH_COLUMN = 0;
+  private static final int BLOCK_COLUMN = 1;
+  private static final int COLUMN_COUNT = 2;
 
   private final int capacity;
   private final int bucketShift;
@@ -106,14 +113,28 @@ public final class RecentTable {
     return state -> {
       state.writeVarLong(copy.getFirstBlock());
       state.writeVarInt(copy.getCount());
+      TableWriter table = new TableWriter(state, COLUMN_COUNT);
       for (int index = 0; index < copy.getCount(); index++) {
-        state.writeVarLong(copy.getHash(index));
-        state.writeVarLong(copy.getBlock(index) - copy.getFirstBlock());
+        table.addValue(HASH_COLUMN, copy.getHash(index));
+        table.addValue(BLOCK_COLUMN, copy.getBlock(index));
+        table.finishRow();
       }
+      table.finishTable();
     };
   }
 
   public void restoreState(ByteReader state) {
+    clear(state.readVarLong());
+    int entryCount = state.readVarInt();
+    TableReader table = new TableReader(state, COLUMN_COUNT);
+    for (int index = 0; index < entryCount; index++) {
+      table.startRow();
+      addEntry(table.readValue(HASH_COLUMN), table.readValue(BLOCK_COLUMN));
+    }
+  }
+
+  /** Reads the varint rows of releases up to 0.3.0. */
+  public void restoreLegacyState(ByteReader state) {
     long firstBlock = state.readVarLong();
     clear(firstBlock);
     for (int remaining = state.readCount(); remaining > 0; remaining--) {

@@ -1,0 +1,81 @@
+package com.rivanne.history.column;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.ClientOrderId;
+import java.util.Arrays;
+
+/**
+ * Writes the rows of a snapshot's table as packed columns, in groups that fit the CPU cache. The
+ * caller stores the row count. {@link TableReader} is the inverse. Not thread-safe.
+ *
+ * <pre>
+ * table = group*
+ * group = column* textLengths:column numbers:column textByteCount:varint text
+ * </pre>
+ */
+public final class TableWriter {
+  static final int ROWS_PER_GROUP = 1024;
+
+  private final ByteWriter target;
+  private final ColumnWriter[] columns;
+  private final ColumnWriter textLengths = new ColumnWriter();
+  private final ColumnWriter numbers = new ColumnWriter();
+  private final ByteWriter text = new ByteWriter();
+  private final ColumnPacker packer = new ColumnPacker();
+  private int groupRowCount;
+
+  public TableWriter(ByteWriter target, int columnCount) {
+    this.target = target;
+    columns = new ColumnWriter[columnCount];
+    Arrays.setAll(columns, _ -> new ColumnWriter());
+  }
+
+  public void addValue(int column, long value) {
+    columns[column].addValue(value);
+  }
+
+  /** Adds a value of a column whose values lie on both sides of zero, with distant outliers. */
+  public void addSignedValue(int column, long value) {
+    addValue(column, (value << 1) ^ (value >> (Long.SIZE - 1)));
+  }
+
+  /** Adds an ID, which must not be empty. */
+  public void addId(ClientOrderId id) {
+    textLengths.addValue(id.getTextLength());
+    if (id.isNumber()) {
+      numbers.addValue(id.getNumber());
+    } else {
+      text.writeBytes(id.getTextBytes(), 0, id.getTextLength());
+    }
+  }
+
+  public void finishRow() {
+    if (++groupRowCount == ROWS_PER_GROUP) {
+      writeGroup();
+    }
+  }
+
+  /** Call after the last row. */
+  public void finishTable() {
+    if (groupRowCount > 0) {
+      writeGroup();
+    }
+  }
+
+  private void writeGroup() {
+    for (ColumnWriter column : columns) {
+      drainColumn(column);
+    }
+    drainColumn(textLengths);
+    drainColumn(numbers);
+    target.writeVarInt(text.getLength());
+    target.writeBytes(text);
+    text.clear();
+    groupRowCount = 0;
+  }
+
+  private void drainColumn(ColumnWriter column) {
+    packer.packColumn(column, target);
+    column.clear();
+  }
+}
