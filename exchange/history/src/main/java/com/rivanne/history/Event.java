@@ -15,9 +15,8 @@ import com.rivanne.protocol.Side;
 final class Event {
   private static final EventType[] TYPES = EventType.values();
   private static final Reason[] REASONS = Reason.values();
-  private static final Side[] SIDES = Side.values();
 
-  // Enums are held as ordinals, because G1 follows a reference store with a memory fence.
+  // Enums are held as numbers, because G1 follows a reference store with a memory fence.
   private int typeOrdinal = EventType.REJECTED.ordinal();
   long sequence;
   long epoch;
@@ -33,7 +32,7 @@ final class Event {
 
   // The order that the request created or named; its sequence is 0 for a rejection.
   long orderSequence;
-  private int sideOrdinal = Side.BUY.ordinal();
+  private int sideCode = Side.BUY.getCode();
   long orderPrice;
   long filledQuantity;
   // For CANCELLED and EXPIRED, the quantity that was removed.
@@ -73,11 +72,15 @@ final class Event {
   }
 
   Side getSide() {
-    return SIDES[sideOrdinal];
+    return Side.fromCode(sideCode);
+  }
+
+  int getSideCode() {
+    return sideCode;
   }
 
   void setSide(Side side) {
-    sideOrdinal = side.ordinal();
+    sideCode = side.getCode();
   }
 
   CancelCause getCancelCause() {

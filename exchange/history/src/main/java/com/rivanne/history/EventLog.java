@@ -32,7 +32,9 @@ final class EventLog {
   // Earlier blocks are archived.
   private long firstBlockNumber;
   private long fileStartBlockNumber;
-  private boolean packing;
+  // The EventFormat versions of the encoder and of later blocks.
+  private int encoderVersion = EventFormat.VARINT_VERSION;
+  private int nextVersion = EventFormat.VARINT_VERSION;
 
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
@@ -86,9 +88,9 @@ final class EventLog {
     return blockNumber >= getFirstCachedBlockNumber();
   }
 
-  /** Packs every block that has no event yet. Idempotent. */
-  void enablePacking() {
-    packing = true;
+  /** Gives every block that has no event yet at least that {@link EventFormat} version. */
+  void raiseBlockVersion(int version) {
+    nextVersion = Math.max(nextVersion, version);
     EventDecoder openBlock = new EventDecoder(encoder.copyBlock());
     if (!openBlock.readNextEvent()) {
       startBlock(openBlock.getNextSequence(), openBlock.getEvent().fillCount);
@@ -150,6 +152,7 @@ final class EventLog {
 
   void restoreOpenBlock(byte[] payload) {
     encoder = BlockEncoder.resumeBlock(payload, Long.MAX_VALUE);
+    encoderVersion = new EventDecoder(payload).getVersion();
     if (!Arrays.equals(encoder.copyBlock(), payload)) {
       throw new IllegalStateException(
           "open block " + openBlockNumber + " changed when encoded again");
@@ -167,8 +170,9 @@ final class EventLog {
   }
 
   private void startBlock(long firstSequence, long fillCount) {
-    if (packing && encoder instanceof LegacyBlockEncoder) {
-      encoder = new EventRows();
+    if (encoderVersion < nextVersion) {
+      encoderVersion = nextVersion;
+      encoder = BlockEncoder.create(nextVersion);
     }
     encoder.startBlock(firstSequence, fillCount);
   }
