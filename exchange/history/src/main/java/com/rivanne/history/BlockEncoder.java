@@ -4,19 +4,10 @@ import com.rivanne.protocol.ClientOrderId;
 
 /** Encodes the events of one block at a time. {@link EventDecoder} is its inverse. */
 interface BlockEncoder {
-  /** Returns an encoder for blocks of an {@link EventFormat} version. */
-  static BlockEncoder create(int version) {
-    return switch (version) {
-      case EventFormat.VARINT_VERSION -> new LegacyBlockEncoder();
-      case EventFormat.PACKED_VERSION, EventFormat.EXTENDED_VERSION -> new EventRows();
-      default -> new StreamEncoder();
-    };
-  }
-
   /** Returns an encoder that continues {@code payload} after the events through a sequence. */
   static BlockEncoder resumeBlock(byte[] payload, long throughSequence) {
     EventDecoder decoder = new EventDecoder(payload);
-    BlockEncoder encoder = create(decoder.getVersion());
+    BlockEncoder encoder = decoder.isPacked() ? new EventRows() : new LegacyBlockEncoder();
     encoder.startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
     while (decoder.getNextSequence() <= throughSequence && decoder.readNextEvent()) {
       encoder.writeEvent(decoder.getEvent());

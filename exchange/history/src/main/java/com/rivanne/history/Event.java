@@ -15,8 +15,9 @@ import com.rivanne.protocol.Side;
 final class Event {
   private static final EventType[] TYPES = EventType.values();
   private static final Reason[] REASONS = Reason.values();
+  private static final Side[] SIDES = Side.values();
 
-  // Enums are held as numbers, because G1 follows a reference store with a memory fence.
+  // Enums are held as ordinals, because G1 follows a reference store with a memory fence.
   private int typeOrdinal = EventType.REJECTED.ordinal();
   long sequence;
   long epoch;
@@ -32,7 +33,7 @@ final class Event {
 
   // The order that the request created or named; its sequence is 0 for a rejection.
   long orderSequence;
-  private int sideCode = Side.BUY.getCode();
+  private int sideOrdinal = Side.BUY.ordinal();
   long orderPrice;
   long filledQuantity;
   // For CANCELLED and EXPIRED, the quantity that was removed.
@@ -72,15 +73,11 @@ final class Event {
   }
 
   Side getSide() {
-    return Side.fromCode(sideCode);
-  }
-
-  int getSideCode() {
-    return sideCode;
+    return SIDES[sideOrdinal];
   }
 
   void setSide(Side side) {
-    sideCode = side.getCode();
+    sideOrdinal = side.ordinal();
   }
 
   CancelCause getCancelCause() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over the events of one block of any version. Not thread-safe. */
 final class EventDecoder {
   private final ByteReader block;
-  private final int version;
+  private final boolean packed;
   private final Event event = new Event();
   private long nextSequence;
   // Many callers read only the header.
@@ -27,9 +27,10 @@ final class EventDecoder {
 
   private EventDecoder(ByteReader payload) {
     block = payload;
-    version = block.readByte();
-    if (version < EventFormat.VARINT_VERSION || version > EventFormat.STREAM_VERSION) {
-      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.STREAM_VERSION);
+    int version = block.readByte();
+    packed = version != EventFormat.VARINT_VERSION;
+    if (packed && version != EventFormat.PACKED_VERSION) {
+      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.EXTENDED_VERSION);
     }
     nextSequence = block.readVarLong();
     event.fillCount = block.readVarLong();
@@ -41,12 +42,7 @@ final class EventDecoder {
    */
   static boolean mightUseId(byte[] payload, int firm, Predicate<ClientOrderId> condition) {
     EventDecoder decoder = new EventDecoder(payload);
-    return switch (decoder.version) {
-      case EventFormat.VARINT_VERSION -> true;
-      case EventFormat.STREAM_VERSION ->
-          StreamDecoder.countIdsThroughMatch(decoder.block, firm, condition, true) > 0;
-      default -> PackedRequestFinder.listsId(decoder.block, firm, condition);
-    };
+    return !decoder.packed || PackedRequestFinder.listsId(decoder.block, firm, condition);
   }
 
   /**
@@ -56,17 +52,20 @@ final class EventDecoder {
   static void visitRequests(
       ByteReader payload, int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
     EventDecoder decoder = new EventDecoder(payload);
-    switch (decoder.version) {
-      case EventFormat.VARINT_VERSION -> decoder.visitAllRequests(visitor);
-      case EventFormat.STREAM_VERSION -> decoder.visitStreamRequests(firm, condition, visitor);
-      default ->
-          PackedRequestFinder.visitRequests(
-              decoder.block, decoder.nextSequence, firm, condition, visitor);
+    if (decoder.packed) {
+      PackedRequestFinder.visitRequests(
+          decoder.block, decoder.nextSequence, firm, condition, visitor);
+      return;
+    }
+    while (decoder.readNextEvent()) {
+      if (decoder.event.getType().startsRequest() && !visitor.test(decoder.event)) {
+        return;
+      }
     }
   }
 
-  int getVersion() {
-    return version;
+  boolean isPacked() {
+    return packed;
   }
 
   /** Returns the holder that {@link #readNextEvent} overwrites. */
@@ -81,42 +80,12 @@ final class EventDecoder {
   /** Decodes the next event, or returns false at the end of the block. */
   boolean readNextEvent() {
     if (body == null) {
-      body = 
-          switch (version) {
-            case EventFormat.VARINT_VERSION -> new LegacyBlockDecoder(block, event);
-            case EventFormat.STREAM_VERSION -> new StreamDecoder(block, nextSequence, event);
-            default -> new BlockUnpacker(block, event);
-          };
+      body = packed ? new BlockUnpacker(block, event) : new LegacyBlockDecoder(block, event);
     }
     if (!body.readEvent(nextSequence)) {
       return false;
     }
     nextSequence += event.getType().getSequenceCount();
     return true;
-  }
-
-  private void visitAllRequests(Predicate<Event> visitor) {
-    while (readNextEvent()) {
-      if (event.getType().startsRequest() && !visitor.test(event)) {
-        return;
-      }
-    }
-  }
-
-  private void visitStreamRequests(
-      int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
-    int idCount = StreamDecoder.countIdsThroughMatch(block, firm, condition, false);
-    if (idCount == 0) {
-      return;
-    }
-    StreamDecoder stream = new StreamDecoder(block, nextSequence, event);
-    body = stream;
-    while (stream.getUsedIdCount() < idCount && readNextEvent()) {
-      if (event.request.getFirm() == firm
-          && event.getType().startsRequest()
-          && !visitor.test(event)) {
-        return;
-      }
-    }
   }
 }

@@ -22,7 +22,7 @@ final class EventKinds {
   static final int CONTINUATION = 3;
   static final int PADDING = 4;
   static final int GAP = 5;
-  // A fill with a skip or a shortfall, and a change of the clock. Packed blocks have neither.
+  // These two occur only in EventRows.
   static final int FILL = 6;
   static final int CLOCK = 7;
 

@@ -32,9 +32,7 @@ final class EventLog {
   // Earlier blocks are archived.
   private long firstBlockNumber;
   private long fileStartBlockNumber;
-  // The EventFormat versions of the encoder and of later blocks.
-  private int encoderVersion = EventFormat.VARINT_VERSION;
-  private int nextVersion = EventFormat.VARINT_VERSION;
+  private boolean packing;
 
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
@@ -88,9 +86,9 @@ final class EventLog {
     return blockNumber >= getFirstCachedBlockNumber();
   }
 
-  /** Gives every block that has no event yet at least that {@link EventFormat} version. */
-  void raiseBlockVersion(int version) {
-    nextVersion = Math.max(nextVersion, version);
+  /** Packs every block that has no event yet. Idempotent. */
+  void enablePacking() {
+    packing = true;
     EventDecoder openBlock = new EventDecoder(encoder.copyBlock());
     if (!openBlock.readNextEvent()) {
       startBlock(openBlock.getNextSequence(), openBlock.getEvent().fillCount);
@@ -152,7 +150,6 @@ final class EventLog {
 
   void restoreOpenBlock(byte[] payload) {
     encoder = BlockEncoder.resumeBlock(payload, Long.MAX_VALUE);
-    encoderVersion = new EventDecoder(payload).getVersion();
     if (!Arrays.equals(encoder.copyBlock(), payload)) {
       throw new IllegalStateException(
           "open block " + openBlockNumber + " changed when encoded again");
@@ -170,9 +167,8 @@ final class EventLog {
   }
 
   private void startBlock(long firstSequence, long fillCount) {
-    if (encoderVersion < nextVersion) {
-      encoderVersion = nextVersion;
-      encoder = BlockEncoder.create(nextVersion);
+    if (packing && encoder instanceof LegacyBlockEncoder) {
+      encoder = new EventRows();
     }
     encoder.startBlock(firstSequence, fillCount);
   }

@@ -59,12 +59,12 @@ final class InstrumentSlots {
     return words[selectedOffset + LAST_FILL_SEQUENCE];
   }
 
-  /** Returns what {@link #setLastFill} got for the side, or {@link KnownOrders#NONE}. */
-  long getLastPassive(int sideCode) {
-    return words[selectedOffset + LAST_PASSIVE + sideCode];
+  /** Returns the {@link KnownOrders} index of the side's last passive order. */
+  int getLastPassive(int sideCode) {
+    return (int) words[selectedOffset + LAST_PASSIVE + sideCode];
   }
 
-  void setLastFill(long fillSequence, long price, int passiveSideCode, long passiveOrder) {
+  void setLastFill(long fillSequence, long price, int passiveSideCode, int passiveOrder) {
     setLastFillSequence(fillSequence);
     setLastPrice(price);
     words[selectedOffset + LAST_PASSIVE + passiveSideCode] = passiveOrder;

@@ -3,7 +3,7 @@ package com.rivanne.history;
 import java.util.Arrays;
 
 /**
- * The resting orders that a block has stated so far, in that order. A later fill, cancel or
+ * The resting orders that a packed block has stated so far, in that order. A later fill, cancel or
  * replace stores only a link to one. The packer and the unpacker update the list alike.
  */
 final class KnownOrders {
@@ -36,7 +36,7 @@ final class KnownOrders {
     count = 0;
   }
 
-  /** Returns the new order's index. {@code id} is the decoder's handle of its ID. */
+  /** Returns the new order's index. {@code id} is an {@code IdWords} word. */
   int addOrder(long sequence, int firm, long id, long price, long remainder) {
     int offset = count * ORDER_WORDS;
     if (offset == words.length) {
@@ -51,12 +51,12 @@ final class KnownOrders {
   }
 
   /** {@code lastPassive} is the order that the side last traded, which is the likeliest one. */
-  int encodeLink(int order, long lastPassive) {
+  int encodeLink(int order, int lastPassive) {
     return order == lastPassive ? LAST_PASSIVE_LINK : LAST_PASSIVE_LINK + count - order;
   }
 
-  int decodeLink(int link, long lastPassive) {
-    return link == LAST_PASSIVE_LINK ? (int) lastPassive : LAST_PASSIVE_LINK + count - link;
+  int decodeLink(int link, int lastPassive) {
+    return link == LAST_PASSIVE_LINK ? lastPassive : LAST_PASSIVE_LINK + count - link;
   }
 
   long getSequence(int order) {
@@ -77,12 +77,6 @@ final class KnownOrders {
 
   long getRemainder(int order) {
     return words[order * ORDER_WORDS + REMAINDER];
-  }
-
-  void replaceOrder(int order, long id, long price, long remainder) {
-    words[order * ORDER_WORDS + ID] = id;
-    words[order * ORDER_WORDS + PRICE] = price;
-    setRemainder(order, remainder);
   }
 
   void setRemainder(int order, long remainder) {

@@ -150,7 +150,7 @@ public final class ShardHistory {
 
   /** Starts to record as cluster version 2 does. Idempotent. */
   public void enableVersion2() {
-    log.raiseBlockVersion(EventFormat.PACKED_VERSION);
+    log.enablePacking();
     if (!days.isIdReuseEnabled()) {
       days.enableIdReuse();
       risingIds.enableOmission();
@@ -312,7 +312,7 @@ public final class ShardHistory {
     risingIds.restoreState(state, hasVersion2, packed);
     if (hasVersion2) {
       index.enableOmission();
-      log.raiseBlockVersion(EventFormat.PACKED_VERSION);
+      log.enablePacking();
     }
     index.restoreState(state, packed);
   }
