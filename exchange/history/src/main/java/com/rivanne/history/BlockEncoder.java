@@ -20,6 +20,16 @@ interface BlockEncoder {
 
   void writeEvent(Event event);
 
+  /** As {@link #writeEvent}, for a caller that knows the type. */
+  default void writeAccepted(Event event) {
+    writeEvent(event);
+  }
+
+  /** As {@link #writeEvent}, for a caller that knows the type. */
+  default void writeFill(Event event) {
+    writeEvent(event);
+  }
+
   /** Returns false only if no request of the block has {@code id}. Faster than a copy. */
   default boolean mightHaveRequest(int firm, ClientOrderId id) {
     return true;

@@ -18,11 +18,18 @@ import java.util.function.Consumer;
 final class EventLog {
   static final String NAME = "events";
 
+  // A shard whose blocks take less time of its log is hot: about 350,000 requests/s of `open`.
+  // Workers have few cores, so only such a shard leaves packing to its writer.
+  private static final long MAX_HOT_BLOCK_DURATION_US = 1000;
+  private static final int RATE_WINDOW_BLOCK_COUNT = 32;
+  // An unpacked block is ten times as large.
+  private static final int MAX_UNPACKED_BLOCK_COUNT = 128;
+
   private final HistoryConfig config;
   private final Workers workers;
   private final BlockLog blockLog;
   // The complete blocks just before the open one, including every block that is not written yet.
-  private final List<byte[]> cachedBlocks = new ArrayList<>();
+  private final List<CompleteBlock> cachedBlocks = new ArrayList<>();
   private BlockEncoder encoder = new LegacyBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
@@ -33,6 +40,8 @@ final class EventLog {
   private long firstBlockNumber;
   private long fileStartBlockNumber;
   private boolean packing;
+  private long windowStartTimeUs;
+  private boolean hot;
 
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
@@ -100,14 +109,25 @@ final class EventLog {
     return encoder.mightHaveRequest(firm, id);
   }
 
-  void appendEvent(Event event) {
-    encoder.writeEvent(event);
+  /** Returns the encoder of the open block, which is valid until the next block starts. */
+  BlockEncoder getEncoder() {
+    return encoder;
   }
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
-  void startNextBlock(long firstSequence, long fillCount) {
-    cachedBlocks.add(encoder.copyBlock());
-    openBlockNumber++;
+  void startNextBlock(long firstSequence, long fillCount, long timeUs) {
+    if (hot
+        && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT
+        && encoder instanceof EventRows rows) {
+      cachedBlocks.add(new CompleteBlock(rows));
+      encoder = rows.createSuccessor();
+    } else {
+      cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
+    }
+    if (++openBlockNumber % RATE_WINDOW_BLOCK_COUNT == 0) {
+      hot = timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * MAX_HOT_BLOCK_DURATION_US;
+      windowStartTimeUs = timeUs;
+    }
     startBlock(firstSequence, fillCount);
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
       submitCompleteBlocks();
@@ -178,14 +198,14 @@ final class EventLog {
   }
 
   private List<byte[]> getCachedBlocks(long firstBlock, long endBlock) {
-    List<byte[]> payloads = new ArrayList<>();
+    List<CompleteBlock> blocks = new ArrayList<>();
     for (long block = firstBlock; block < endBlock; block++) {
-      payloads.add(
+      blocks.add(
           block == openBlockNumber
-              ? encoder.copyBlock()
+              ? new CompleteBlock(encoder.copyBlock())
               : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())));
     }
-    return payloads;
+    return CompleteBlock.viewPayloads(blocks);
   }
 
   private void onBlocksWritten(long endBlock) {

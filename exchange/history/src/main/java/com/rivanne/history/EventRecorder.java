@@ -170,7 +170,7 @@ public final class EventRecorder {
   void finishBlock() {
     checkOrderInProgress(false);
     padOpenBlock();
-    log.startNextBlock(lastSequence + 1, event.fillCount);
+    log.startNextBlock(lastSequence + 1, event.fillCount, event.timeUs);
     duplicates.onBlockStart();
   }
 
@@ -238,7 +238,8 @@ public final class EventRecorder {
     startRequest(EventType.ACCEPTED, request);
     event.setEnteringOrder(event.sequence, request.getSide(), 0);
     orderInProgress = true;
-    publishEvent();
+    log.getEncoder().writeAccepted(event);
+    finishEvent(event.sequence);
     return OrderIds.createOrderId(shard, event.orderSequence);
   }
 
@@ -273,7 +274,8 @@ public final class EventRecorder {
       duplicates.addEndedId(
           passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
     }
-    publishEvent();
+    log.getEncoder().writeFill(event);
+    finishEvent(event.sequence + 1);
   }
 
   /** Ends the order in progress. A remainder that is not {@code resting} is reported cancelled. */
@@ -350,7 +352,7 @@ public final class EventRecorder {
   }
 
   private void startNextBlock() {
-    log.startNextBlock(event.sequence, event.fillCount);
+    log.startNextBlock(event.sequence, event.fillCount, event.timeUs);
     duplicates.onBlockStart();
     if (index.isActiveTableFull(log.getOpenBlockNumber())) {
       log.submitCompleteBlocks();
@@ -358,7 +360,7 @@ public final class EventRecorder {
     }
     if (orderInProgress) {
       event.setType(EventType.CONTINUATION);
-      log.appendEvent(event);
+      log.getEncoder().writeEvent(event);
       indexOrder();
     }
   }
@@ -370,9 +372,13 @@ public final class EventRecorder {
   }
 
   private void publishEvent() {
-    log.appendEvent(event);
+    log.getEncoder().writeEvent(event);
+    finishEvent(event.getLastSequence());
+  }
+
+  private void finishEvent(long eventLastSequence) {
     event.lateRequestDay = 0;
-    lastSequence = event.getLastSequence();
+    lastSequence = eventLastSequence;
     if (liveReports != null) {
       liveReports.emitReports(event);
     }

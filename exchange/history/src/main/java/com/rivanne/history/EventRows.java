@@ -40,7 +40,7 @@ final class EventRows implements BlockEncoder {
 
   private final IdWords ids = new IdWords();
   private final ExtensionRows extensions = new ExtensionRows();
-  private long[] words = new long[INITIAL_WORD_COUNT];
+  private long[] words;
   private int length;
   private long firstSequence;
   private long earlierFillCount;
@@ -49,6 +49,19 @@ final class EventRows implements BlockEncoder {
   // The last result of copyBlock, which several readers may want before the next event.
   private byte @Nullable [] packedBlock;
   private int packedLength;
+
+  EventRows() {
+    this(INITIAL_WORD_COUNT);
+  }
+
+  private EventRows(int wordCount) {
+    words = new long[wordCount];
+  }
+
+  /** Returns empty rows with room for a slightly larger block. */
+  EventRows createSuccessor() {
+    return new EventRows(length + length / 16 + INITIAL_WORD_COUNT);
+  }
 
   @Override
   public void startBlock(long sequence, long fillCount) {
@@ -65,10 +78,15 @@ final class EventRows implements BlockEncoder {
   @Override
   public byte[] copyBlock() {
     if (packedBlock == null || packedLength != length) {
-      packedBlock = BlockPacker.packBlock(this, firstSequence, earlierFillCount);
+      packedBlock = packBlock();
       packedLength = length;
     }
     return packedBlock;
+  }
+
+  /** Changes nothing, so any threads may call it on a complete block. */
+  byte[] packBlock() {
+    return BlockPacker.packBlock(this, firstSequence, earlierFillCount);
   }
 
   /** Tests every offset as if a row started there, which needs no branch on the kinds. */
@@ -84,23 +102,38 @@ final class EventRows implements BlockEncoder {
 
   @Override
   public void writeEvent(Event event) {
-    if (length + CLOCK_ROW_WORDS + FULL_ROW_WORDS > words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
-    }
     EventType type = event.getType();
     if (type == EventType.FILL) {
       writeFill(event);
-      return;
-    }
-    if (event.timeUs != timeUs || event.epoch != epoch) {
-      writeClock(event);
-    }
-    if (type == EventType.ACCEPTED) {
-      writeRequest(EventKinds.createKind(EventKinds.REQUEST, event), event.request);
-      length += NEW_ORDER_ROW_WORDS;
+    } else if (type == EventType.ACCEPTED) {
+      writeAccepted(event);
     } else {
+      startRow(event);
       writeOtherEvent(type, event);
     }
+  }
+
+  @Override
+  public void writeAccepted(Event event) {
+    startRow(event);
+    writeRequest(EventKinds.createKind(EventKinds.REQUEST, event), event.request);
+    length += NEW_ORDER_ROW_WORDS;
+  }
+
+  @Override
+  public void writeFill(Event event) {
+    ensureRowCapacity();
+    long[] target = words;
+    int row = length;
+    target[row + KIND] = EventKinds.createKind(EventKinds.FILL);
+    target[row + FIRM_AND_INSTRUMENT] = event.passiveFirm;
+    target[row + ID] = ids.storeId(event.passiveClientOrderId);
+    target[row + PRICE] = event.fillPrice;
+    target[row + QUANTITY] = event.fillQuantity;
+    target[row + ORDER_SEQUENCE] = event.passiveOrderSequence;
+    target[row + FILL_SEQUENCE] = event.fillSequence;
+    target[row + PASSIVE_REMAINDER] = event.passiveRemainingQuantity;
+    length = row + FULL_ROW_WORDS;
   }
 
   /** Returns the offset after the last row. */
@@ -128,6 +161,19 @@ final class EventRows implements BlockEncoder {
     return (int) (words[row + FIRM_AND_INSTRUMENT] >>> Integer.SIZE);
   }
 
+  private void ensureRowCapacity() {
+    if (length + CLOCK_ROW_WORDS + FULL_ROW_WORDS > words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+  }
+
+  private void startRow(Event event) {
+    ensureRowCapacity();
+    if (event.timeUs != timeUs || event.epoch != epoch) {
+      writeClock(event);
+    }
+  }
+
   private void writeClock(Event event) {
     epoch = event.epoch;
     timeUs = event.timeUs;
@@ -135,20 +181,6 @@ final class EventRows implements BlockEncoder {
     words[length + EPOCH] = epoch;
     words[length + TIME] = timeUs;
     length += CLOCK_ROW_WORDS;
-  }
-
-  private void writeFill(Event event) {
-    long[] target = words;
-    int row = length;
-    target[row + KIND] = EventKinds.createKind(EventKinds.FILL);
-    target[row + FIRM_AND_INSTRUMENT] = event.passiveFirm;
-    target[row + ID] = ids.storeId(event.passiveClientOrderId);
-    target[row + PRICE] = event.fillPrice;
-    target[row + QUANTITY] = event.fillQuantity;
-    target[row + ORDER_SEQUENCE] = event.passiveOrderSequence;
-    target[row + FILL_SEQUENCE] = event.fillSequence;
-    target[row + PASSIVE_REMAINDER] = event.passiveRemainingQuantity;
-    length = row + FULL_ROW_WORDS;
   }
 
   private void writeOtherEvent(EventType type, Event event) {

@@ -52,7 +52,7 @@ final class LegacyBlockEncoder implements BlockEncoder {
     }
     switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
-      case FILL -> writeFill(event);
+      case FILL -> writeFillFields(event);
       case GAP -> block.writeByte(EventFormat.GAP_TAG);
       case PADDING -> block.writeByte(EventFormat.PADDING_TAG);
       case EXPIRED ->
@@ -128,7 +128,7 @@ final class LegacyBlockEncoder implements BlockEncoder {
     }
   }
 
-  private void writeFill(Event event) {
+  private void writeFillFields(Event event) {
     int tagOffset = block.reserveBytes(1);
     int tag = EventFormat.FILL_TAG;
     if (event.fillSequence != slots.getLastFillSequence() + 1) {

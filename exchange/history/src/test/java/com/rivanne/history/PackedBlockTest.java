@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -82,6 +84,22 @@ class PackedBlockTest {
     }
 
     assertThat(checksum.getValue()).isEqualTo(1_128_097_501L);
+  }
+
+  @Property(seed = "5")
+  void shouldPackTheSameBytesOnAnyThreads(@ForAll long seed) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+      var rows = (EventRows) BlockEncoder.resumeBlock(block, Long.MAX_VALUE);
+      List<byte[]> payloads = CompleteBlock.viewPayloads(List.of(new CompleteBlock(rows)));
+
+      List<CompletableFuture<byte[]>> reads =
+          Stream.generate(() -> CompletableFuture.supplyAsync(payloads::getFirst))
+              .limit(4)
+              .toList();
+
+      assertThat(payloads.getFirst()).isEqualTo(block);
+      assertThat(reads).allSatisfy(read -> assertThat(read.join()).isEqualTo(block));
+    }
   }
 
   @Property(seed = "2")

@@ -50,8 +50,10 @@ final class ShardGroup implements AutoCloseable {
         host.awaitCompletion();
       }
     }
+    // The log time of an event loop that applies 1M requests/s.
+    timeUs += requestCount;
     return new Round.Entry(
-        shard, builders[shard].takeEntry(0, false, ++timeUs).toByteArray(), batch, requestCount);
+        shard, builders[shard].takeEntry(0, false, timeUs).toByteArray(), batch, requestCount);
   }
 
   /**
