@@ -26,7 +26,7 @@ public record IdColumns(
     return (number + ((zigzag >>> 1) ^ -(zigzag & 1))) & Long.MAX_VALUE;
   }
 
-  private static ByteReader readSuffixes(ByteReader source) {
+  static ByteReader readSuffixes(ByteReader source) {
     int byteCount = source.readVarInt();
     return new ByteReader(source.getArray(), source.skipBytes(byteCount), byteCount);
   }

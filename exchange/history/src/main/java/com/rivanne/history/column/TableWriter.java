@@ -10,8 +10,10 @@ import java.util.Arrays;
  *
  * <pre>
  * table = group*
- * group = column* textLengths:column numbers:column textByteCount:varint text
+ * group = column* textLengths:column numbers:column prefixLengths:column byteCount:varint suffixes
  * </pre>
+ *
+ * <p>A text ID omits the prefix that it shares with the previous one.
  */
 public final class TableWriter {
   static final int ROWS_PER_GROUP = 1024;
@@ -20,7 +22,9 @@ public final class TableWriter {
   private final ColumnWriter[] columns;
   private final ColumnWriter textLengths = new ColumnWriter();
   private final ColumnWriter numbers = new ColumnWriter();
-  private final ByteWriter text = new ByteWriter();
+  private final ColumnWriter prefixLengths = new ColumnWriter();
+  private final ByteWriter suffixes = new ByteWriter();
+  private final byte[] previousText = new byte[ClientOrderId.MAX_LENGTH];
   private final ColumnPacker packer = new ColumnPacker();
   private int groupRowCount;
 
@@ -41,12 +45,17 @@ public final class TableWriter {
 
   /** Adds an ID, which must not be empty. */
   public void addId(ClientOrderId id) {
-    textLengths.addValue(id.getTextLength());
+    int length = id.getTextLength();
+    textLengths.addValue(length);
     if (id.isNumber()) {
       numbers.addValue(id.getNumber());
-    } else {
-      text.writeBytes(id.getTextBytes(), 0, id.getTextLength());
+      return;
     }
+    int mismatch = Arrays.mismatch(id.getTextBytes(), 0, length, previousText, 0, length);
+    int prefixLength = mismatch < 0 ? length : mismatch;
+    prefixLengths.addValue(prefixLength);
+    suffixes.writeBytes(id.getTextBytes(), prefixLength, length - prefixLength);
+    System.arraycopy(id.getTextBytes(), 0, previousText, 0, length);
   }
 
   public void finishRow() {
@@ -68,9 +77,10 @@ public final class TableWriter {
     }
     drainColumn(textLengths);
     drainColumn(numbers);
-    target.writeVarInt(text.getLength());
-    target.writeBytes(text);
-    text.clear();
+    drainColumn(prefixLengths);
+    target.writeVarInt(suffixes.getLength());
+    target.writeBytes(suffixes);
+    suffixes.clear();
     groupRowCount = 0;
   }
 

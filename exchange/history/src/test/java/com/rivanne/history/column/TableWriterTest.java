@@ -55,8 +55,6 @@ class TableWriterTest {
   private static ClientOrderId createId(SplittableRandom random) {
     return random.nextBoolean()
         ? ClientOrderId.of(Math.max(1, createValue(random)))
-        : ClientOrderId.of(
-            Character.toString('a' + random.nextInt(26))
-                .repeat(1 + random.nextInt(ClientOrderId.MAX_LENGTH)));
+        : ClientOrderId.of("x".repeat(1 + random.nextInt(20)) + "y".repeat(random.nextInt(21)));
   }
 }
