@@ -1,5 +1,6 @@
 # Decisions: event log, indexes and queries
 
+- [The cost of the event log](event-log-cost.md)
 - [The event log](event-log.md)
 - [Fills stored, or recomputed from a retained log](fill-storage.md)
 - [The CPU time of recording history](history-recording.md)
