@@ -43,7 +43,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
   private static final int STAGGER_TICKS = 3;
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
-  private static final long MAX_CAUGHT_UP_BACKLOG_BYTES = 4L << 20;
+  private static final long MAX_CAUGHT_UP_BACKLOG_BYTES = 2L << 20;
   // Bounds what a follower must apply before it can serve as the leader.
   private static final long MAX_BACKLOG_BYTES = 2L * MAX_IN_FLIGHT_BYTES;
 

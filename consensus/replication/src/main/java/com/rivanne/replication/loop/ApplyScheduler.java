@@ -15,21 +15,21 @@ import java.util.List;
  * #MAX_ITERATION_BYTES} in overload, where the cost of its writes would otherwise lower capacity.
  */
 public final class ApplyScheduler {
-  static final long MAX_ITERATION_BYTES = 128 << 10;
-  static final long MIN_LEADER_BYTES = 16 << 10;
+  static final long MAX_ITERATION_BYTES = 64 << 10;
+  static final long MIN_LEADER_BYTES = 8 << 10;
 
   /** A follower lets this much accumulate, to load its state into the CPU cache once for all. */
-  public static final long BATCH_BYTES = 128 << 10;
+  public static final long BATCH_BYTES = 64 << 10;
 
   // About 100 µs of work.
-  private static final long MIN_SLICE_BYTES = 2 << 10;
+  private static final long MIN_SLICE_BYTES = 1 << 10;
   private static final long MAX_SLICE_BYTES = MAX_ITERATION_BYTES * 3 / 4;
   private static final int BACKLOG_BYTES_PER_SLICE_BYTE = 32;
   private static final int BACKLOG_BYTES_PER_LEADER_BYTE = 16;
   // The batch of a follower that is far behind is this fraction of its backlog.
   private static final int BACKLOG_BYTES_PER_BATCH_BYTE = 16;
   // A leader with less than this does not wait for overloaded ones.
-  private static final long SMALL_BACKLOG_BYTES = 8 << 10;
+  private static final long SMALL_BACKLOG_BYTES = 4 << 10;
 
   public enum Priority {
     /** Its group neither trades nor seals until it has applied the earlier terms. */

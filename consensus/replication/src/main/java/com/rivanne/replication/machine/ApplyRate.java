@@ -10,7 +10,7 @@ final class ApplyRate {
   // The samples are 100 ms apart, so the limit is 3 s of work at the rate of the last 500 ms.
   private static final int WINDOW_SAMPLES = 5;
   private static final int MAX_BACKLOG_WINDOWS = 6;
-  private static final long MIN_BACKLOG_BYTES = 512 << 10;
+  private static final long MIN_BACKLOG_BYTES = 256 << 10;
 
   private final LongArrayQueue appliedByteTotals = new LongArrayQueue();
   private int backloggedSampleCount;

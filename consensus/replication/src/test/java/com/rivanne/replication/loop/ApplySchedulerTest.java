@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class ApplySchedulerTest {
-  private static final long ENTRY_BYTES = 1 << 10;
-  private static final long LARGE_BACKLOG_BYTES = 16 << 20;
+  private static final long ENTRY_BYTES = 512;
+  private static final long LARGE_BACKLOG_BYTES = 8 << 20;
 
   private final Simulator simulator = new Simulator(1);
   private final ApplyScheduler scheduler =
@@ -29,7 +29,7 @@ class ApplySchedulerTest {
     assertThat(overloaded.appliedBytes).isEqualTo(MIN_LEADER_BYTES);
     assertThat(quiet.backlogBytes).isZero();
     runUntil(() -> overloaded.backlogBytes == 0);
-    assertThat(overloaded.largestRunBytes).isEqualTo(MAX_ITERATION_BYTES - (2 << 10));
+    assertThat(overloaded.largestRunBytes).isEqualTo(MAX_ITERATION_BYTES - (1 << 10));
   }
 
   @Test

@@ -24,7 +24,7 @@ public final class LedgerRole implements StateMachineFactory {
   // see journal/decisions/settlement/ledger-scaling.md. Followers serve nets. The connectivity
   // delay also covers the
   // skew of reconnects, and is affordable because trading continues for 10 s without settlement.
-  private static final GroupPolicy GROUP_POLICY = new GroupPolicy(8, true, 2000);
+  private static final GroupPolicy GROUP_POLICY = new GroupPolicy(16, true, 2000);
 
   private final LedgerContext context;
   private final NetsService netsService;

@@ -25,7 +25,7 @@ public record MatchingConfig(
     int minBalancedBytesPerSecond) {
   public static final MatchingConfig DEFAULT =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20, 128 << 10);
+          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20, 64 << 10);
 
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
