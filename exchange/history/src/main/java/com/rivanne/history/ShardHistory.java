@@ -4,7 +4,6 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.history.layout.HistoryLayout;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.Replica;
 import com.rivanne.storage.Directory;
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,31 +262,6 @@ public final class ShardHistory {
   /** Runs {@code task} in a later iteration of the loop, unless the history has stopped. */
   public void runOnLoop(Runnable task) {
     workers.runOnLoop(task);
-  }
-
-  public VerdictWriter createVerdictWriter(
-      Runnable searchListener, Predicate<OrderRequest> originalLive) {
-    return requests.createVerdictWriter(searchListener, originalLive);
-  }
-
-  public void startVerdicts(ByteReader verdicts) {
-    requests.startVerdicts(verdicts);
-  }
-
-  public void finishRequest(OrderRequest request) {
-    requests.finishRequest(request);
-  }
-
-  public void finishEntry() {
-    requests.finishEntry();
-  }
-
-  public void preloadLookups(OrderRequest[] window, int requestCount) {
-    requests.preloadLookups(window, requestCount);
-  }
-
-  public void preloadRequests(OrderRequest[] window, int requestCount) {
-    requests.preloadRequests(window, requestCount);
   }
 
   private void restoreState(ByteReader state) {

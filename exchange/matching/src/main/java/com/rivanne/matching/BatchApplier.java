@@ -2,7 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.ShardHistory;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.matching.book.BookPreloader;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ final class BatchApplier {
   private static final int NOT_SUSPENDED = -1;
 
   private final ShardComponents shard;
-  private final ShardHistory history;
+  private final RequestIndex requests;
   private final BookPreloader bookPreloader;
   private final RequestAdmission currentAdmission;
   private final LegacyRequestAdmission legacyAdmission;
@@ -26,7 +26,7 @@ final class BatchApplier {
   BatchApplier(ShardComponents shard, RequestAdmission admission, BookPreloader bookPreloader) {
     this.shard = shard;
     this.bookPreloader = bookPreloader;
-    history = shard.history;
+    requests = shard.history.getRequests();
     currentAdmission = admission;
     legacyAdmission = new LegacyRequestAdmission(shard);
   }
@@ -59,7 +59,7 @@ final class BatchApplier {
     }
     boolean resumed = resumeOffset != NOT_SUSPENDED;
     if (!resumed && verdicts.hasRemaining()) {
-      history.startVerdicts(verdicts);
+      requests.startVerdicts(verdicts);
     }
     ByteReader records = remainingRecords == null ? entry : remainingRecords;
     boolean finished =
@@ -69,7 +69,7 @@ final class BatchApplier {
     if (!finished) {
       return false;
     }
-    history.finishEntry();
+    requests.finishEntry();
     resumeOffset = NOT_SUSPENDED;
     remainingRecords = null;
     return true;
@@ -119,13 +119,13 @@ final class BatchApplier {
   /** Returns the number of requests before the first that suspends the entry. */
   private int applyWindow(Admission admission, RecordWindow window, ResultListener results) {
     shard.streams.preloadStreams(window);
-    history.preloadRequests(window.getRequests(), window.getCount());
+    requests.preloadRequests(window.getRequests(), window.getCount());
     bookPreloader.preloadRequests(window.getRequests(), window.getCount());
     for (int position = 0; position < window.getCount(); position++) {
       if (!admission.applyRequest(window.getRecord(position), results)) {
         return position;
       }
-      history.finishRequest(window.getRequests()[position]);
+      requests.finishRequest(window.getRequests()[position]);
     }
     return window.getCount();
   }

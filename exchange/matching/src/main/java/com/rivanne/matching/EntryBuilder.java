@@ -43,7 +43,7 @@ public final class EntryBuilder {
     this.bookPreloader = bookPreloader;
     this.window = window;
     rows = new RequestRowWriter(hashSeed);
-    verdicts = history.createVerdictWriter(searchListener, this::isOriginalLive);
+    verdicts = history.getRequests().createVerdictWriter(searchListener, this::isOriginalLive);
   }
 
   public boolean isEmpty() {
@@ -91,7 +91,6 @@ public final class EntryBuilder {
           "batch has %d records and %d more bytes, expected %d records"
               .formatted(windowCount, batch.getRemaining(), recordCount));
     }
-    rows.preloadAliases(window.getRecords(), windowCount);
     for (int index = 0; index < windowCount; index++) {
       RequestRecord record = window.getRecord(index);
       OrderRequest request = record.getRequest();
@@ -165,9 +164,9 @@ public final class EntryBuilder {
   private void readWindow(ByteReader batch, int prefetchedCount) {
     window.readRecords(batch);
     windowEndOffset = batch.getPosition();
+    rows.preloadAliases(window.getRecords(), window.getCount());
     verdicts.startWindow(window.getRequests(), window.getCount());
     if (prefetchedCount < window.getCount()) {
-      history.preloadLookups(window.getRequests(), window.getCount());
       bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
     }
   }

@@ -132,7 +132,7 @@ final class LegacyRequestAdmission implements Admission {
 
   private void advanceStream(RequestRecord record, boolean inOrder) {
     if (inOrder) {
-      streams.advanceStream(record, markets.getConfig().limits().maxStreams());
+      streams.advanceStream(record);
     }
   }
 

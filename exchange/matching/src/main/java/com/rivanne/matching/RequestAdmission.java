@@ -164,7 +164,7 @@ final class RequestAdmission implements Admission {
 
   private void advanceStream(RequestRecord record, boolean inOrder) {
     if (inOrder) {
-      streams.advanceStream(record, markets.getConfig().limits().maxStreams());
+      streams.advanceStream(record);
     }
   }
 

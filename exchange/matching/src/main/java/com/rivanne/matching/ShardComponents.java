@@ -30,7 +30,7 @@ final class ShardComponents {
     this.history = history;
     this.epochs = epochs;
     markets = new Markets(hashSeed);
-    streams = new StreamTable(hashSeed);
+    streams = new StreamTable(hashSeed, () -> markets.getConfig().limits().maxStreams());
     queries = new OrderQueries(markets, history);
     engine = new MatchingEngine(markets, history, epochs, queries);
     commands =

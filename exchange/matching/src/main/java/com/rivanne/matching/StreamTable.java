@@ -5,6 +5,7 @@ import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -23,6 +24,7 @@ final class StreamTable {
   private static final long IDLE_FLAG = Long.MIN_VALUE;
 
   private final long hashMultiplier;
+  private final IntSupplier maxStreams;
   // The order in which the eviction cursor visits streams. It does not depend on the hash.
   private final LongArrayList evictionRing = new LongArrayList();
   private int evictionCursor;
@@ -34,7 +36,8 @@ final class StreamTable {
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  StreamTable(long hashSeed) {
+  StreamTable(long hashSeed, IntSupplier maxStreams) {
+    this.maxStreams = maxStreams;
     hashMultiplier = BitMixer.mixBits(hashSeed) | 1;
   }
 
@@ -61,10 +64,10 @@ final class StreamTable {
   }
 
   /** Records that {@code record}, which {@link #isInOrder} has just accepted, is decided. */
-  void advanceStream(RequestRecord record, int maxStreams) {
+  void advanceStream(RequestRecord record) {
     if (slots[selectedSlot + STATE] != 0) {
       slots[selectedSlot + STATE] = record.getSequence();
-    } else if (evictionRing.size() < maxStreams) {
+    } else if (evictionRing.size() < maxStreams.getAsInt()) {
       addStream(record.getStreamId(), record.getSequence());
     } else {
       evictionRing.setLong(evictStream(), record.getStreamId());

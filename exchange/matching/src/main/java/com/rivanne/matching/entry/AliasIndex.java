@@ -17,6 +17,7 @@ final class AliasIndex {
   private final long hashMultiplier;
   // A linear-probing table of alias + 1.
   private char[] slots = new char[SLOTS_PER_ALIAS];
+  private int slotMask = SLOTS_PER_ALIAS - 1;
   private int assignedCount;
 
   AliasIndex(StreamAliases aliases, long hashSeed) {
@@ -45,6 +46,7 @@ final class AliasIndex {
       assignedCount = 0;
     } else if (assignedCount * SLOTS_PER_ALIAS == slots.length) {
       slots = new char[2 * slots.length];
+      slotMask = slots.length - 1;
       for (int alias = 0; alias < assignedCount; alias++) {
         putAlias(aliases.getStreamId(alias), alias);
       }
@@ -63,10 +65,10 @@ final class AliasIndex {
 
   private int getHomeSlot(long streamId) {
     // A stream ID is a hash already, which the secret multiplier only makes unpredictable.
-    return (int) ((hashMultiplier * streamId) >>> 48) & (slots.length - 1);
+    return (int) ((hashMultiplier * streamId) >>> 48) & slotMask;
   }
 
   private int getNextSlot(int slot) {
-    return (slot + 1) & (slots.length - 1);
+    return (slot + 1) & slotMask;
   }
 }

@@ -8,7 +8,6 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.LittleEndian;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 
@@ -21,10 +20,11 @@ public final class RequestRowReader {
 
   private final long[] heads;
   private int remainingCount;
-  // In bits from the start of the array.
-  private long headPosition;
-  private long bodyPosition;
-  private long endPosition;
+  private int startOffset;
+  // In bits from startOffset.
+  private int headPosition;
+  private int bodyPosition;
+  private int endPosition;
 
   private int flagsWidth;
   private int aliasWidth;
@@ -49,8 +49,9 @@ public final class RequestRowReader {
   public void startRows(ByteReader entry) {
     remainingCount = entry.readVarInt();
     int byteCount = entry.readInt();
-    headPosition = (long) Byte.SIZE * entry.skipBytes(byteCount);
-    endPosition = (long) Byte.SIZE * entry.getPosition();
+    startOffset = entry.skipBytes(byteCount);
+    headPosition = 0;
+    endPosition = Byte.SIZE * byteCount;
     int offset = entry.skipBytes(COLUMN_COUNT);
     byte[] bytes = entry.getArray();
     flagsWidth = bytes[offset] & RowFormat.MAX_COLUMN_WIDTH;
@@ -62,7 +63,7 @@ public final class RequestRowReader {
     priceWidth = bytes[offset + 6] & RowFormat.MAX_COLUMN_WIDTH;
     quantityWidth = bytes[offset + 7] & RowFormat.MAX_COLUMN_WIDTH;
     priceUnit = entry.readByte();
-    bodyPosition = headPosition + (long) remainingCount * (flagsWidth + aliasWidth + sequenceWidth);
+    bodyPosition = remainingCount * (flagsWidth + aliasWidth + sequenceWidth);
   }
 
   /** Decodes the next rows of {@code entry} into {@code records}, and returns their number. */
@@ -88,13 +89,17 @@ public final class RequestRowReader {
         throw new MalformedDataException("row has the undefined alias " + alias);
       }
     }
+    if (bodyPosition > endPosition) {
+      throw new MalformedDataException(
+          "rows take " + bodyPosition + " bits, expected at most " + endPosition);
+    }
     return count;
   }
 
   /** Also reads their aliases into the CPU cache, with overlapping misses. */
   private void readHeads(byte[] bytes, StreamAliases aliases, int count) {
     int headWidth = flagsWidth + aliasWidth + sequenceWidth;
-    long position = headPosition;
+    int position = headPosition;
     long sum = 0;
     for (int index = 0; index < count; index++, position += headWidth) {
       long head = getBits(bytes, position, headWidth);
@@ -108,58 +113,55 @@ public final class RequestRowReader {
   private void readBody(
       ByteReader entry, int flags, StreamAliases aliases, int alias, RequestRecord record) {
     OrderRequest request = record.getRequest().setAttributes(flags);
-    if (flags >>> RowFormat.OPTIONS_SHIFT != 0) {
-      ExtensionCodec.readOptions(flags >>> RowFormat.OPTIONS_SHIFT, entry, request);
-    }
-    aliases.copyContext(alias, record);
     byte[] bytes = entry.getArray();
     long sender = readBits(bytes, firmWidth + instrumentWidth);
     int firm = aliases.getFirm(alias) + (int) decodeStep(keepLowBits(sender, firmWidth));
     request.setFirm(firm).setInstrumentId((int) (sender >>> firmWidth));
     aliases.advanceStream(alias, record.getSequence(), firm);
+    aliases.copyContext(alias, record);
+    if (flags >>> RowFormat.OPTIONS_SHIFT != 0) {
+      ExtensionCodec.readOptions(flags >>> RowFormat.OPTIONS_SHIFT, entry, request);
+    }
 
     request.getOriginalClientOrderId().clear();
     if ((flags & RowFormat.TEXT_IDS) != 0) {
       RequestRecord.readIds(entry, request);
     } else {
       int wide = (flags >>> RowFormat.WIDE_ID_BIT) & 1;
-      long id = readId(bytes, wide, aliases.getBaseId(alias), request.getClientOrderId());
+      long id = readId(bytes, wide, aliases.getBaseId(alias));
+      request.getClientOrderId().setNumber(id);
       aliases.advanceBaseId(alias, id, wide);
-      if (request.hasOriginalId()) {
+      if (OrderRequest.countOriginalIds(flags) != 0) {
         wide = (flags >>> RowFormat.WIDE_ORIGINAL_ID_BIT) & 1;
-        readId(bytes, wide, id, request.getOriginalClientOrderId());
+        request.getOriginalClientOrderId().setNumber(readId(bytes, wide, id));
       }
     }
 
-    long terms = readBits(bytes, (priceWidth + quantityWidth) & -request.countTerms());
+    long terms = readBits(bytes, (priceWidth + quantityWidth) & -OrderRequest.countTerms(flags));
     request.setPrice(keepLowBits(terms, priceWidth) * priceUnit).setQuantity(terms >>> priceWidth);
   }
 
-  private long readId(byte[] bytes, int wide, long baseId, ClientOrderId target) {
-    long field = readBits(bytes, getIdWidth(wide, idWidth));
-    long id = selectValue(wide, field, baseId + decodeStep(field));
-    if (id <= 0) {
-      throw new MalformedDataException("row has the client order ID " + id + ", expected positive");
-    }
-    target.setNumber(id);
-    return id;
+  /** Loads nine bytes. The widths and the price unit keep those inside the entry. */
+  private long readId(byte[] bytes, int wide, long baseId) {
+    int offset = startOffset + (bodyPosition >>> 3);
+    int shift = bodyPosition & 7;
+    bodyPosition += getIdWidth(wide, idWidth);
+    long highBits = (long) bytes[offset + Long.BYTES] << 1 << (63 - shift);
+    long bits = (LittleEndian.getLong(bytes, offset) >>> shift) | highBits;
+    return selectValue(
+        wide, bits & Long.MAX_VALUE, baseId + decodeStep(keepLowBits(bits, idWidth)));
   }
 
   private long readBits(byte[] bytes, int width) {
-    long position = bodyPosition;
+    int position = bodyPosition;
     bodyPosition = position + width;
     return getBits(bytes, position, width);
   }
 
-  /** Loads nine bytes. The widths and the price unit keep those inside the entry. */
-  private long getBits(byte[] bytes, long position, int width) {
-    if (position + width > endPosition) {
-      throw new MalformedDataException("row exceeds its entry's bit position " + endPosition);
-    }
-    int offset = (int) (position >>> 3);
-    int shift = (int) position & 7;
-    long highBits = (long) bytes[offset + Long.BYTES] << 1 << (63 - shift);
-    return keepLowBits((LittleEndian.getLong(bytes, offset) >>> shift) | highBits, width);
+  /** {@code width} must not exceed 57. */
+  private long getBits(byte[] bytes, int position, int width) {
+    long word = LittleEndian.getLong(bytes, startOffset + (position >>> 3));
+    return keepLowBits(word >>> (position & 7), width);
   }
 
   private static long keepLowBits(long value, int width) {

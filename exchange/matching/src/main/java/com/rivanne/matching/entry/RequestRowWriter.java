@@ -152,7 +152,8 @@ public final class RequestRowWriter {
     long sequenceStep = encodeStep(record.getSequence() - aliases.getSequence(alias) - 1);
     long firmStep = encodeStep((long) request.getFirm() - aliases.getFirm(alias));
     long price = request.getPrice();
-    if ((sequenceStep | firmStep | price | request.getQuantity()) >>> MAX_COLUMN_WIDTH != 0) {
+    long narrowBits = sequenceStep | firmStep | request.getInstrumentId() | request.getQuantity();
+    if (narrowBits >>> RowFormat.MAX_NARROW_COLUMN_WIDTH != 0 || price >>> MAX_COLUMN_WIDTH != 0) {
       return false;
     }
     aliases.advanceStream(alias, record.getSequence(), request.getFirm());

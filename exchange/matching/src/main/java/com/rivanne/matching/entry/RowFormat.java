@@ -21,6 +21,12 @@ package com.rivanne.matching.entry;
  */
 final class RowFormat {
   static final int MAX_COLUMN_WIDTH = 31;
+
+  /**
+   * Of the sequence step, firm step, instrument and quantity, so that one load reads two fields.
+   */
+  static final int MAX_NARROW_COLUMN_WIDTH = 26;
+
   static final int WIDE_ID_WIDTH = 63;
   static final int TICK_PRICE_UNIT = 100;
 

@@ -35,6 +35,8 @@ public final class StreamAliases {
   // Separate, so that other streams take half a cache line.
   private long[] sessions = new long[INITIAL_CAPACITY * SESSION_WORDS];
   private int aliasCount;
+  // Unlike the length of an array, it is known without a cache miss.
+  private int aliasMask = INITIAL_CAPACITY - 1;
 
   int getAliasCount() {
     return aliasCount;
@@ -59,7 +61,7 @@ public final class StreamAliases {
 
   /** Reads an alias, which need not be defined, into the CPU cache. Returns an arbitrary value. */
   long preloadAlias(int alias) {
-    int offset = (alias * ALIAS_WORDS) & (words.length - 1);
+    int offset = (alias & aliasMask) * ALIAS_WORDS;
     return words[offset] + words[offset + ALIAS_WORDS - 1];
   }
 
@@ -157,6 +159,7 @@ public final class StreamAliases {
     if (aliasCount++ * ALIAS_WORDS == words.length) {
       words = Arrays.copyOf(words, 2 * words.length);
       sessions = Arrays.copyOf(sessions, 2 * sessions.length);
+      aliasMask = 2 * aliasMask + 1;
     }
   }
 
