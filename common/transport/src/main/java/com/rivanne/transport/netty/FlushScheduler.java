@@ -23,6 +23,15 @@ final class FlushScheduler<T> {
    */
   static final double INTERVAL_PER_WRITE_DURATION = 4.5;
 
+  /**
+   * The multiple for an empty write of a polling loop, which rises to the one above at {@link
+   * #LARGE_WRITE_BYTES}. Small writes show that both ends have few requests to process, so shorter
+   * turns take only time that they would spend polling. See
+   * journal/decisions/performance/system-calls.md.
+   */
+  static final double MIN_INTERVAL_PER_WRITE_DURATION = 2.7;
+
+  static final int LARGE_WRITE_BYTES = 512;
   static final long MAX_CPU_INTERVAL_NS = 3 * WRITE_INTERVAL_NS;
   private static final long CPU_INTERVAL_STEP_NS = 32;
 
@@ -54,9 +63,11 @@ final class FlushScheduler<T> {
   }
 
   /** Moves the interval one step toward this write's, so that a pause hardly changes it. */
-  void recordWriteDuration(long durationNs) {
-    long targetNs =
-        Math.min((long) (INTERVAL_PER_WRITE_DURATION * (double) durationNs), MAX_CPU_INTERVAL_NS);
+  void recordWrite(long durationNs, int byteCount, boolean polling) {
+    double load = polling ? Math.min(1, (double) byteCount / LARGE_WRITE_BYTES) : 1;
+    double multiple =
+        load * INTERVAL_PER_WRITE_DURATION + (1 - load) * MIN_INTERVAL_PER_WRITE_DURATION;
+    long targetNs = Math.min((long) (multiple * (double) durationNs), MAX_CPU_INTERVAL_NS);
     cpuIntervalNs += CPU_INTERVAL_STEP_NS * Long.signum(targetNs - cpuIntervalNs);
   }
 

@@ -217,8 +217,8 @@ final class NettyEventLoop implements EventLoop {
     return decoder;
   }
 
-  void recordWriteDuration(long durationNs) {
-    unflushedConnections.recordWriteDuration(durationNs);
+  void recordWrite(long durationNs, int byteCount) {
+    unflushedConnections.recordWrite(durationNs, byteCount, polling);
   }
 
   boolean isThrottled() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushSchedulerTest {
   private final FlushScheduler<String> scheduler = new FlushScheduler<>();
@@ -62,12 +64,32 @@ class FlushSchedulerTest {
   @Test
   void shouldFollowTheMedianWriteDurationAndIgnorePauses() {
     for (int index = 0; index < 10_000; index++) {
-      scheduler.recordWriteDuration(index % 10 == 0 ? 50_000_000 : 20_000);
+      scheduler.recordWrite(index % 10 == 0 ? 50_000_000 : 20_000, 4096, /* polling= */ true);
     }
     addConnections(PeerKind.CLIENT, 80);
     runIteration(0);
 
     assertThat(runForMs(5)).hasSize(55);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true, 92", "256, true, 69", "512, true, 55", "0, false, 55"})
+  void shouldShortenTheIntervalOnlyForSmallWritesOfAPollingLoop(
+      int byteCount, boolean polling, int expectedWriteCount) {
+    for (int index = 0; index < 10_000; index++) {
+      scheduler.recordWrite(20_000, byteCount, polling);
+    }
+    addConnections(PeerKind.CLIENT, BURST_WRITE_COUNT);
+    runIteration(0);
+    addConnections(PeerKind.CLIENT, 80);
+    int writeCount = 0;
+    for (int index = 0; index < 50; index++) {
+      int count = runIteration(100_000).size();
+      addConnections(PeerKind.CLIENT, count);
+      writeCount += count;
+    }
+
+    assertThat(writeCount).isEqualTo(expectedWriteCount);
   }
 
   @Test
