@@ -21,6 +21,7 @@ final class DirectWriter {
   private final ByteBuffer plaintext = ByteBuffer.allocateDirect(MAX_RECORD_BYTES);
   private final ByteBuffer ciphertext =
       ByteBuffer.allocateDirect((MAX_RECORDS_PER_WRITE + 1) * MAX_RECORD_BYTES);
+  private final ByteBuffer[] sources = {plaintext};
 
   /** Returns whether {@code channel} is native, and holds no bytes that a write would overtake. */
   static boolean canWrite(Channel channel) {
@@ -39,7 +40,8 @@ final class DirectWriter {
     ciphertext.clear();
     for (int count = 0; count < MAX_RECORDS_PER_WRITE && nextOffset < endOffset; count++) {
       plaintext.clear().put(bytes, nextOffset, Math.min(MAX_RECORD_BYTES, endOffset - nextOffset));
-      SSLEngineResult result = engine.wrap(plaintext.flip(), ciphertext);
+      plaintext.flip();
+      SSLEngineResult result = engine.wrap(sources, 0, 1, ciphertext);
       if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
         throw new SSLException("cannot encrypt a record: engine status " + result.getStatus());
       }

@@ -16,6 +16,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,10 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   // Writes of this size are few, so they need no turn. On a throttled loop, a turn can take 100 ms
   // to come, in which a busy session's output would fill.
   private static final int EARLY_FLUSH_BYTES = 16 << 10;
+  private static final int SOCKETS_PER_EXTRA_READ = 2;
+  private static final int MAX_EXTRA_READS = 128;
+  // Shorter than any client waits for a silent gateway. Busy connections skip the system call.
+  private static final long STALE_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private final DeferredTask earlyFlush;
   private final NettyEventLoop loop;
@@ -66,6 +72,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private long unwrittenBytes;
   // The buffer capacity that the loop's budget counts for this connection.
   private int budgetedBytes;
+  private long lastReadTimeNs;
 
   NettyConnection(NettyEventLoop loop, PeerKind peerKind, int peerNodeId) {
     this.loop = loop;
@@ -189,8 +196,13 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (state == State.CONNECTING) {
       state = State.OPEN;
       tlsEngine = channel.pipeline().get(SslHandler.class).engine();
-      pathSampler = PathSampler.create(channel, peerKind, loop.getTimeNs());
+      lastReadTimeNs = loop.getTimeNs();
+      pathSampler = PathSampler.create(channel, peerKind, lastReadTimeNs);
       channel.pipeline().addLast(new ChannelEvents());
+      if (channel instanceof UnixChannel unixChannel && DirectReader.supportsEngine(tlsEngine)) {
+        loop.getReadInterceptor()
+            .setReader(channel, new DirectInput((Socket) unixChannel.fd(), tlsEngine));
+      }
       setReadingEnabled(readingEnabled);
       scheduleFlush();
       loop.runTask(() -> handler.onOpen(this));
@@ -359,14 +371,14 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     closeWithReason(Sockets.describeFailure(failure));
   }
 
-  private void receiveBytes(ByteBuf received) {
+  private void deliverFrames(ByteBuffer received) {
     FrameDecoder decoder = hasIncompleteFrame ? ownDecoder : loop.takeSharedDecoder(peerKind);
     ByteWriter buffer = decoder.getBuffer();
-    int byteCount = received.readableBytes();
+    int byteCount = received.remaining();
     // Otherwise the rare varint at the end of the array deoptimizes the handler.
     buffer.ensureWritable(byteCount + Long.BYTES);
     int offset = buffer.reserveBytes(byteCount);
-    received.readBytes(buffer.getArray(), offset, byteCount);
+    received.get(buffer.getArray(), offset, byteCount);
     while (state == State.OPEN) {
       ByteReader frame = decoder.pollFrame();
       if (frame == null) {
@@ -383,64 +395,100 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
   }
 
+  private void receiveBytes(ByteBuffer received) {
+    try {
+      if (peerKind == PeerKind.CLIENT) {
+        closeIfAborted();
+      }
+      if (state == State.OPEN) {
+        loop.beginStep(handler);
+        deliverFrames(received);
+      }
+    } catch (MalformedDataException exception) {
+      // A client must not be able to fill the log.
+      if (peerKind != PeerKind.CLIENT) {
+        LOGGER.warn("Malformed frame from {}", channel.remoteAddress(), exception);
+      }
+      discardOpenFrame();
+      flushFrames();
+      closeWithReason("malformed frame: " + exception.getMessage());
+    } catch (Throwable failure) {
+      loop.reportFailure(failure);
+      discardOpenFrame();
+      closeWithReason("frame handler failed: " + failure);
+    }
+  }
+
+  /** Linux delivers the bytes that preceded a reset, however long this process was paused. */
+  private void closeIfAborted() {
+    long nowNs = loop.getTimeNs();
+    if (nowNs - lastReadTimeNs > STALE_INPUT_NS && Sockets.isAbandoned(channel, STALE_INPUT_NS)) {
+      closeWithReason("aborted by peer");
+    }
+    lastReadTimeNs = nowNs;
+  }
+
+  /**
+   * Counts this socket as read, and returns its limit of reads in an iteration. A busy peer gets
+   * more when many sockets lengthen the iterations, or it would starve.
+   */
+  private int countReadSocket() {
+    int extraReadCount = Math.min(loop.countReadSocket() / SOCKETS_PER_EXTRA_READ, MAX_EXTRA_READS);
+    return peerKind.getMaxReadsPerIteration() + extraReadCount;
+  }
+
+  private final class DirectInput implements ReadInterceptor.Reader {
+    private final Socket socket;
+    private final SSLEngine engine;
+
+    DirectInput(Socket socket, SSLEngine engine) {
+      this.socket = socket;
+      this.engine = engine;
+    }
+
+    @Override
+    public boolean tryRead() {
+      if (!canRead()) {
+        return false;
+      }
+      DirectReader reader = loop.getDirectReader();
+      int remainingReadCount = countReadSocket();
+      try {
+        int byteCount;
+        do {
+          byteCount = reader.readCiphertext(socket);
+          if (byteCount > 0) {
+            receiveBytes(reader.decryptRecords(engine));
+          }
+        } while (byteCount == Sockets.READ_BYTES && --remainingReadCount > 0 && canRead());
+        // The channel handles the end of the input.
+        return byteCount >= 0;
+      } catch (Throwable failure) {
+        onChannelFailure(failure);
+        return true;
+      }
+    }
+
+    private boolean canRead() {
+      return state == State.OPEN && readingEnabled && socket.isOpen();
+    }
+  }
+
   private final class ChannelEvents extends ChannelInboundHandlerAdapter {
-    private static final int SOCKETS_PER_EXTRA_READ = 2;
-    private static final int MAX_EXTRA_READS = 128;
-
-    // Shorter than any client waits for a silent gateway. Busy connections skip the system call.
-    private static final long STALE_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
-
-    private int extraReadCount;
-    private long lastReadTimeNs = loop.getTimeNs();
-
-    /**
-     * A busy peer gets more reads when many sockets lengthen the iterations, or it would starve.
-     */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      int count = Math.min(loop.countReadSocket() / SOCKETS_PER_EXTRA_READ, MAX_EXTRA_READS);
-      if (count != extraReadCount) {
-        extraReadCount = count;
-        MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
-        allocator.maxMessagesPerRead(peerKind.getMaxReadsPerIteration() + count);
-      }
+      MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+      allocator.maxMessagesPerRead(countReadSocket());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf received = (ByteBuf) message;
       try {
-        if (peerKind == PeerKind.CLIENT) {
-          closeIfAborted();
-        }
-        if (state == State.OPEN) {
-          loop.beginStep(handler);
-          receiveBytes(received);
-        }
-      } catch (MalformedDataException exception) {
-        // A client must not be able to fill the log.
-        if (peerKind != PeerKind.CLIENT) {
-          LOGGER.warn("Malformed frame from {}", channel.remoteAddress(), exception);
-        }
-        discardOpenFrame();
-        flushFrames();
-        closeWithReason("malformed frame: " + exception.getMessage());
-      } catch (Throwable failure) {
-        loop.reportFailure(failure);
-        discardOpenFrame();
-        closeWithReason("frame handler failed: " + failure);
+        receiveBytes(received.nioBuffer());
       } finally {
         received.release();
       }
-    }
-
-    /** Linux delivers the bytes that preceded a reset, however long this process was paused. */
-    private void closeIfAborted() {
-      long nowNs = loop.getTimeNs();
-      if (nowNs - lastReadTimeNs > STALE_INPUT_NS && Sockets.isAbandoned(channel, STALE_INPUT_NS)) {
-        closeWithReason("aborted by peer");
-      }
-      lastReadTimeNs = nowNs;
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.rivanne.transport.IntervalBatcher;
 import com.rivanne.transport.LoopStatistics;
 import com.rivanne.transport.PacedQueue;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
@@ -49,6 +50,8 @@ final class NettyEventLoop implements EventLoop {
           MAX_LOW_PRIORITY_DELAY_MS,
           NettyConnection::runLowPriorityFlush);
   private final IntervalBatcher streamBatcher = new IntervalBatcher(this);
+  private final ReadInterceptor readInterceptor = new ReadInterceptor();
+  private final DirectReader directReader = new DirectReader();
   private final DirectWriter directWriter = new DirectWriter();
   private final Map<PeerKind, FrameDecoder> sharedDecoders = new EnumMap<>(PeerKind.class);
   // Netty drains its queue before it polls sockets again, so a task that resubmits itself would
@@ -83,8 +86,9 @@ final class NettyEventLoop implements EventLoop {
           thread.setDaemon(true);
           return thread;
         };
+    IoHandlerFactory handlerFactory = readInterceptor.wrapFactory(Sockets.createIoHandlerFactory());
     ioLoop =
-        new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoHandlerFactory()) {
+        new SingleThreadIoEventLoop(null, threadFactory, handlerFactory) {
           @Override
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
@@ -204,6 +208,14 @@ final class NettyEventLoop implements EventLoop {
 
   EncoderPool getEncoders() {
     return encoders;
+  }
+
+  ReadInterceptor getReadInterceptor() {
+    return readInterceptor;
+  }
+
+  DirectReader getDirectReader() {
+    return directReader;
   }
 
   DirectWriter getDirectWriter() {

@@ -29,7 +29,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Selects epoll where it is available and NIO elsewhere, and sets socket options. */
 final class Sockets {
   // The largest buffer that the pooled allocator caches for each thread, and so reuses at once.
-  private static final int READ_BYTES = 32 << 10;
+  static final int READ_BYTES = 32 << 10;
   private static final int KEEPALIVE_IDLE_SECONDS = 5;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
   private static final int KEEPALIVE_PROBE_COUNT = 5;

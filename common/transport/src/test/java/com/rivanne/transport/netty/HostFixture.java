@@ -8,6 +8,9 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -93,6 +97,14 @@ abstract class HostFixture implements NodeResolver {
 
   void listenWith(ConnectionHandler handler) {
     server.listen(OTHER_SERVICE.loopIndex(), OTHER_SERVICE.serviceId(), _ -> handler);
+  }
+
+  /** Returns the JDK's TLS sockets, which trust the cluster's authority. */
+  SSLSocketFactory createSocketFactory(SslContextBuilder builder) throws Exception {
+    builder
+        .sslProvider(SslProvider.JDK)
+        .trustManager(certificates.issueCredential("other").authority());
+    return ((JdkSslContext) builder.build()).context().getSocketFactory();
   }
 
   static EventLoop getFirstLoop(NettyHost host) {

@@ -14,9 +14,7 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
 import io.netty.channel.epoll.Epoll;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -216,14 +214,8 @@ class NettyHostTest extends HostFixture {
 
   private Socket openTlsSocket(InetSocketAddress address, SslContextBuilder builder)
       throws Exception {
-    var context =
-        (JdkSslContext)
-            builder
-                .sslProvider(SslProvider.JDK)
-                .trustManager(certificates.issueCredential("other").authority())
-                .build();
     Socket socket =
-        context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort());
+        createSocketFactory(builder).createSocket(address.getAddress(), address.getPort());
     socket.setSoTimeout((int) TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS));
     return socket;
   }
