@@ -17,5 +17,6 @@
 - [Polling loops, and the division of 32 CPUs](polling.md)
 - [One link for each pair of processes](shared-links.md)
 - [Where the tail of a burst came from](stalls.md)
+- [What a write and a read cost, and how many to make](system-calls.md)
 - [From one million requests a second toward three](three-million.md)
 - [Transport and its simulator](transport.md)
