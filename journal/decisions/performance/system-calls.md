@@ -10,7 +10,7 @@ connections were half of the median latency. The budgets are 700 ns for a whole 
 
 `open` on 32 vCPUs with 15 matching, 6 gateway and 5 load loops. All processes changed their setting every second, in
 shuffled order, so that the settings shared a host. Figures are the medians of a setting's seconds, for each of three runs, which all verified.
-One series had a quiet host; the other had 430 to 870 s of steal time in a run. The switches, their driver and the C program are in commit `HASH`.
+One series had a quiet host; the other had 430 to 870 s of steal time in a run. The switches, their driver and the C program are in commit `41674750`.
 
 ## Who writes
 
@@ -29,7 +29,7 @@ On 16 CPUs at 1.2M/s, `ss` counted 1,700 Raft control segments a second, and pur
 
 ## Inside a write
 
-The kernel takes 82% of it and TLS 17%. The receiver's softirq is half of the kernel's part, and waking its epoll a twelfth.
+The kernel takes 82% of it and TLS 17%. The receiver's softirq is half of the kernel's part, and waking its epoll a tenth.
 A C program exchanged 1,000 bytes on 48 connections; µs for a write with its read:
 
 | Method | Two CPUs, three trials | One CPU, no pauses, two trials |
@@ -40,16 +40,16 @@ A C program exchanged 1,000 bytes on 48 connections; µs for a write with its re
 | No readiness at all, as a bound | 8.3, 9.6, 5.9 | 5.4, 5.0 |
 
 The third trial's machine changed speed halfway. **Wrong guess: that cache lines moving between cores were most of the cost.** On one
-CPU with warm caches a write still takes 5 µs, and no kernel function has a twentieth of it. So io_uring was not built.
+CPU with warm caches a write still takes 5 µs, spread over the whole TCP stack. So io_uring was not built.
 
 - **The cipher** is AES-128-GCM. With warm caches a record takes 0.5 µs and 0.07 ns a byte; in the cluster about 2 µs, so the rest is cache misses.
 - **Pure ACKs.** A socket that gets two segments without sending one acknowledges them inside `recv`. That is a third of the call's time, and I found
   no socket option against it. It ends when both directions are written equally often.
-- **Writing in bursts** of 4 or 8 made a write about 5% cheaper, and changed no latency.
+- **Writing in bursts** of 4 or 8 made a write about 5% cheaper, with no change of latency that I could show.
 
 ## Reads past the pipeline
 
-Netty's channel, pipeline, allocator and TLS handler are about twenty objects for each socket, and each was a cache miss. `ReadInterceptor` now takes
+Netty's channel, pipeline, allocator and TLS handler are about twenty objects for each socket, over which the samples were spread. `ReadInterceptor` now takes
 input events before the channel, and `DirectReader` reads and decrypts through buffers of the loop. Closes, errors, NIO and the JDK's TLS stay with Netty.
 In one profile at 800,000/s, the two paths alternated every 128 ms. Samples of reading, without frame handlers:
 
@@ -74,7 +74,7 @@ Acknowledgement p50/p99 in ms on the quiet host. The interval is a multiple of t
 | 2.7, and links at 75% of the clients' rate instead of 50% | 2.26/4.1, 2.32/4.6, 2.00/4.2 | 3.94/7.4, 4.44/9.0, 3.99/7.4 |
 | 2.7, and links at 35% | 2.28/4.6, 2.12/4.1, 2.32/4.5 | 4.46/10.2, 4.54/8.2, 4.71/8.6 |
 
-The price is a third more writes at 300,000/s, where gateway loops are now 97% busy instead of 77%, with work that yields to requests. Only polling
+The price is 50% more writes by gateways and the load at 300,000/s, where gateway loops are now 97% busy instead of 77%, with work that yields to requests. Only polling
 loops do it, since they have their CPU anyway. At 3M/s most writes should exceed 512 bytes, which keeps [the pace that won there](stalls.md); that rate was not run.
 
 I did not use a loop's idle time as the signal. The load is the idler side, so it would speed up, fill the gateways with reads, and slow them down again.
