@@ -109,7 +109,8 @@ class ReplicaHostTest {
   @Test
   void shouldBoundTheTotalLogThatOneEventLoopReplays() {
     var twoGroups = new ListCluster(2);
-    // The lower bound applies while the last snapshots are old.
+    // The lower bound applies while the last snapshots are 20 s old. The start has taken 10 s.
+    twoGroups.simulator.runFor(Duration.ofSeconds(10));
     assertThat(countSnapshotsAfterLargeEntries(twoGroups)).isEqualTo(2);
     assertThat(countSnapshotsAfterLargeEntries(twoGroups)).isEqualTo(1);
   }
