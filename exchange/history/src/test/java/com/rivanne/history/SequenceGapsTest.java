@@ -68,7 +68,7 @@ class SequenceGapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "0, -400", "1, 0", "1, -400", "2, 400", "5, -400", "25, 0"})
+  @CsvSource({"0, 0", "0, -400", "1, 0", "1, -400", "2, 400", "5, -400", "30, 0", "40, -400"})
   void shouldRecoverBeyondTheLostReplicasWhateverTheClocks(int missedCount, int clockErrorDays) {
     ShardHistory survivor = restoreShard(FIRST_RESTORE, 0);
     Instant time = FIRST_RESTORE.plus(clockErrorDays, ChronoUnit.DAYS);
