@@ -18,7 +18,11 @@ public final class FeedFilter {
   }
 
   public boolean isSelected(int firm, ReportKind kind) {
-    return (kind == ReportKind.FILL ? fillFirms : orderEventFirms).get(firm);
+    return getFirms(kind).get(firm);
+  }
+
+  public boolean selectsAnyFirm(ReportKind kind) {
+    return !getFirms(kind).isEmpty();
   }
 
   public void applyUpdate(FeedUpdate update) {
@@ -31,6 +35,10 @@ public final class FeedFilter {
   public void addSelection(ReportSelection selection) {
     setFirms(fillFirms, selection.fillFirms(), true);
     setFirms(orderEventFirms, selection.orderEventFirms(), true);
+  }
+
+  private BitSet getFirms(ReportKind kind) {
+    return kind == ReportKind.FILL ? fillFirms : orderEventFirms;
   }
 
   private static void setFirms(BitSet bits, FirmSet firms, boolean selected) {

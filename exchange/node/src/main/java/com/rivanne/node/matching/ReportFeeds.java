@@ -7,10 +7,9 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.transport.Connection;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,10 @@ final class ReportFeeds implements ReportSink {
   private final ShardState state;
   private final MatchingConfig config;
   private final ReportRouter router;
-  // The feeds that got a report since the last flush. One can appear twice.
-  private final List<Feed> writtenFeeds = new ArrayList<>();
+  // The links whose feeds got a report since the last flush. One can appear twice.
+  private final IntArrayList writtenLinks = new IntArrayList();
+  // Always empty.
+  private final ReportWriter noReports = new ReportWriter();
   private @Nullable Feed[] feedsByLink = {};
   private long announcedEpoch;
 
@@ -36,7 +37,7 @@ final class ReportFeeds implements ReportSink {
 
   /** Starts a feed at the head of the history, and announces that position. */
   Feed openFeed(int shard, Connection connection, int linkIndex) {
-    Feed feed = new Feed(shard, connection, router.getFilter(linkIndex));
+    Feed feed = new Feed(shard, connection, linkIndex);
     feedsByLink = Arrays.copyOf(feedsByLink, Math.max(feedsByLink.length, linkIndex + 1));
     feedsByLink[linkIndex] = feed;
     feed.sendThroughHead();
@@ -46,23 +47,25 @@ final class ReportFeeds implements ReportSink {
   /** Ends {@code closed} at the head, so that a successor's feed can continue it without a gap. */
   void closeFeed(Feed closed) {
     closed.sendThroughHead();
-    feedsByLink[Arrays.asList(feedsByLink).indexOf(closed)] = null;
-    writtenFeeds.removeIf(closed::equals);
+    feedsByLink[closed.linkIndex] = null;
   }
 
-  /** Sends the buffered reports. After a seal, idle feeds also get a frame, with the open epoch. */
+  /**
+   * Sends the buffered reports, which must happen before another shard of the loop applies an entry.
+   * After a seal, idle feeds also get a frame, with the open epoch.
+   */
   void flushFeeds() {
     long openEpoch = state.getEpochs().getOpenEpoch();
     if (openEpoch != announcedEpoch) {
       Arrays.stream(feedsByLink).filter(Objects::nonNull).forEach(Feed::sendThroughHead);
     }
-    for (int index = 0; index < writtenFeeds.size(); index++) {
-      Feed feed = writtenFeeds.get(index);
-      if (!feed.writer.isEmpty()) {
+    for (int index = 0; index < writtenLinks.size(); index++) {
+      Feed feed = feedsByLink[writtenLinks.getInt(index)];
+      if (feed != null && feed.hasReports) {
         feed.sendThroughHead();
       }
     }
-    writtenFeeds.clear();
+    writtenLinks.clear();
     announcedEpoch = openEpoch;
   }
 
@@ -82,15 +85,20 @@ final class ReportFeeds implements ReportSink {
   final class Feed {
     private final int shard;
     private final Connection connection;
+    private final int linkIndex;
     private final FeedFilter filter;
-    private final ReportWriter writer = new ReportWriter();
+    private final ReportWriter sharedWriter;
+    // Whether the content of sharedWriter is this feed's.
+    private boolean hasReports;
     private long afterSequence = state.getHistory().getLastSequence();
     private boolean lastFrameDropped;
 
-    private Feed(int shard, Connection connection, FeedFilter filter) {
+    private Feed(int shard, Connection connection, int linkIndex) {
       this.shard = shard;
       this.connection = connection;
-      this.filter = filter;
+      this.linkIndex = linkIndex;
+      filter = router.getFilter(linkIndex);
+      sharedWriter = router.getWriter(linkIndex);
     }
 
     void sendThroughHead() {
@@ -105,16 +113,22 @@ final class ReportFeeds implements ReportSink {
     }
 
     private void appendReport(ExecutionReport report) {
-      if (writer.isEmpty()) {
-        writtenFeeds.add(this);
+      if (!hasReports) {
+        if (!sharedWriter.isEmpty()) {
+          throw new IllegalStateException("link " + linkIndex + " has another shard's reports");
+        }
+        hasReports = true;
+        writtenLinks.addInt(linkIndex);
       }
-      writer.appendReport(report);
-      if (writer.getByteCount() >= config.reportFrameBytes()) {
+      sharedWriter.appendReport(report);
+      if (sharedWriter.getByteCount() >= config.reportFrameBytes()) {
         sendFrame(report.getSequence());
       }
     }
 
     private void sendFrame(long throughSequence) {
+      ReportWriter writer = hasReports ? sharedWriter : noReports;
+      hasReports = false;
       lastFrameDropped = connection.getQueuedBytes() > config.maxLinkBacklogBytes();
       if (lastFrameDropped) {
         writer.clear();

@@ -3,6 +3,7 @@ package com.rivanne.node.matching;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.cluster.shard.ReportWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import java.util.ArrayList;
@@ -21,11 +22,13 @@ final class ReportRouter {
   private static final char UNKNOWN_ROUTE = 0;
   private static final char MIXED_ROUTES = Character.MAX_VALUE;
   private static final int FIRMS_PER_BLOCK = 16;
+  private static final int[] NO_LINKS = {};
 
   private final List<FeedFilter> filters = new ArrayList<>();
+  private final List<ReportWriter> writers = new ArrayList<>();
   private final BitSet openLinks = new BitSet();
-  private final RouteTable fillRoutes = new RouteTable();
-  private final RouteTable orderEventRoutes = new RouteTable();
+  private final RouteTable fillRoutes = new RouteTable(ReportKind.FILL);
+  private final RouteTable orderEventRoutes = new RouteTable(ReportKind.ACCEPTED);
 
   /** Returns the index of a new link, whose filter is empty. */
   int addLink() {
@@ -33,6 +36,7 @@ final class ReportRouter {
     openLinks.set(linkIndex);
     if (linkIndex == filters.size()) {
       filters.add(new FeedFilter());
+      writers.add(new ReportWriter());
     }
     return linkIndex;
   }
@@ -42,10 +46,19 @@ final class ReportRouter {
     filters.set(linkIndex, new FeedFilter());
     fillRoutes.clearRoutes();
     orderEventRoutes.clearRoutes();
+    onFilterChange();
   }
 
   FeedFilter getFilter(int linkIndex) {
     return filters.get(linkIndex);
+  }
+
+  /**
+   * Returns the link's buffer, which a shard may use while it applies an entry. One for all shards
+   * stays in the CPU cache.
+   */
+  ReportWriter getWriter(int linkIndex) {
+    return writers.get(linkIndex);
   }
 
   void applyUpdate(int linkIndex, FeedUpdate update) {
@@ -54,11 +67,17 @@ final class ReportRouter {
       fillRoutes.clearRoutes(changed.fillFirms());
       orderEventRoutes.clearRoutes(changed.orderEventFirms());
     }
+    onFilterChange();
   }
 
   /** Returns link indexes in an array that must not be modified. */
   int[] findLinks(int firm, ReportKind kind) {
-    return (kind == ReportKind.FILL ? fillRoutes : orderEventRoutes).findLinks(firm, kind);
+    return (kind == ReportKind.FILL ? fillRoutes : orderEventRoutes).findLinks(firm);
+  }
+
+  private void onFilterChange() {
+    fillRoutes.onFilterChange();
+    orderEventRoutes.onFilterChange();
   }
 
   /**
@@ -66,18 +85,32 @@ final class ReportRouter {
    * share a route, which is then found in a table small enough to stay in the CPU cache.
    */
   private final class RouteTable {
+    private final ReportKind kind;
     private final Map<BitSet, Integer> routeIdByLinks = new HashMap<>();
     private char[] routeIdByBlock = {};
     private char[] routeIdByFirm = {};
     private int[][] routes = new int[2][];
+    private boolean anyFirmSelected;
 
-    int[] findLinks(int firm, ReportKind kind) {
+    /** {@code kind} is any kind of the topic. */
+    RouteTable(ReportKind kind) {
+      this.kind = kind;
+    }
+
+    int[] findLinks(int firm) {
+      if (!anyFirmSelected) {
+        return NO_LINKS;
+      }
       int block = firm / FIRMS_PER_BLOCK;
       if (block >= routeIdByBlock.length || routeIdByBlock[block] == UNKNOWN_ROUTE) {
-        computeRoutes(block, kind);
+        computeRoutes(block);
       }
       char routeId = routeIdByBlock[block];
       return routes[routeId == MIXED_ROUTES ? routeIdByFirm[firm] : routeId];
+    }
+
+    void onFilterChange() {
+      anyFirmSelected = filters.stream().anyMatch(filter -> filter.selectsAnyFirm(kind));
     }
 
     void clearRoutes() {
@@ -94,7 +127,7 @@ final class ReportRouter {
       }
     }
 
-    private void computeRoutes(int block, ReportKind kind) {
+    private void computeRoutes(int block) {
       if (block >= routeIdByBlock.length) {
         routeIdByBlock =
             Arrays.copyOf(routeIdByBlock, Math.max(block + 1, 2 * routeIdByBlock.length));
@@ -106,13 +139,13 @@ final class ReportRouter {
       int firstFirm = block * FIRMS_PER_BLOCK;
       boolean mixed = false;
       for (int firm = firstFirm; firm < firstFirm + FIRMS_PER_BLOCK; firm++) {
-        routeIdByFirm[firm] = computeRouteId(firm, kind);
+        routeIdByFirm[firm] = computeRouteId(firm);
         mixed |= routeIdByFirm[firm] != routeIdByFirm[firstFirm];
       }
       routeIdByBlock[block] = mixed ? MIXED_ROUTES : routeIdByFirm[firstFirm];
     }
 
-    private char computeRouteId(int firm, ReportKind kind) {
+    private char computeRouteId(int firm) {
       BitSet links = new BitSet();
       for (int linkIndex = 0; linkIndex < filters.size(); linkIndex++) {
         links.set(linkIndex, filters.get(linkIndex).isSelected(firm, kind));
