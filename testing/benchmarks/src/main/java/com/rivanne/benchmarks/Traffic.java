@@ -13,7 +13,9 @@ public enum Traffic {
   /** As {@link #OPEN}, but client order IDs are text, and rise for nine requests in ten. */
   TEXT_IDS,
   /** Books of hundreds of levels a side, and sweeps of 60 times the usual quantity. */
-  DEEP_SWEEPS;
+  DEEP_SWEEPS,
+  /** Prices spread over thousands of ticks, cancels of any age, and rare very large sweeps. */
+  WIDE_BOOKS;
 
   Workload loadWorkload() {
     return switch (this) {
@@ -33,6 +35,18 @@ public enum Traffic {
               sizes = { distribution = "log_uniform", min = 1, max = 5_000, sweep_factor = 60 }
               """)
               .withRestingOrders(4_000_000);
+      case WIDE_BOOKS ->
+          parseFlow(
+                  """
+              instrument_skew = 1.1
+              id_schemes = { sequential = 3, random = 1 }
+              mix = { passive = 62.0, aggressive = 4.0, sweep = 0.2, cancel = 24.0, replace = 9.8 }
+              aggressive_types = { market = 20, ioc = 45, fok = 25, day = 10 }
+              cancel_targets = { recent = 10, any = 90 }
+              prices = { mean_passive_offset_ticks = 700.0, aggressive_offset_ticks = 1500 }
+              sizes = { distribution = "log_uniform", min = 1, max = 500, sweep_factor = 400 }
+              """)
+              .withRestingOrders(3_000_000);
     };
   }
 

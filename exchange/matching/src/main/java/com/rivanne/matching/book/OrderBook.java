@@ -204,6 +204,15 @@ public final class OrderBook extends PriceLevels {
     return 2 * guessLevel(getSideCode(rank), rank);
   }
 
+  long preloadFields() {
+    return lastPrice + preloadTick();
+  }
+
+  int guessSecondHead(int order) {
+    int side = getSideCode(orders.getRank(order));
+    return getHead(getQueue(guessSecondLevel(side)));
+  }
+
   /** Returns the head or tail of a level's queue, or {@link OrderStore#NONE}. */
   int getQueueEnd(int queueEnd) {
     return (int) (getQueue(queueEnd >> 1) >> (Integer.SIZE * (queueEnd & 1)));

@@ -357,6 +357,10 @@ public final class OrderStore {
     return preloadOrder(getNext(order)) + preloadText(order);
   }
 
+  long preloadFreeRecords(int count) {
+    return records.preloadFreeRecords(count);
+  }
+
   long preloadText(int order) {
     return clientOrderIds.preloadId(getWord(order, CLIENT_ORDER_ID));
   }

@@ -83,6 +83,16 @@ abstract class PriceLevels {
     return words[FIRST_BITMAP + 1] + tickInverse;
   }
 
+  final long preloadTick() {
+    return windowTicks;
+  }
+
+  final int guessSecondLevel(int side) {
+    int index = getBestIndex(side) & (windowTicks - 1);
+    long bits = words[getBitmapWord(side, index)] & ((1L << index) - 1);
+    return getLevel(side, getHighestIndex(index, bits) & (windowTicks - 1));
+  }
+
   /** Returns the rank of the best level, or a value below every rank if there is none. */
   final long getBestRank(int side) {
     int index = getBestIndex(side);
