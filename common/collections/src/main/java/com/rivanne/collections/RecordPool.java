@@ -30,7 +30,7 @@ public final class RecordPool {
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int GROWTH_MARGIN_DIVISOR = 8;
   private static final int FREE_LINK_WORD = 0;
-  private static final int FREE_STACK_CAPACITY = (Integer.getInteger("x",0) & 1) != 0 ? 64 : 0;
+  private static final int FREE_STACK_CAPACITY = 1024;
   private static final long[] NO_WORDS = {};
 
   private final int wordsPerRecord;
@@ -42,7 +42,7 @@ public final class RecordPool {
   private long[] onlyWritablePage = NO_WORDS;
   private int capacity = INITIAL_CAPACITY;
   private int indexLimit = NONE + 1;
-  // Free records are linked only once this stack is full, because following a link is a cache miss.
+  // Free records are linked only while this stack is full, since following a link misses the cache.
   private final int[] freeStack = new int[FREE_STACK_CAPACITY];
   private int freeStackSize;
   private int firstFreeIndex = NONE;
@@ -76,7 +76,7 @@ public final class RecordPool {
     return indexLimit++;
   }
 
-  /** Frees a record for reuse. Only its first word is overwritten. */
+  /** Frees a record for reuse. Only its first word may be overwritten. */
   public void releaseRecord(int index) {
     if (freeStackSize < FREE_STACK_CAPACITY) {
       freeStack[freeStackSize++] = index;
@@ -84,18 +84,6 @@ public final class RecordPool {
       setWord(index, FREE_LINK_WORD, firstFreeIndex);
       firstFreeIndex = index;
     }
-  }
-
-  /**
-   * Reads the start of up to {@code count} records that are allocated next into the CPU cache, and
-   * returns an arbitrary value.
-   */
-  public long preloadFreeRecords(int count) {
-    long sum = 0;
-    for (int index = Math.max(0, freeStackSize - count); index < freeStackSize; index++) {
-      sum += getWord(freeStack[index], 0);
-    }
-    return sum;
   }
 
   /** Returns a bound above every index allocated so far. */

@@ -21,13 +21,6 @@ public final class BookPreloader {
   // With their index, these orders take about a third of a core's cache.
   private static final int MAX_CACHED_ORDERS = 4096;
 
-  static final int X = Integer.getInteger("x", 0);
-  static final int ROUNDS = (X >> 8) & 31;
-  private final long[] walks = new long[100];
-  private final int[] walkOrders = new int[100];
-  private final int[] walkFallbacks = new int[100];
-  private final byte[] walkBySlot = new byte[256];
-  private int walkCount;
   private final OrderStore orders;
   private final HashIndex keyIndex;
   private final Supplier<OrderBook[]> booksById;
@@ -54,25 +47,10 @@ public final class BookPreloader {
     OrderBook[] books = booksById.get();
     classifyRequests(requests, requestCount);
     hashNamedKeys(requests);
-    long sum = 0;
-    if ((X & 2) != 0 && requestCount >= 16) sum += keyIndex.preloadRecentEntries();
-    if ((X & 8) != 0) sum += orders.preloadFreeRecords(8);
-    if ((X & 4) != 0) {
-      dropUnknown(entering, books);
-      sum += preloadFields(entering, books);
-    }
-    sum += preloadRecentKeys() + preloadBooks(naming, books) + preloadBooks(entering, books);
+    long sum = preloadRecentKeys() + preloadBooks(naming, books) + preloadBooks(entering, books);
     dropRecentKeys();
     guessEnteredQueues(requests, books);
     sum += preloadOlderKeys();
-    if (ROUNDS > 0) {
-      collectWalks(requests);
-      loadQueueEnds(books);
-      findNamedOrders();
-      sum += preloadOrders(naming) + preloadOrders(entering);
-      loadSink = sum + walkQueues(books) + preloadNamedLevels(books);
-      return;
-    }
     loadQueueEnds(books);
     findNamedOrders();
     sum += preloadOrders(naming) + preloadOrders(entering);
@@ -150,88 +128,9 @@ public final class BookPreloader {
   private void guessEnteredQueues(OrderRequest[] requests, OrderBook[] books) {
     int[] addresses = entering.addresses;
     for (int index = 0; index < entering.count; index++) {
-      OrderRequest request = requests[addresses[index]];
-      addresses[index] = books[entering.instrumentIds[index]].guessQueueEnd(request);
-      if (ROUNDS > 0) {
-        walks[walkCount] = request.getQuantity() << 8 | index;
-        walkCount += addresses[index] & 1;
-      }
+      addresses[index] =
+          books[entering.instrumentIds[index]].guessQueueEnd(requests[addresses[index]]);
     }
-  }
-
-  private final int[] walkChains = new int[100];
-  private void collectWalks(OrderRequest[] requests) {
-    int count = 0;
-    for (int index = 0; index < walkCount; index++) {
-      long walk = walks[index];
-      int chain = (int) walk & 255;
-      int key = entering.instrumentIds[chain] << 14 ^ entering.addresses[chain];
-      int slot = key * 0x9E3779B9 >>> 24;
-      int earlier = walkBySlot[slot];
-      walkOrders[count] = key;
-      int newMask = (-Integer.signum(Math.abs(walkOrders[earlier] ^ key))) | ((count - 1 - earlier) >> 31);
-      int target = (count & newMask) | (earlier & ~newMask);
-      walks[count] = chain;
-      walks[target] += walk & -256;
-      walkBySlot[slot] = (byte) target;
-      count -= newMask;
-    }
-    walkCount = count;
-  }
-
-  private long walkQueues(OrderBook[] books) {
-    int count = walkCount;
-    walkCount = 0;
-    for (int index = 0; index < count; index++) {
-      int chain = (int) walks[index] & 255;
-      walkOrders[index] = entering.addresses[chain];
-      walks[index] >>= 8;
-      if ((X & 16) != 0) {
-        walkFallbacks[index] = books[entering.instrumentIds[chain]].guessSecondHead(walkOrders[index]);
-      }
-    }
-    long sum = 0;
-    for (int round = 0; round < ROUNDS && count > 0; round++) {
-      int kept = 0;
-      for (int index = 0; index < count; index++) {
-        int order = walkOrders[index];
-        long quantity = walks[index] - orders.getRemainingQuantity(order);
-        int next = orders.getNext(order);
-        if ((X & 16) != 0) {
-          int fallback = walkFallbacks[index];
-          int mask = (next - 1) >> 31;
-          next |= fallback & mask;
-          walkFallbacks[kept] = fallback & ~mask;
-        }
-        sum += orders.preloadText(order);
-        walks[kept] = quantity;
-        walkOrders[kept] = next;
-        kept += (int) ((~quantity & -next) >>> 63);
-      }
-      count = kept;
-      for (int index = 0; index < count; index++) {
-        sum += orders.preloadOrder(walkOrders[index]);
-      }
-    }
-    return sum;
-  }
-
-  private static void dropUnknown(Chains chains, OrderBook[] books) {
-    for (int index = 0; index < chains.count; index++) {
-      int instrumentId = chains.instrumentIds[index];
-      if (instrumentId >= books.length || books[instrumentId] == null) {
-        chains.count = index;
-        break;
-      }
-    }
-  }
-
-  private static long preloadFields(Chains chains, OrderBook[] books) {
-    long sum = 0;
-    for (int index = 0; index < chains.count; index++) {
-      sum += books[chains.instrumentIds[index]].preloadFields();
-    }
-    return sum;
   }
 
   private long preloadOlderKeys() {

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * unpredictable, so they enter only arithmetic, by their codes.
  */
 public final class OrderBook extends PriceLevels {
+  static final boolean SW = (Integer.getInteger("x",0)&2)!=0;
+  // An order that has emptied this many levels is taken to be a sweep.
+  private static final int FIRST_PRELOADED_LEVEL = 2;
+
   private final OrderStore orders;
 
   // Both are replicated, so that market data has the same sequences under every leader.
@@ -116,7 +120,12 @@ public final class OrderBook extends PriceLevels {
     int restingSide = incoming.getSideCode() ^ 1;
     long minRank = toRank(restingSide, limitPrice);
     long remainingQuantity = quantity;
-    while (remainingQuantity > 0 && getBestRank(restingSide) >= minRank) {
+    for (int levelCount = 0;
+        remainingQuantity > 0 && getBestRank(restingSide) >= minRank;
+        levelCount++) {
+      if (SW && levelCount % SweepPreloader.MAX_LEVELS == FIRST_PRELOADED_LEVEL) {
+        orders.getSweepPreloader().preloadOrders(this, restingSide, minRank, remainingQuantity);
+      }
       remainingQuantity -= fillBestLevel(incoming, restingSide, remainingQuantity, listener);
     }
     return remainingQuantity;
@@ -204,15 +213,6 @@ public final class OrderBook extends PriceLevels {
     return 2 * guessLevel(getSideCode(rank), rank);
   }
 
-  long preloadFields() {
-    return lastPrice + preloadTick();
-  }
-
-  int guessSecondHead(int order) {
-    int side = getSideCode(orders.getRank(order));
-    return getHead(getQueue(guessSecondLevel(side)));
-  }
-
   /** Returns the head or tail of a level's queue, or {@link OrderStore#NONE}. */
   int getQueueEnd(int queueEnd) {
     return (int) (getQueue(queueEnd >> 1) >> (Integer.SIZE * (queueEnd & 1)));
@@ -280,7 +280,7 @@ public final class OrderBook extends PriceLevels {
     return ((long) head << Integer.SIZE) | tail;
   }
 
-  private static int getHead(long queue) {
+  static int getHead(long queue) {
     return (int) (queue >> Integer.SIZE);
   }
 

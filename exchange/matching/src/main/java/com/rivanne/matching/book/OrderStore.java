@@ -71,6 +71,7 @@ public final class OrderStore {
   private ClientOrderIdPool clientOrderIds;
   private final HashIndex keyIndex = new HashIndex();
   private final LevelMemory levelMemory = new LevelMemory();
+  private final SweepPreloader sweepPreloader = new SweepPreloader(this);
   private final KeyMatcher keyMatcher = new KeyMatcher();
   private final ClientOrderId storedId = new ClientOrderId();
   private int orderCount;
@@ -163,6 +164,10 @@ public final class OrderStore {
 
   LevelMemory getLevelMemory() {
     return levelMemory;
+  }
+
+  SweepPreloader getSweepPreloader() {
+    return sweepPreloader;
   }
 
   /** Prevents compaction while the caller keeps handles across two tasks of the event loop. */
@@ -355,10 +360,6 @@ public final class OrderStore {
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */
   long preloadReferences(int order) {
     return preloadOrder(getNext(order)) + preloadText(order);
-  }
-
-  long preloadFreeRecords(int count) {
-    return records.preloadFreeRecords(count);
   }
 
   long preloadText(int order) {

@@ -21,7 +21,7 @@ abstract class PriceLevels {
   // The ticks of one word of a bitmap.
   private static final int GROUP_TICKS = Long.SIZE;
   private static final int GROUP_SHIFT = 6;
-  private static final int MAX_WINDOW_TICKS = 1024;
+  private static final int MAX_WINDOW_TICKS = (Integer.getInteger("x",0)&1)!=0 ? 4096 : 1024;
   private static final int GROWTH_FACTOR = 4;
   private static final int NO_INDEX = -1;
 
@@ -81,16 +81,6 @@ abstract class PriceLevels {
   /** Reads both sides' headers into the CPU cache, and returns an arbitrary value. */
   final long preloadHeaders() {
     return words[FIRST_BITMAP + 1] + tickInverse;
-  }
-
-  final long preloadTick() {
-    return windowTicks;
-  }
-
-  final int guessSecondLevel(int side) {
-    int index = getBestIndex(side) & (windowTicks - 1);
-    long bits = words[getBitmapWord(side, index)] & ((1L << index) - 1);
-    return getLevel(side, getHighestIndex(index, bits) & (windowTicks - 1));
   }
 
   /** Returns the rank of the best level, or a value below every rank if there is none. */
@@ -194,6 +184,26 @@ abstract class PriceLevels {
     return sum >= enoughQuantity ? sum : sum + farLevels[side].sumQuantity(minRank);
   }
 
+  /**
+   * Copies the queue words of the window's best levels at {@code minRank} or higher, until their
+   * quantity reaches {@code enoughQuantity} or {@code queues} is full. Returns their number.
+   */
+  final int copyBestQueues(int side, long minRank, long enoughQuantity, long[] queues) {
+    int count = 0;
+    long sum = 0;
+    for (int index = getBestIndex(side);
+        index != NO_INDEX
+            && count < queues.length
+            && sum < enoughQuantity
+            && getRank(side, index) >= minRank;
+        index = findIndexBelow(side, index)) {
+      int level = getLevel(side, index);
+      queues[count++] = getQueue(level);
+      sum += getQuantity(level);
+    }
+    return count;
+  }
+
   /** Visits the levels at {@code maxRank} or lower. Returns false if {@code visitor} stopped. */
   final boolean visitLevelsFrom(int side, long maxRank, LevelVisitor visitor) {
     for (int index = getBestIndex(side); index != NO_INDEX; index = findIndexBelow(side, index)) {
@@ -285,16 +295,16 @@ abstract class PriceLevels {
     int header = side * HEADER_WORDS;
     LevelTree tree = farLevels[side];
     // In ascending order, which appends to the tree's last leaf.
-    for (int index = 0; index <= getBestIndex(side); index++) {
-      if ((words[getBitmapWord(side, index)] & (1L << index)) == 0) {
-        continue;
+    for (int groupIndex = 0; groupIndex <= getBestIndex(side); groupIndex += GROUP_TICKS) {
+      int bitmapWord = getBitmapWord(side, groupIndex);
+      for (; words[bitmapWord] != 0; words[bitmapWord] &= words[bitmapWord] - 1) {
+        int index = groupIndex + Long.numberOfTrailingZeros(words[bitmapWord]);
+        int level = getLevel(side, index);
+        tree.addQuantity(getRank(side, index), getQuantity(level));
+        tree.setSelectedQueue(getQueue(level));
+        words[level + QUANTITY] = 0;
+        words[level + QUEUE] = EMPTY_QUEUE;
       }
-      int level = getLevel(side, index);
-      tree.addQuantity(getRank(side, index), getQuantity(level));
-      tree.setSelectedQueue(getQueue(level));
-      words[level + QUANTITY] = 0;
-      words[level + QUEUE] = EMPTY_QUEUE;
-      words[getBitmapWord(side, index)] &= ~(1L << index);
     }
     words[header + BEST_INDEX] = NO_INDEX;
     words[header + BEST_FAR_RANK] = tree.getBestRank();
