@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class LevelMemory {
   /** An empty book: its first windows, and the roots of its two trees. */
-  static final long BOOK_BYTES = 5_700;
+  static final long BOOK_BYTES = 6_500;
 
   // A node of a LevelTree has 1,584 bytes, and two adjacent ones hold over 32 levels.
   private static final long FAR_LEVEL_BYTES = 100;

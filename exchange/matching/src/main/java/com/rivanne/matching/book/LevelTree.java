@@ -17,8 +17,9 @@ final class LevelTree {
   /** The queue word of a level that {@link #addQuantity} has just created. */
   static final long EMPTY_QUEUE = 0;
 
-  private static final int NODE_CAPACITY = (Integer.getInteger("x",0)&4)!=0 ? 16 : 64;
-  static final boolean STRIDE = (Integer.getInteger("x",0)&8)!=0;
+  private static final int NODE_CAPACITY = 64;
+  // A search first takes steps of this many entries, so that it reads few cache lines.
+  private static final int SEARCH_STRIDE = 8;
   private static final int RANK = 0;
   private static final int QUANTITY = 1;
   private static final int QUEUE = 2;
@@ -208,8 +209,8 @@ final class LevelTree {
     /** Returns the last entry whose rank is at most {@code rank}, or -1. */
     int findFloor(long rank) {
       int index = count - 1;
-      while (STRIDE && index >= 8 && getRank(index - 8) > rank) {
-        index -= 8;
+      while (index >= SEARCH_STRIDE && getRank(index - SEARCH_STRIDE) > rank) {
+        index -= SEARCH_STRIDE;
       }
       while (index >= 0 && getRank(index) > rank) {
         index--;

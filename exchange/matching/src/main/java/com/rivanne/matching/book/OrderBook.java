@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * unpredictable, so they enter only arithmetic, by their codes.
  */
 public final class OrderBook extends PriceLevels {
-  static final boolean SW = (Integer.getInteger("x",0)&2)!=0;
   // An order that has emptied this many levels is taken to be a sweep.
   private static final int FIRST_PRELOADED_LEVEL = 2;
 
@@ -123,7 +122,7 @@ public final class OrderBook extends PriceLevels {
     for (int levelCount = 0;
         remainingQuantity > 0 && getBestRank(restingSide) >= minRank;
         levelCount++) {
-      if (SW && levelCount % SweepPreloader.MAX_LEVELS == FIRST_PRELOADED_LEVEL) {
+      if (levelCount % SweepPreloader.MAX_LEVELS == FIRST_PRELOADED_LEVEL) {
         orders.getSweepPreloader().preloadOrders(this, restingSide, minRank, remainingQuantity);
       }
       remainingQuantity -= fillBestLevel(incoming, restingSide, remainingQuantity, listener);

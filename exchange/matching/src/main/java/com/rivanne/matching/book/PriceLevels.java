@@ -11,7 +11,7 @@ import static com.rivanne.matching.book.LevelTree.NO_RANK;
  * <p>The best levels of a side are in a <em>window</em>: an array of consecutive ticks with a
  * bitmap of those in use. All others are <em>far</em> levels in a {@link LevelTree}. Every far
  * level is worse than every level of the window, and a side with levels has one in the window. The
- * windows grow from 64 to 1,024 ticks in a book with many far levels. Except then, an operation
+ * windows grow from 64 to 4,096 ticks in a book with many far levels. Except then, an operation
  * moves at most 64 levels into a window, so its amortized time is logarithmic.
  *
  * <p>A level's handle is valid until the next call that adds a quantity or removes a level. This is
@@ -21,7 +21,7 @@ abstract class PriceLevels {
   // The ticks of one word of a bitmap.
   private static final int GROUP_TICKS = Long.SIZE;
   private static final int GROUP_SHIFT = 6;
-  private static final int MAX_WINDOW_TICKS = (Integer.getInteger("x",0)&1)!=0 ? 4096 : 1024;
+  private static final int MAX_WINDOW_TICKS = 4096;
   private static final int GROWTH_FACTOR = 4;
   private static final int NO_INDEX = -1;
 

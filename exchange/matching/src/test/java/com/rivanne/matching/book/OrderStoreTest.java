@@ -56,10 +56,10 @@ class OrderStoreTest {
       }
       orders.compactOrders(_ -> book);
       assertThat(book.sumTradableQuantity(Side.SELL, 1)).isEqualTo(handles.length);
-      assertThat(levels.estimateHeapBytes()).isGreaterThan((32 << 10) + 4000 * 24);
+      assertThat(levels.estimateHeapBytes()).isGreaterThan((128 << 10) + 2000 * 100);
 
       IntStream.of(handles).forEach(book::cancelOrder);
-      assertThat(levels.estimateHeapBytes()).isBetween(32L << 10, 40L << 10);
+      assertThat(levels.estimateHeapBytes()).isBetween(128L << 10, 136L << 10);
       orders.compactOrders(_ -> book);
       assertThat(levels.estimateHeapBytes()).isEqualTo(LevelMemory.BOOK_BYTES);
     }

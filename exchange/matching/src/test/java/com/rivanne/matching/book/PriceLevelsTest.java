@@ -24,14 +24,25 @@ class PriceLevelsTest {
       @ForAll @IntRange(max = 1) int side,
       @ForAll @LongRange(min = 1, max = 100_000) long tickSize) {
     SplittableRandom random = new SplittableRandom(seed);
+    compareWithSortedMap(random, side, tickSize, 1 << random.nextInt(2, 13), 300);
+  }
+
+  /** Enough levels accumulate for the largest window. */
+  @Property(tries = 10, seed = "6")
+  void shouldAgreeWithSortedMapInAWideBook(@ForAll long seed, @ForAll @IntRange(max = 1) int side) {
+    compareWithSortedMap(new SplittableRandom(seed), side, 100, 4096, 2000);
+  }
+
+  /** Levels are mostly added and mostly removed in turn, for {@code phaseStepCount} steps. */
+  private static void compareWithSortedMap(
+      SplittableRandom random, int side, long tickSize, int spreadTicks, int phaseStepCount) {
     PriceLevels levels = new OrderBook(new OrderStore(1), tickSize);
     NavigableMap<Long, Long> expected = new TreeMap<>();
-    int spreadTicks = 1 << random.nextInt(2, 13);
     long centerTicks = side == 0 ? 50_000 : -50_000;
     for (int step = 0; step < STEP_COUNT; step++) {
       centerTicks += random.nextInt(40) == 0 ? random.nextInt(-80, 81) : random.nextInt(-1, 2);
       long rank = tickSize * (centerTicks + random.nextInt(spreadTicks));
-      int addPercent = step / 300 % 2 == 0 ? 75 : 30;
+      int addPercent = step / phaseStepCount % 2 == 0 ? 75 : 30;
       if (expected.isEmpty() || random.nextInt(100) < addPercent) {
         addQuantity(levels, side, rank, random.nextLong(1, 9), expected);
       } else if (random.nextBoolean()) {
