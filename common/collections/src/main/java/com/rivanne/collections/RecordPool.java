@@ -30,7 +30,6 @@ public final class RecordPool {
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int GROWTH_MARGIN_DIVISOR = 8;
   private static final int FREE_LINK_WORD = 0;
-  private static final int FREE_STACK_CAPACITY = 1024;
   private static final long[] NO_WORDS = {};
 
   private final int wordsPerRecord;
@@ -42,9 +41,6 @@ public final class RecordPool {
   private long[] onlyWritablePage = NO_WORDS;
   private int capacity = INITIAL_CAPACITY;
   private int indexLimit = NONE + 1;
-  // Free records are linked only while this stack is full, since following a link misses the cache.
-  private final int[] freeStack = new int[FREE_STACK_CAPACITY];
-  private int freeStackSize;
   private int firstFreeIndex = NONE;
 
   private final List<PendingCopy> pendingCopies = new ArrayList<>();
@@ -60,10 +56,6 @@ public final class RecordPool {
 
   /** Returns the index of a record with unspecified content. */
   public int allocateRecord() {
-    return freeStackSize > 0 ? freeStack[--freeStackSize] : allocateUnstackedRecord();
-  }
-
-  private int allocateUnstackedRecord() {
     int index = firstFreeIndex;
     if (index != NONE) {
       firstFreeIndex = (int) getWord(index, FREE_LINK_WORD);
@@ -76,14 +68,10 @@ public final class RecordPool {
     return indexLimit++;
   }
 
-  /** Frees a record for reuse. Only its first word may be overwritten. */
+  /** Frees a record for reuse. Only its first word is overwritten. */
   public void releaseRecord(int index) {
-    if (freeStackSize < FREE_STACK_CAPACITY) {
-      freeStack[freeStackSize++] = index;
-    } else {
-      setWord(index, FREE_LINK_WORD, firstFreeIndex);
-      firstFreeIndex = index;
-    }
+    setWord(index, FREE_LINK_WORD, firstFreeIndex);
+    firstFreeIndex = index;
   }
 
   /** Returns a bound above every index allocated so far. */

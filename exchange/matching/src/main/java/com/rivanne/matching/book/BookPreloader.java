@@ -20,8 +20,6 @@ import java.util.function.Supplier;
 public final class BookPreloader {
   // With their index, these orders take about a third of a core's cache.
   private static final int MAX_CACHED_ORDERS = 4096;
-  // Fewer requests use too little of the index's recent entries to pay for reading them all.
-  private static final int MIN_REQUESTS_FOR_RECENT_ENTRIES = 32;
 
   private final OrderStore orders;
   private final HashIndex keyIndex;
@@ -49,11 +47,7 @@ public final class BookPreloader {
     OrderBook[] books = booksById.get();
     classifyRequests(requests, requestCount);
     hashNamedKeys(requests);
-    long sum =
-        entering.count >= MIN_REQUESTS_FOR_RECENT_ENTRIES
-            ? keyIndex.preloadRecentEntries()
-            : preloadRecentKeys();
-    sum += preloadBooks(naming, books) + preloadBooks(entering, books);
+    long sum = preloadRecentKeys() + preloadBooks(naming, books) + preloadBooks(entering, books);
     dropRecentKeys();
     guessEnteredQueues(requests, books);
     sum += preloadOlderKeys();

@@ -376,7 +376,8 @@ abstract class PriceLevels {
   /** Returns the highest used index below {@code index}, or {@link #NO_INDEX}. */
   private int findIndexBelow(int side, int index) {
     long mask = (1L << index) - 1;
-    for (int groupIndex = index; groupIndex >= 0; groupIndex -= GROUP_TICKS) {
+    // With a constant step, the JIT compiler adds a check whose failure discards the order path.
+    for (int groupIndex = index; groupIndex >= 0; groupIndex = (groupIndex & -GROUP_TICKS) - 1) {
       long bits = words[getBitmapWord(side, groupIndex)] & mask;
       if (bits != 0) {
         return getHighestIndex(groupIndex, bits);

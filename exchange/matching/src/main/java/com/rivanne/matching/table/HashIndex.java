@@ -24,7 +24,6 @@ public final class HashIndex {
   private static final int MIN_SLOTS_PER_ENTRY = 4;
   private static final int RECENT_CAPACITY = 512;
   private static final int BUFFER_CAPACITY = 32;
-  private static final int ENTRIES_PER_CACHE_LINE = 8;
   private static final long EMPTY = 0;
 
   // Indexed by the top directoryBits of a hash. A segment with a shorter prefix occurs repeatedly.
@@ -87,15 +86,6 @@ public final class HashIndex {
   public long preloadSlot(int hash) {
     long[] entries = getSegment(hash).entries;
     return entries[hash & (entries.length - 1)];
-  }
-
-  /** Reads all recent entries into the CPU cache. Returns an arbitrary value. */
-  public long preloadRecentEntries() {
-    long sum = 0;
-    for (int slot = 0; slot < RECENT_CAPACITY; slot += ENTRIES_PER_CACHE_LINE) {
-      sum += recentEntries[slot];
-    }
-    return sum + additions[additionCount] + removals[removalCount];
   }
 
   /** Returns 0 if {@code hash} has a recent entry, and otherwise 1, without a branch. */

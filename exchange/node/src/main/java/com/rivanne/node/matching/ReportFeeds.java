@@ -51,8 +51,8 @@ final class ReportFeeds implements ReportSink {
   }
 
   /**
-   * Sends the buffered reports, which must happen before another shard of the loop applies an entry.
-   * After a seal, idle feeds also get a frame, with the open epoch.
+   * Sends the buffered reports, which must happen before another shard of the loop applies an
+   * entry. After a seal, idle feeds also get a frame, with the open epoch.
    */
   void flushFeeds() {
     long openEpoch = state.getEpochs().getOpenEpoch();
