@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.history.ReportSink;
+import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ResultListener;
@@ -30,7 +31,10 @@ final class ShardGroup implements AutoCloseable {
       shards[shard] = new ShardState(host.createHistory(shard), null, hashSeed, window);
       byte[] payload = ShardEntries.encodeConfigure(venue.createShardConfig(shard));
       shards[shard].applyEntry(payload, ResultListener.DISCARD);
-      payload = ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST);
+      // The recorder and the replayer need no common key, because no result depends on it.
+      HashKey key = HashKey.generateKey(ThreadLocalRandom.current());
+      payload =
+          ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST, key, shards[shard].getDays());
       shards[shard].applyEntry(payload, ResultListener.DISCARD);
       builders[shard] = shards[shard].createEntryBuilder(() -> {});
     }
