@@ -58,13 +58,52 @@ final class FirmIdTable {
     return counter >>> 1;
   }
 
-  /** Reads a counter into the CPU cache, and returns the argument of {@link #preloadText}. */
-  long preloadCounter(int counter) {
-    return getReference(counter);
+  /**
+   * Reads the first {@code count} counters into the CPU cache, and returns an arbitrary value. The
+   * shorter a loop is, the more of its cache misses overlap.
+   */
+  long preloadCounters(int[] counters, int count) {
+    long[] numberRows = rows[NUMBER];
+    long sum = 0;
+    int kinds = NUMBER;
+    for (int index = 0; index < count; index++) {
+      kinds |= counters[index];
+    }
+    if (kinds >= 0 && getKind(kinds) == NUMBER) {
+      // The counter of a numeric ID is also its offset.
+      for (int index = 0; index < count; index++) {
+        sum += counters[index] < numberRows.length ? numberRows[counters[index]] : 0;
+      }
+      return sum;
+    }
+    for (int index = 0; index < count; index++) {
+      sum += getReference(counters[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      sum += pool.preloadId(getReference(counters[index]));
+    }
+    return sum;
   }
 
-  long preloadText(long reference) {
-    return pool.preloadId(reference);
+  /**
+   * Stores {@code number} and adds {@code addedBits} to the firm's word, if the number is above the
+   * stored one and the word has all of {@code requiredBits}, which must not be 0.
+   *
+   * @return the earlier word, or 0 if nothing was changed
+   */
+  long raiseNumber(int firm, long number, long requiredBits, long addedBits) {
+    long[] row = rows[NUMBER];
+    if (firm >= row.length / 2) {
+      return 0;
+    }
+    int offset = 2 * firm;
+    long word = row[offset + 1];
+    if (number <= row[offset] || (word & requiredBits) != requiredBits) {
+      return 0;
+    }
+    row[offset] = number;
+    row[offset + 1] = word | addedBits;
+    return word;
   }
 
   /** Compares {@code id} with the counter's ID. Every ID is above a counter that has none. */

@@ -28,8 +28,8 @@ final class LatestRequests {
   private final long[] scratchText = new long[TEXT_WORDS];
   private int capacity = MIN_CAPACITY;
   private long[] rows = new long[MIN_CAPACITY * ROW_WORDS];
-  // Apart from the rows, so that numeric IDs touch fewer cache lines.
-  private long[] texts = new long[MIN_CAPACITY * 2 * TEXT_WORDS];
+  // Apart from the rows, so that numeric IDs touch fewer cache lines. Empty until an ID is text.
+  private long[] texts = {};
   // Empty until a request has an extension.
   private long[] extensions = {};
   private long addedCount;
@@ -75,8 +75,8 @@ final class LatestRequests {
   /** Reads a request into the CPU cache. */
   void preloadRequest(long number) {
     int index = getIndex(number);
-    loadSink +=
-        rows[index * ROW_WORDS] + rows[index * ROW_WORDS + RESULT] + texts[2 * index * TEXT_WORDS];
+    loadSink += rows[index * ROW_WORDS] + rows[index * ROW_WORDS + RESULT];
+    loadSink += texts.length == 0 ? 0 : texts[2 * index * TEXT_WORDS];
   }
 
   /** Releases the first {@code count} requests that were ever added. */
@@ -115,6 +115,9 @@ final class LatestRequests {
   private void storeId(int index, int idIndex, ClientOrderId id) {
     rows[index * ROW_WORDS + IDS + idIndex] = packId(id);
     if (id.getTextLength() > 0) {
+      if (texts.length == 0) {
+        texts = new long[capacity * 2 * TEXT_WORDS];
+      }
       id.copyTextWords(texts, (2 * index + idIndex) * TEXT_WORDS);
     }
   }
@@ -141,6 +144,9 @@ final class LatestRequests {
   }
 
   private long[] copyUnreleased(long[] source, int newCapacity) {
+    if (source.length == 0) {
+      return source;
+    }
     int width = source.length / capacity;
     long[] target = new long[newCapacity * width];
     for (long number = releasedCount + 1; number <= addedCount; number++) {

@@ -1,7 +1,6 @@
 package com.rivanne.history;
 
 import com.rivanne.history.index.KeyHasher;
-import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
@@ -15,7 +14,7 @@ final class LookupPreloader {
   private final KeyIndex index;
   private final DuplicateDetector duplicates;
 
-  private long[] idReferences = {};
+  private int[] counters = {};
   // The window positions and index hashes of the IDs that are not above their firm's highest.
   private int[] lowPositions = {};
   private long[] hashes = {};
@@ -34,21 +33,15 @@ final class LookupPreloader {
   /** Preloads what recording the requests' own IDs needs. */
   void preloadHighestIds(OrderRequest[] requests, int requestCount) {
     if (hashes.length < requestCount) {
-      idReferences = new long[requests.length];
+      counters = new int[requests.length];
       lowPositions = new int[requests.length];
       hashes = new long[requests.length];
     }
-    long sum = 0;
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
-      idReferences[position] =
-          highestIds.preloadCounter(
-              FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId()));
+      counters[position] = FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId());
     }
-    for (int position = 0; position < requestCount; position++) {
-      sum += highestIds.preloadText(idReferences[position]);
-    }
-    loadSink = sum;
+    loadSink = highestIds.preloadCounters(counters, requestCount);
   }
 
   /** Preloads what looking the requests' own IDs up needs. */
@@ -56,10 +49,9 @@ final class LookupPreloader {
     preloadHighestIds(requests, requestCount);
     int count = 0;
     for (int position = 0; position < requestCount; position++) {
-      OrderRequest request = requests[position];
-      ClientOrderId id = request.getClientOrderId();
       lowPositions[count] = position;
-      count += highestIds.isAbove(FirmIdTable.getCounter(request.getFirm(), id), id) ? 0 : 1;
+      count +=
+          highestIds.isAbove(counters[position], requests[position].getClientOrderId()) ? 0 : 1;
     }
     lowIdCount = count;
     KeyHasher hasher = index.getHasher();

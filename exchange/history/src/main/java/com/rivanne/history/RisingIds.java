@@ -74,6 +74,20 @@ final class RisingIds {
    * @return false if the caller must add it to the index
    */
   boolean addOwnId(int firm, ClientOrderId id) {
+    // Most IDs are numbers that extend a full streak. The number of a text ID is 0.
+    long word = highestIds.raiseNumber(firm, id.getNumber(), UNINDEXED, getOpenBlockBit());
+    if (word == 0) {
+      return addOtherOwnId(firm, id);
+    }
+    addSpanCounter(FirmIdTable.getCounter(firm, id), word >>> BLOCKS_SHIFT);
+    return true;
+  }
+
+  private long getOpenBlockBit() {
+    return 1L << (BLOCKS_SHIFT + log.getOpenBlockNumber() - spanFirstBlock);
+  }
+
+  private boolean addOtherOwnId(int firm, ClientOrderId id) {
     int counter = FirmIdTable.getCounter(firm, id);
     if (!highestIds.isAbove(counter, id)) {
       endStreak(counter);
@@ -88,8 +102,7 @@ final class RisingIds {
         return false;
       }
     }
-    long blockOffset = log.getOpenBlockNumber() - spanFirstBlock;
-    highestIds.setWord(counter, word | (1L << (BLOCKS_SHIFT + blockOffset)));
+    highestIds.setWord(counter, word | getOpenBlockBit());
     addSpanCounter(counter, word >>> BLOCKS_SHIFT);
     return true;
   }
@@ -216,12 +229,9 @@ final class RisingIds {
     int[] counters = Arrays.copyOf(spanCounters, spanCounterCount);
     spanCounterCount = 0;
     FirmIdTable.sortCounters(counters);
-    // These two loops have no unpredictable branch, so their cache misses overlap.
-    long sum = 0;
-    for (int counter : counters) {
-      sum += highestIds.preloadText(highestIds.preloadCounter(counter));
-    }
-    loadSink = sum;
+    loadSink =
+        highestIds.preloadCounters(counters, counters.length)
+            + lowestUnindexedIds.preloadCounters(counters, counters.length);
     for (int counter : counters) {
       lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
     }
