@@ -2,7 +2,6 @@ package com.rivanne.cluster.shard;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.LittleEndian;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
@@ -30,8 +29,6 @@ public final class RequestRecord {
   private static final int REQUIRES_PREDECESSOR = 1 << 7;
   // No attributes start with this byte.
   private static final int SESSION_PREFIX = 0x7F;
-  private static final int FIXED_WIDTH_PREFIX = 0x7E;
-  private static final int FIXED_WIDTH_BYTES = 36;
 
   private final OrderRequest request = new OrderRequest();
   private long streamId;
@@ -87,76 +84,6 @@ public final class RequestRecord {
   }
 
   public void writeTo(ByteWriter writer) {
-    if (!tryWriteFixedWidth(writer)) {
-      writeVariableWidth(writer);
-    }
-  }
-
-  /** Writes 36 bytes, and 8 more for an original ID. Returns false unless all fields fit. */
-  private boolean tryWriteFixedWidth(ByteWriter writer) {
-    long excessBits =
-        ((sequence | request.getPrice()) >>> 32)
-            | (request.getQuantity() >>> 18)
-            | (request.getFirm() >>> 24)
-            | (request.getInstrumentId() >>> 14)
-            | request.getClientOrderId().getTextLength()
-            | request.getOriginalClientOrderId().getTextLength()
-            | gracePeriodMs;
-    if (excessBits != 0 || request.hasExtension()) {
-      return false;
-    }
-    int offset = writer.reserveBytes(FIXED_WIDTH_BYTES);
-    byte[] bytes = writer.getArray();
-    long flags = request.getAttributes() | (predecessorRequired ? REQUIRES_PREDECESSOR : 0);
-    LittleEndian.putLong(
-        bytes,
-        offset,
-        FIXED_WIDTH_PREFIX
-            | (flags << 8)
-            | ((long) request.getDayStamp() << 16)
-            | ((long) request.getOptions() << 34)
-            | ((long) request.getFirm() << 40));
-    LittleEndian.putLong(bytes, offset + 8, streamId);
-    LittleEndian.putLong(bytes, offset + 16, request.getClientOrderId().getNumber());
-    LittleEndian.putLong(bytes, offset + 24, sequence | (request.getPrice() << 32));
-    LittleEndian.putInt(
-        bytes, offset + 32, request.getInstrumentId() | ((int) request.getQuantity() << 14));
-    if (request.hasOriginalId()) {
-      writer.writeLong(request.getOriginalClientOrderId().getNumber());
-    }
-    return true;
-  }
-
-  public RequestRecord readFrom(ByteReader reader) {
-    if (reader.peekByte() != FIXED_WIDTH_PREFIX) {
-      return readVariableWidth(reader);
-    }
-    int offset = reader.skipBytes(FIXED_WIDTH_BYTES);
-    byte[] bytes = reader.getArray();
-    long head = LittleEndian.getLong(bytes, offset);
-    long sequenceAndPrice = LittleEndian.getLong(bytes, offset + 24);
-    int instrumentAndQuantity = LittleEndian.getInt(bytes, offset + 32);
-    gracePeriodMs = 0;
-    predecessorRequired = (head & (REQUIRES_PREDECESSOR << 8)) != 0;
-    streamId = LittleEndian.getLong(bytes, offset + 8);
-    sequence = sequenceAndPrice & 0xFFFF_FFFFL;
-    request
-        .setAttributes((int) head >>> 8)
-        .setOptions((int) (head >>> 34) & 7)
-        .setDayStamp((int) (head >>> 16) & 0x3FFFF)
-        .setFirm((int) (head >>> 40))
-        .setInstrumentId(instrumentAndQuantity & 0x3FFF)
-        .setPrice(sequenceAndPrice >>> 32)
-        .setQuantity(instrumentAndQuantity >>> 14);
-    request.getClientOrderId().setNumber(LittleEndian.getLong(bytes, offset + 16));
-    request.getOriginalClientOrderId().clear();
-    if (request.hasOriginalId()) {
-      request.getOriginalClientOrderId().setNumber(reader.readLong());
-    }
-    return this;
-  }
-
-  private void writeVariableWidth(ByteWriter writer) {
     if (hasSession()) {
       writer.writeByte(SESSION_PREFIX);
       writer.writeVarInt(gracePeriodMs);
@@ -175,7 +102,7 @@ public final class RequestRecord {
     }
   }
 
-  private RequestRecord readVariableWidth(ByteReader reader) {
+  public RequestRecord readFrom(ByteReader reader) {
     int attributes = reader.readByte();
     gracePeriodMs = 0;
     if (attributes == SESSION_PREFIX) {

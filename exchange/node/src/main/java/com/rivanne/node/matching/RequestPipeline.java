@@ -36,7 +36,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final EventLoop loop; private final Trial trial; private int mine;
+  private final EventLoop loop;
   private final LongSupplier stampClock;
   private final Activity activity;
   private final Replica replica;
@@ -88,7 +88,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
       BooleanSupplier ledgerSpaceLow,
       ShardState state,
       MatchingConfig config) {
-    this.loop = loop; trial = Trial.get(loop);
+    this.loop = loop;
     this.stampClock = stampClock;
     this.activity = activity;
     this.replica = replica;
@@ -139,7 +139,6 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   }
 
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
-    trial.change(loop.getTimeNs(), batch.getRequestCount()); mine += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getTimeNs());
     scheduleDueEntry();
   }
@@ -196,7 +195,6 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     progressTimeNs = loop.getTimeNs();
     activity.recordHop(Hop.COMMIT, applyStartTimeNs - proposal.timeNs(), appliedRequestCount);
     activity.recordHop(Hop.APPLY, progressTimeNs - applyStartTimeNs, appliedRequestCount);
-    trial.change(progressTimeNs, -appliedRequestCount); mine -= appliedRequestCount; trial.requests += appliedRequestCount; trial.entries++;
     applyStarted = false;
     appliedRequestCount = 0;
     flowControl.recordApplied(progressTimeNs);
@@ -213,7 +211,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   }
 
   void stop() {
-    stopped = true; trial.change(loop.getTimeNs(), -mine); mine = 0;
+    stopped = true;
     admission.stop();
   }
 
@@ -244,7 +242,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
 
   /** Returns whether an entry of {@code byteCount} bytes should be proposed now. */
   private boolean isEntryDue(int byteCount) {
-    return (proposals.isEmpty() || (proposals.size() < config.maxEntriesInFlight() && byteCount >= 27 * trial.min)
+    return (proposals.size() < config.maxEntriesInFlight()
             || byteCount >= config.targetEntryBytes())
         && flowControl.canPropose()
         && !replica.isMajoritySlow();
