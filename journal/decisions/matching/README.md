@@ -10,6 +10,7 @@
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)
 - [Price bands](price-bands.md)
+- [Log entries as rows, and their size](request-rows.md)
 - [What an old retry and a storm of retries cost](retry-costs.md)
 - [From gateway batches to log entries](shard-entries.md)
 - [Old rules off the order path, and snapshot sections](shard-rules.md)

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.createMassCancel;
 import static com.rivanne.matching.Requests.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +52,28 @@ class EntryBuilderTest {
           .isEqualTo(Reason.CANCELLED_BEFORE_ARRIVAL);
     }
     assertThat(shard.getSuspensionCount()).isEqualTo(suspensionCount);
+  }
+
+  @Test
+  void shouldReadEachRowOnceWhenAnEntryOfSeveralWindowsIsSuspended() {
+    shard.submitAsLeader(
+        IntStream.rangeClosed(1, 2000).mapToObj(EntryBuilderTest::createBid).toList());
+    List<OrderRequest> requests = new ArrayList<>();
+    IntStream.rangeClosed(3001, 3300).mapToObj(EntryBuilderTest::createBid).forEach(requests::add);
+    requests.add(RecordWindow.CAPACITY + 4, createMassCancel("5000"));
+    ByteReader batch = new ByteReader(shard.encodeRecords(requests).toByteArray());
+    for (int count = requests.size(); count > 0; shard.runSearches()) {
+      count -= shard.getBuilder().addRecords(batch, count, new PrefetchedRequests());
+    }
+    byte[] entry = shard.getBuilder().takeEntry(0, false, 0).toByteArray();
+    int suspensionCount = shard.getSuspensionCount();
+
+    List<Result> results = shard.applyOwnEntries(List.of(entry));
+
+    assertThat(shard.getSuspensionCount()).isGreaterThan(suspensionCount + 1);
+    assertThat(results).hasSameSizeAs(requests).allMatch(result -> result.reason() == Reason.NONE);
+    assertThat(shard.getState().getOrders().getOrderCount()).isEqualTo(200);
+    assertThat(shard.submitAsLeader(List.of(createBid(3300)))).containsExactly(results.getLast());
   }
 
   @Test
@@ -255,5 +278,9 @@ class EntryBuilderTest {
 
   private static String getId(int index, int idStep) {
     return Integer.toString(10_000 + index * idStep);
+  }
+
+  private static OrderRequest createBid(int id) {
+    return createBuy(Integer.toString(id), 1, 100);
   }
 }
