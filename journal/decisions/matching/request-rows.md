@@ -46,7 +46,7 @@ redefinition, eviction and snapshot, and was not built.
 
 The leader still decodes its own entry. Keeping the decoded requests until the commit would replace 23 ns by a copy into cold memory and back.
 
-A fixed-width record from the gateway (FIXED_HASH) is read in 15 to 20 ns instead of 33 to 37, and written in 6 to 18 instead of 25 to 36. But it has 36 B instead of
+A fixed-width record from the gateway (`d51e670f`) is read in 15 to 20 ns instead of 33 to 37, and written in 6 to 18 instead of 25 to 36. But it has 36 B instead of
 27 (`quoting`: 40 instead of 28), which TLS and the network then carry. At most 0.5% of a request's cost would be saved, so it was dropped.
 
 ## The size of entries
@@ -54,7 +54,7 @@ A fixed-width record from the gateway (FIXED_HASH) is read in 15 to 20 ns instea
 The `Shard` benchmark took 1,280, 1,016, 913, 835, 875 and 733 ns with 2, 5, 10, 20, 50 and 200 requests in an entry, in one noisy run each. So an entry costs about 1 µs on each
 replica, and sizes above 20 gain little there.
 
-One cluster on 16 CPUs alternated three rules every 500 ms (TRIAL_HASH). The figures are medians of 13 to 24 slices; the time is from a batch's arrival at the leader to its results.
+One cluster on 16 CPUs alternated three rules every 500 ms (`1bb31876`). The figures are medians of 13 to 24 slices; the time is from a batch's arrival at the leader to its results.
 
 | Entries in flight | 1M/s: requests in an entry | Time | Loops busy | 150k/s: requests | Time | Busy |
 |---|---|---|---|---|---|---|
