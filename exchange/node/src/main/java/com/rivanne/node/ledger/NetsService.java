@@ -51,6 +51,10 @@ final class NetsService implements Acceptor {
     sessions.forEach(session -> session.connection.close());
   }
 
+  boolean hasWaitingReader() {
+    return sessions.stream().anyMatch(session -> session.waitingRequest != null);
+  }
+
   void onEpochSettled() {
     sessions.forEach(Session::answerIfReady);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,8 @@ final class PendingEpoch {
   private final Map<Integer, FillRange> rangesByShard = new TreeMap<>();
   private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
   private long fillCount;
-  private boolean buildRequested;
   // Used only by the netting worker.
   private final EpochAccumulator accumulator = new EpochAccumulator();
-  private @Nullable List<byte[]> chunks;
 
   PendingEpoch(LedgerContext context, long epoch) {
     this.context = context;
@@ -78,30 +77,12 @@ final class PendingEpoch {
     if (fetchesByShard.containsKey(shard)
         && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
       fetchesByShard.remove(shard);
-      buildRequested = false;
-      context
-          .nettingWorker()
-          .execute(
-              () -> {
-                chunks = null;
-                accumulator.addDelta(shard, nets);
-              });
-    }
-  }
-
-  /** Has the worker prepare the result of {@link #buildChunks} for the deltas so far. */
-  void prepareChunks() {
-    if (!buildRequested) {
-      buildRequested = true;
-      context.nettingWorker().execute(this::buildChunks);
+      context.nettingWorker().execute(() -> accumulator.addDelta(shard, nets));
     }
   }
 
   /** Call on the netting worker. */
-  List<byte[]> buildChunks() {
-    if (chunks == null) {
-      chunks = accumulator.buildChunks(context.config().chunkBytes(), shardCount);
-    }
-    return chunks;
+  void buildChunks(Consumer<byte[]> consumer) {
+    accumulator.buildChunks(context.config().chunkBytes(), shardCount, consumer);
   }
 }
